@@ -1,5 +1,6 @@
 """FOLDER: writes to tables in unusual ways, and prints a line for what each case leaves."""
 
+import os
 import sys
 
 from pyspark.sql import Observation, SparkSession, functions as F
@@ -37,8 +38,6 @@ def several_inserts():
     for source in ["FROM open", "WITH c AS (SELECT * FROM open) FROM c"]:
         refusal = outcome(lambda: sql(f"{source} {keep} {move}"), "put the overwrite last")
         show(f"overwrite first, {refusal}", "open", "archive")
-    export = f"INSERT OVERWRITE DIRECTORY '{sys.argv[1]}-export' USING parquet SELECT *"
-    show(f"export, {outcome(lambda: sql(f'FROM open {keep} {export}'), 'overwrite last')}", "open")
     sql(f"FROM open {move} {keep}")
     show("overwrite last", "open", "archive")
     sql("FROM open INSERT INTO open SELECT 5, 5 INSERT OVERWRITE archive SELECT *")
@@ -48,24 +47,26 @@ def several_inserts():
     earlier = "INSERT INTO archive SELECT 3, 3 INSERT OVERWRITE open PARTITION (day = 1) SELECT 3"
     failing = "INSERT INTO open SELECT int(raise_error(concat('no row ', id))), 3"
     show(f"last fails, {outcome(lambda: sql(f'FROM range(1) {earlier} {failing}'), 'no row 0')}", "open", "archive")
-    failing = f"INSERT OVERWRITE DIRECTORY '{sys.argv[1]}-export' USING json SELECT int(raise_error(concat('no row ', id))) n"
-    show(f"export fails, {outcome(lambda: sql(f'FROM range(1) {earlier} {failing}'), 'no row 0')}", "open", "archive")
-    failing = f"INSERT OVERWRITE DIRECTORY '{sys.argv[1]}-export' USING json OPTIONS (timestampFormat 'yyyy-ppp') SELECT now()"
-    show(f"files fail, {outcome(lambda: sql(f'FROM range(1) {earlier} {failing}'), 'INVALID_DATETIME_PATTERN')}", "open", "archive")
-    statement = f"FROM range(1) INSERT INTO archive SELECT 4, 4 {export} INSERT INTO open SELECT int(raise_error('no row')), id"
-    show(f"append fails after an export, {outcome(lambda: sql(statement), 'no row')}", "archive")
-    days("copied")
-    sql(f"FROM copied {export} INSERT INTO copied SELECT 3, 3 WHERE id = 1")
-    print("append after an export:", rows(spark.read.parquet(f"{sys.argv[1]}-export")), "|", rows(spark.table("copied")))
-    # The export may have replaced the files that the first INSERT read, so that one must stay.
-    statement = f"FROM range(1) INSERT INTO archive SELECT 4, 4 {export} INSERT OVERWRITE open SELECT int(raise_error('no row')), id"
-    show(f"fails after an export, {outcome(lambda: sql(statement), 'no row')}", "archive")
+    export = f"INSERT OVERWRITE DIRECTORY '{sys.argv[1]}-export' USING parquet SELECT *"
+    for inserts in [f"{move} {export}", f"{export} {move}", f"{keep} {export}", f"{export} {earlier}"]:
+        show(f"mixed, {outcome(lambda: sql(f'FROM open {inserts}'), 'cannot commit together')}", "open", "archive")
+    assert not os.path.exists(f"{sys.argv[1]}-export")
+    sql(f"FROM open {export} {export.replace('-export', '-second')} WHERE id = 7")
+    print("two exports:", " | ".join(rows(spark.read.parquet(sys.argv[1] + end)) for end in ["-export", "-second"]))
     days("split")
     sql(
         "FROM range(1) INSERT OVERWRITE split PARTITION (day = 1) SELECT 7 INSERT INTO split SELECT 8, 2 "
         "INSERT OVERWRITE split PARTITION (day = 2) SELECT 9"
     )
     show("one segment twice", "split")
+
+
+def truncations() -> None:
+    sql("CREATE TABLE scans (id INT) PARTITIONED BY (day INT, depot STRING)")
+    sql("INSERT INTO scans VALUES (1, 1, 'a'), (2, 2, 'a')")
+    for partition in ["day = 3, depot = 'a'", "day = 3", "DAY = 1, depot = 'a'"]:
+        result = outcome(lambda: sql(f"TRUNCATE TABLE scans PARTITION ({partition})"), "PARTITIONS_NOT_FOUND")
+        show(f"truncate {partition}, {result}", "scans")
 
 
 def overwrite_modes():
@@ -144,5 +145,5 @@ def namesakes():
     print("saved over:", rows(frame), "|", rows(spark.table("by_name")))
 
 
-for cases in [several_inserts, overwrite_modes, dynamic_overwrites, column_names, namesakes]:
+for cases in [several_inserts, truncations, overwrite_modes, dynamic_overwrites, column_names, namesakes]:
     cases()

@@ -27,9 +27,8 @@ def overtaken(row):
 refused(rows.write.mode("append").json, "history", "cannot save to history")
 refused(rows.rdd.saveAsTextFile, "lines", "cannot save to lines")
 refused(rows.rdd.map(overtaken).saveAsTextFile, str(contested), "already exists")
-
-# The job's output stands in for this one.
-rows.write.mode("overwrite").json("bands")
-assert spark.read.json("bands").count() == 5
+refused(rows.write.json, "invoices/monday", "cannot save to invoices/monday")
+refused(rows.write.mode("overwrite").json, "bands", "carpool.deliver")
+rows.write.option("carpool.deliver", "false").json("bands")
 
 Path("report.csv").write_text("5\n")

@@ -87,7 +87,7 @@ private final class Actions(application: Application) extends Internals.Elsewher
         bound,
         Records.Schema,
         salt = s"${count.incrementAndGet()}",
-        reruns = SideEffects.rerunsOfAction(title)
+        reruns = packer => SideEffects.rerunsOfAction(title, packer.holdsForeach)
       )
       val stage =
         if (shipper.holdsAVersion || partitions.size == rdd.getNumPartitions) ship()

@@ -53,7 +53,7 @@ private final class Application {
   TodaysDate.setRun(launch.functionSalt, ApplicationSpec.isServer(job))
 
   LocalSaves.current = Some(
-    new LocalSaves(Path.of(sys.props("java.io.tmpdir")), Path.of("").toAbsolutePath, isShared, tell)
+    new LocalSaves(Path.of(sys.props("java.io.tmpdir")), Path.of("").toAbsolutePath, isShared)
   )
 
   /** What each of its Spark contexts starts from, the operator's system properties included. */

@@ -127,7 +127,7 @@ private object Commands {
         throw new UserError(s"$name is not a partition column of ${table.name}")
       val whole = DataSourceV2Relation.create(table, None, None)
       val target = NamedPartition.noted(whole, values.transform((_, value) => Some(value)))
-      overwriting(table, target, LocalRelation(target.output), isDynamic = false)
+      InPool(s"truncate ${table.name}")(new PartitionOverwrite(_, table).truncate(target))
     case show: ShowPartitions if isOnOurs(show) =>
       throw new UserError(
         "a table of the pool has no SHOW PARTITIONS: use SELECT DISTINCT of its partition columns"

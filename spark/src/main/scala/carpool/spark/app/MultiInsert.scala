@@ -5,10 +5,7 @@ import carpool.spark.plan.{Snapshot, StoredTable}
 import org.apache.spark.sql.catalyst.optimizer.InlineCTE
 import org.apache.spark.sql.catalyst.plans.logical._
 import org.apache.spark.sql.execution.command.InsertIntoDataSourceDirCommand
-import org.apache.spark.sql.execution.datasources.{
-  InsertIntoDataSourceCommand,
-  InsertIntoHadoopFsRelationCommand
-}
+import org.apache.spark.sql.execution.datasources.InsertIntoDataSourceCommand
 import org.apache.spark.sql.execution.datasources.v2.DataSourceV2Relation
 
 /**
@@ -17,7 +14,9 @@ import org.apache.spark.sql.execution.datasources.v2.DataSourceV2Relation
  */
 private object MultiInsert {
   val Binding: PartialFunction[LogicalPlan, LogicalPlan] = {
-    case union: Union if isOne(union) => bound(withPathLast(union))
+    case union: Union if isOne(union) =>
+      refuseMixedTargets(union)
+      bound(union)
     case whole @ WithCTE(union: Union, _) if isOne(union) && whole.resolved =>
       Binding(InlineCTE(alwaysInline = true)(whole))
   }
@@ -26,24 +25,20 @@ private object MultiInsert {
     union.childrenResolved && union.children.forall(_.isInstanceOf[Command])
 
   /**
-   * If the only write outside the pool is to a path, the appends after it go first. They commit once
-   * its files are complete, so a failure of any of them leaves nothing. An overwrite must stay behind
-   * it, since it may remove the rows that the path is to keep.
+   * The catalog shares no transaction with a file system or a database. If such a statement failed
+   * halfway, the pool's tables could keep their new rows, and a retry would add them again.
    */
-  private def withPathLast(union: Union): Union = {
-    val (first, rest) = union.children.span {
-      case write: V2WriteCommand => stored(write.table).nonEmpty
-      case _ => false
+  private def refuseMixedTargets(union: Union): Unit = {
+    val tables = union.children.flatMap {
+      case write: V2WriteCommand => stored(write.table)
+      case _ => None
     }
-    def isAppend(insert: LogicalPlan) = insert match {
-      case append: AppendData => stored(append.table).nonEmpty
-      case _ => false
-    }
-    rest match {
-      case (path @ (_: InsertIntoDataSourceDirCommand | _: InsertIntoHadoopFsRelationCommand)) +:
-          appends if appends.nonEmpty && appends.forall(isAppend) =>
-        union.copy(children = first ++ appends :+ path)
-      case _ => union
+    if (tables.nonEmpty && tables.size < union.children.size) {
+      throw new UserError(
+        s"this statement inserts into the pool's table ${tables.head.name} and into a target " +
+          "outside the pool, which cannot commit together. Nothing was written. Use a separate " +
+          "statement for each"
+      )
     }
   }
 

@@ -1,6 +1,5 @@
 package carpool.spark.app
 
-import carpool.spark.programs.RecordedCommandExec
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.catalyst.expressions.Attribute
@@ -11,14 +10,7 @@ import org.apache.spark.sql.execution.datasources.v2.V2CommandExec
 /** Runs the `INSERT`s of one statement in order. Those to the pool's tables commit together. */
 private final case class MultiInsertExec(children: Seq[SparkPlan]) extends SparkPlan {
   @transient private lazy val result: Array[InternalRow] = {
-    val writes = Application.current.writes
-    writes.asOneStatement(session) {
-      for (insert <- children) {
-        if (insert.isInstanceOf[RecordedCommandExec] || insert.isInstanceOf[DataWritingCommandExec])
-          writes.commitEarlierInserts()
-        insert.executeCollect()
-      }
-    }
+    Application.current.writes.asOneStatement(session)(children.foreach(_.executeCollect()))
     Array.empty
   }
 

@@ -9,10 +9,11 @@ import carpool.pool.{LegacyTables, PartitionFolder, Segment, Table, UserError}
 import carpool.pool.catalog.{AppendCondition, Overwrite}
 import carpool.pool.catalog.LoadHistory.Kept
 import carpool.spark.plan.{FolderPaths, KnownDeterministic, Snapshot, StoredTable}
-import carpool.spark.tables.TableShape
+import carpool.spark.tables.{NamedPartition, TableShape}
 import org.apache.spark.carpool.Internals
 import org.apache.spark.sql.{Encoders, SaveMode}
 import org.apache.spark.sql.catalyst.InternalRow
+import org.apache.spark.sql.catalyst.analysis.NoSuchPartitionException
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.plans.logical
 import org.apache.spark.sql.catalyst.plans.logical.{
@@ -25,6 +26,7 @@ import org.apache.spark.sql.catalyst.plans.logical.{
   Project
 }
 import org.apache.spark.sql.classic.{Dataset, SparkSession}
+import org.apache.spark.sql.execution.datasources.v2.DataSourceV2Relation
 import org.apache.spark.sql.types.StringType
 
 /**
@@ -128,11 +130,44 @@ private final class PartitionOverwrite(
     }
 
   /** @param columns the table's, as the condition knows them */
-  def where(columns: Seq[Attribute], condition: Expression, query: LogicalPlan): Unit = {
+  def where(columns: Seq[Attribute], condition: Expression, query: LogicalPlan): Unit =
+    replace(columns, condition, query)(_ => ())
+
+  /**
+   * Removes the rows of the partitions that `target` names. As in Spark, it fails if that is one
+   * whole partition which the table lacks. A mistyped day would otherwise keep its old rows.
+   */
+  def truncate(target: DataSourceV2Relation): Unit = {
+    val named = NamedPartition.of(target).transform((_, value) => value.getOrElse("null"))
+    val condition = NamedPartition.condition(target, shape)
+    replace(target.output, condition, LocalRelation(target.output)) { rewrite =>
+      if (named.size == shape.partitionedBy.size && findsNothing(rewrite)) {
+        val Array(database, name) = ("default" +: shape.name.split('.')).takeRight(2)
+        throw new NoSuchPartitionException(database, name, named)
+      }
+    }
+  }
+
+  /** The job records its answer for the reference, which may no longer have the rows to look at. */
+  private def findsNothing(rewrite: Rewrite): Boolean = {
+    val (application, question) = (Application.current, s"a missing partition of ${shape.name}")
+    if (application.launch.isReference) application.tables.replay.exists(_.wasTaken(question))
+    else {
+      val isMissing = rewrite.segmentIds.isEmpty && rewrite.droppedIds.isEmpty
+      application.reads.foreach(_.noteTaken(question, isMissing))
+      isMissing
+    }
+  }
+
+  /** @param check sees what would be replaced, and may throw before anything is written */
+  private def replace(columns: Seq[Attribute], condition: Expression, query: LogicalPlan)(
+      check: Rewrite => Unit
+  ): Unit = {
     val rewrite = Internals.withSpareIds(session.sparkContext) {
       if (Application.current.tables.needsRewrite(shape.name)) rewriteOf(columns, condition, query)
       else Rewrite.Nothing
     }
+    check(rewrite)
     write(query) { _ =>
       afterOwnOverwrites(columns, condition).fold(rewrite)(_.rewriteOf(columns, condition, query))
     }

@@ -97,6 +97,7 @@ private final class Shipper(host: HostLine, job: Job, standIns: () => RDD[_] => 
    * Its id is a digest of all that its tasks will see, so a later attempt finds its map outputs.
    *
    * @param salt keeps it apart from stages that are otherwise the same
+   * @param reruns decides, once the code is packed, when a task may be repeated
    * @param holdsFunctions see [[carpool.spark.plan.UserFunctions]]. Any RDD of the program's does.
    */
   def ship(
@@ -105,7 +106,7 @@ private final class Shipper(host: HostLine, job: Job, standIns: () => RDD[_] => 
       schema: StructType,
       isDeterministic: Boolean = true,
       salt: String = "",
-      reruns: Reruns = Reruns.FREELY,
+      reruns: Packer => Reruns = _ => Reruns.FREELY,
       holdsFunctions: Boolean = true,
       isSpreadOnPurpose: Boolean = true
   ): Shipped = {
@@ -184,7 +185,7 @@ private final class Shipper(host: HostLine, job: Job, standIns: () => RDD[_] => 
       isAction,
       holdsFunctions || lineage.outsideRdds.nonEmpty,
       pack.holdsUserCode,
-      reruns,
+      reruns(pack),
       code,
       router,
       inputs,

@@ -40,14 +40,9 @@ private final class Writes(application: Application) {
     var waiting = List.empty[String]
 
     def commit(): Unit = {
-      commitTables()
-      CacheRenewal(session, tables)
-    }
-
-    /** It plans no query, so it may run in the middle of a save. */
-    def commitTables(): Unit = {
       Internals.withSpareIds(session.sparkContext)(JointCommit(application.pool, batch))
       waiting = Nil
+      CacheRenewal(session, tables)
     }
   }
 
@@ -66,9 +61,6 @@ private final class Writes(application: Application) {
           running.waiting.foreach(withdraw)
         }
       }
-
-  /** Call it before a write outside the pool, which may remove the rows that those have copied. */
-  def commitEarlierInserts(): Unit = statement.get.foreach(_.commit())
 
   /**
    * @param takesTurns whether it waits, once its rows are known, for other such writes to the table
@@ -146,18 +138,14 @@ private final class Writes(application: Application) {
     if (Writes.ForNewPaths(write.mode)) application.reads.foreach(_.noteTaken(s"$path", isTaken))
     if (!isTaken) {
       val staged =
-        StagedCommitProtocol.withIntent(write, hasOutput = !ApplicationSpec.isServer(job))
+        StagedCommitProtocol.withIntent(write)
       published(session, write.query, path.getName, isDeliveredByTasks = true) { parts =>
         val command = staged.copy(
           query = Writes.inWritingOrder(parts.plan, staged),
           options =
             staged.options ++ parts.writerOptions.filterNot(it => staged.options.contains(it._1))
         )
-        // The statement's earlier INSERTs commit as late as they can, so that a save that fails
-        // leaves nothing. They can't wait for the renames, which may remove the rows that they copy.
-        StagedCommitProtocol.beforeRenames(() => statement.get.foreach(_.commitTables())) {
-          Locally(session.sessionState.executePlan(command).assertCommandExecuted())
-        }
+        Locally(session.sessionState.executePlan(command).assertCommandExecuted())
       }
     } else giveWay(write, target)
   }

@@ -12,39 +12,26 @@ import org.apache.hadoop.fs.{FileSystem, Path => HadoopPath}
  *
  * @param temp this process's folder for temporary files, of which nobody expects more
  * @param isShared whether the other machines see that staging folder
- * @param tell adds a note to the job's report
  */
 final class LocalSaves(
     temp: Path,
     workingFolder: Path,
-    isShared: Path => Boolean,
-    tell: String => Unit
+    isShared: Path => Boolean
 ) {
   private val substitute = new SubstituteFolder(temp)
   private val sharedFolders = ConcurrentHashMap.newKeySet[Path]()
 
-  /**
-   * @param isInOutput whether the job's output has all the rows that the target will have. That is
-   *   enough for a save in the working folder, which is how a program names a part of its output.
-   */
-  def check(staging: Path, target: Path, isInOutput: Boolean): Unit = {
-    val isDoomed = substitute.contains(target)
-    if (isDoomed || !target.startsWith(temp) && !isShared(staging)) {
-      val (shown, why) =
-        if (isDoomed) (workingFolder.relativize(target), SubstituteFolder.Explanation)
-        else (target, "that path is on one machine's disk, and the next run may be on another")
-      val isRelative =
-        isDoomed || workingFolder.getParent != null && target.startsWith(workingFolder)
-      if (!isInOutput || !isRelative) {
-        throw new UserError(
-          s"cannot save to $shown: $why. Save to a file system that all nodes share, or use " +
-            "saveAsTable. A job can also give .option(\"carpool.deliver\", \"false\"), and leave " +
-            "the rows in its output for `carpool get`."
-        )
-      }
-      if (isDoomed) substitute.excuse(target)
-      tell(s"what it saved to $shown lasts only in the job's output, for `carpool get`: $why")
-    }
+  /** The job's output is no substitute for such a path, because the job's next run replaces it. */
+  def check(staging: Path, target: Path): Unit = {
+    def refuse(shown: Path, reason: String) = throw new UserError(
+      s"cannot save to $shown: $reason. Save to a file system that all nodes share, or use " +
+        "saveAsTable. A job can also give .option(\"carpool.deliver\", \"false\"), which leaves " +
+        "the rows in its output, for `carpool get`, until the job runs again."
+    )
+    if (substitute.contains(target))
+      refuse(workingFolder.relativize(target), SubstituteFolder.Explanation)
+    if (!target.startsWith(temp) && !isShared(staging))
+      refuse(target, "that path is on one machine's disk, and the next run may be on another")
   }
 
   /**
@@ -73,12 +60,12 @@ object LocalSaves {
   @volatile var current: Option[LocalSaves] = None
 
   /** Throws, and aborts the write, if its target is not fit to save to. */
-  def check(fs: FileSystem, staging: StagingFolder, target: HadoopPath, isInOutput: Boolean): Unit =
+  def check(fs: FileSystem, staging: StagingFolder, target: HadoopPath): Unit =
     staging.orAbort {
       for (saves <- current; root <- LocalSync.fileOf(fs, staging.root)) {
         val isInside = staging.root.getParent == target
         val local = if (isInside) root.getParent else root.resolveSibling(target.getName)
-        saves.check(root, local, isInOutput)
+        saves.check(root, local)
       }
     }
 }

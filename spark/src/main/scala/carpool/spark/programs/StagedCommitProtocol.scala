@@ -55,8 +55,7 @@ final class StagedCommitProtocol(jobId: String, path: String, replacesPartitions
     }
     val recorder = WriteRecorder.current.get
     staging = new StagingFolder(recorder, fs, target, replaced, replacesPartitions, ifExists)
-    val isWhole = mode == SaveMode.ErrorIfExists || replaced.contains(target)
-    LocalSaves.check(fs, staging, target, isWhole && settings.getBoolean(HasOutputKey, false))
+    LocalSaves.check(fs, staging, target)
     settings.set(FileOutputFormat.OUTDIR, staging.output.toString)
     // Spark leaves no marker after it has overwritten some partitions.
     if (replacesPartitions) {
@@ -69,7 +68,7 @@ final class StagedCommitProtocol(jobId: String, path: String, replacesPartitions
   override def commitJob(job: JobContext, tasks: Seq[TaskCommitMessage]): Unit = {
     val counted = tasks.map(_.obj.asInstanceOf[Counted])
     stock.commitJob(job, counted.map(_.message))
-    try staging.commit(counted.map(_.files).sum, whenReady.get())
+    try staging.commit(counted.map(_.files).sum)
     catch { case _: FileAlreadyExistsException if isNew(job) => throw pathExists(target) }
   }
 
@@ -112,37 +111,15 @@ object StagedCommitProtocol {
 
   private val ModeKey = "carpool.save.mode"
   private val PartitionKey = "carpool.save.partition"
-  private val HasOutputKey = "carpool.save.hasOutput"
 
   private final case class Counted(message: TaskCommitMessage, files: Int)
 
-  /** Spark commits a save on the thread that began it. */
-  private val whenReady = ThreadLocal.withInitial[() => Unit](() => () => ())
-
-  /** Runs `step` within `save`, once its files are complete and before its target changes. */
-  def beforeRenames(step: () => Unit)(save: => Unit): Unit = {
-    whenReady.set(step)
-    try save
-    finally whenReady.remove()
-  }
-
-  /**
-   * Spark tells a protocol nothing of the write's mode. It does pass on the write's options.
-   *
-   * @param hasOutput whether the rows are also kept in the job's output
-   */
-  def withIntent(
-      write: InsertIntoHadoopFsRelationCommand,
-      hasOutput: Boolean
-  ): InsertIntoHadoopFsRelationCommand = {
+  /** Spark tells a protocol nothing of the write's mode. It does pass on the write's options. */
+  def withIntent(write: InsertIntoHadoopFsRelationCommand): InsertIntoHadoopFsRelationCommand = {
     val partition = write.partitionColumns.map(_.name).flatMap { name =>
       write.staticPartitions.get(name).map(ExternalCatalogUtils.getPartitionPathString(name, _))
     }
-    val intent = Map(
-      ModeKey -> write.mode.name,
-      PartitionKey -> partition.mkString("/"),
-      HasOutputKey -> s"$hasOutput"
-    )
+    val intent = Map(ModeKey -> write.mode.name, PartitionKey -> partition.mkString("/"))
     write.copy(options = write.options ++ intent)
   }
 

@@ -67,15 +67,14 @@ final class StagingFolder(
    * When this returns, the files are on disk.
    *
    * @param expectedFiles how many data files the tasks have made, if that is known
-   * @param whenReady runs once only the renames are left. If it throws, the target is not changed.
    * @throws FileAlreadyExistsException if the target has appeared, and `ifExists` is `Fail`
    */
-  def commit(expectedFiles: Int = 0, whenReady: () => Unit = () => ()): Unit = {
+  def commit(expectedFiles: Int = 0): Unit = {
     HadoopWrites.unobserved {
       requireIntact(output, expectedFiles = 0)
       files.syncTree(output)
       val hold = acquire()
-      hold.showingLife(commitUnder(hold, expectedFiles, whenReady))
+      hold.showingLife(commitUnder(hold, expectedFiles))
       Try(files.delete(base, root))
     }
     if (mayHaveChangedTarget) pending.confirm() else pending.withdraw()
@@ -111,13 +110,12 @@ final class StagingFolder(
 
   private def commitUnder(
       hold: CommitLock#Hold,
-      expectedFiles: Int,
-      whenReady: () => Unit
+      expectedFiles: Int
   ): Unit = {
     val plan =
       try {
         recorder.requireCurrent()
-        Option.unless(isPreempted)(putInPlace(hold.folder, expectedFiles, whenReady))
+        Option.unless(isPreempted)(putInPlace(hold.folder, expectedFiles))
       } catch {
         case failure: Exception =>
           val wasInterrupted = Thread.interrupted() // A sync would fail.
@@ -137,13 +135,12 @@ final class StagingFolder(
     case _ => false
   }
 
-  private def putInPlace(folder: Path, expectedFiles: Int, whenReady: () => Unit): CommitPlan = {
+  private def putInPlace(folder: Path, expectedFiles: Int): CommitPlan = {
     val ready = below(folder, CommitPlan.NewFiles)
     files.move(base, output, ready)
     requireIntact(ready, expectedFiles)
     val plan =
       new CommitPlanner(files, folder, target, replacesPartitions, awaitCommitsIn).plan(replaced)
-    whenReady()
     plan.store(below(root, CommitPlan.PlanFile))
     mayHaveChangedTarget = true
     plan.carryOut()

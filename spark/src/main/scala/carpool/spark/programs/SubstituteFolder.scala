@@ -7,7 +7,6 @@ import scala.jdk.CollectionConverters._
 import scala.util.Using
 
 import carpool.pool.UserError
-import carpool.shuffle.worker.Folders
 
 /**
  * The working folder of a program whose node lacks the folder that it was submitted from. It is
@@ -17,27 +16,16 @@ import carpool.shuffle.worker.Folders
  */
 final class SubstituteFolder(temp: Path) {
   private val root = temp.toRealPath().resolve("working-folder")
-  private val excused = temp.resolve("saves-in-the-output")
 
   /** It is as deep as the original, so that a path that begins with `..` stays within the root. */
   def create(original: String): Path = Files.createDirectories(at(original))
 
   def contains(path: Path): Boolean = path.startsWith(root)
 
-  /** Notes that the job's output has the rows of that folder. Any process may call it. */
-  def excuse(folder: Path): Unit =
-    Files.writeString(Files.createTempFile(Files.createDirectories(excused), "", ""), s"$folder")
-
   /** For when the program has ended. */
   def requireNothingLeft(original: String): Unit = if (Files.exists(root)) {
-    val saves = Seq(excused)
-      .filter(Files.exists(_))
-      .flatMap(Folders.list(_).asScala)
-      .map(note => Path.of(Files.readString(note)))
     def matters(file: Path) = Files.isRegularFile(file, NOFOLLOW_LINKS) &&
-      !saves.exists(file.startsWith(_)) && !SubstituteFolder.Disposable.matches(
-        s"${file.getParent}"
-      )
+      !SubstituteFolder.Disposable.matches(s"${file.getParent}")
     val left = Using.resource(Files.walk(root))(_.iterator.asScala.filter(matters).take(3).toList)
     if (left.nonEmpty) {
       throw new UserError(

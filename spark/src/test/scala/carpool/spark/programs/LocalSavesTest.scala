@@ -3,7 +3,6 @@ package carpool.spark.programs
 import java.nio.file.{Files, Path}
 import java.time.Duration
 
-import scala.collection.mutable
 import scala.jdk.CollectionConverters._
 import scala.util.Using
 
@@ -20,21 +19,16 @@ import org.junit.jupiter.api.io.TempDir
 
 /** A save to a local path is confirmed only when it is on a disk that the next run will see. */
 class LocalSavesTest {
-  private val notes = mutable.Buffer.empty[String]
-
-  @Test def onlyASaveThatTheOutputHasMayGoToASubstituteFolder(@TempDir temp: Path): Unit = {
+  @Test def noSaveMayGoToASubstituteFolder(@TempDir temp: Path): Unit = {
     val substitute = new SubstituteFolder(temp)
     val folder = substitute.create("/home/ann/jobs")
-    val saves = new LocalSaves(temp, folder, _ => true, notes += _)
+    val saves = new LocalSaves(temp, folder, _ => true)
 
     for (name <- Seq("history", "../history")) {
       val target = folder.resolve(name).normalize
-      assertRefused(s"cannot save to $name")(saves.check(target, target, isInOutput = false))
+      assertRefused(s"cannot save to $name")(saves.check(target, target))
     }
-    saves.check(folder, folder.resolve("bands"), isInOutput = true)
-    assertTrue(notes.head.contains("bands lasts only in the job's output"))
 
-    SavedFolder.put(folder, Map("bands/part-0" -> "rows"))
     val checkpoint = s"checkpoints/${java.util.UUID.randomUUID}/rdd-7/part-00000"
     SavedFolder.put(folder, Map(checkpoint -> "rows"))
     substitute.requireNothingLeft("/home/ann/jobs")
@@ -43,25 +37,20 @@ class LocalSavesTest {
   }
 
   @Test def aDiskThatOtherMachinesLackIsRefused(@TempDir temp: Path): Unit = {
-    val saves = new LocalSaves(temp, Path.of("/home/ann"), _.startsWith("/shared"), notes += _)
-    def save(path: String, isInOutput: Boolean) =
-      saves.check(Path.of(path), Path.of(path), isInOutput)
+    val saves = new LocalSaves(temp, Path.of("/home/ann"), _.startsWith("/shared"))
+    def save(path: String) = saves.check(Path.of(path), Path.of(path))
 
-    save("/shared/history", isInOutput = false)
-    save(s"$temp/intermediate", isInOutput = false)
-    assertTrue(notes.isEmpty)
-    assertRefused("one machine's disk")(save("/data/history", isInOutput = true))
-    assertRefused("one machine's disk")(save("/home/ann/history", isInOutput = false))
-    save("/home/ann/bands", isInOutput = true)
-    assertEquals(1, notes.size)
+    save("/shared/history")
+    save(s"$temp/intermediate")
+    assertRefused("one machine's disk")(save("/data/history"))
+    assertRefused("one machine's disk")(save("/home/ann/history"))
   }
 
   @Test def soIsASinksCommitThere(@TempDir dir: Path): Unit = {
     val saves = new LocalSaves(
       Files.createDirectory(dir.resolve("temp")),
       dir,
-      _.startsWith(s"$dir/shared"),
-      notes += _
+      _.startsWith(s"$dir/shared")
     )
     def commit(table: String) =
       saves.checkCommitFile(dir.resolve(s"$table/_delta_log/0.json"), ".p")

@@ -73,7 +73,7 @@ class StagedCommitProtocolTest {
       fileIndex = None,
       Seq("line")
     )
-    val command = StagedCommitProtocol.withIntent(write, hasOutput = true)
+    val command = StagedCommitProtocol.withIntent(write)
     Try(spark.sessionState.executePlan(command).assertCommandExecuted())
   }
 

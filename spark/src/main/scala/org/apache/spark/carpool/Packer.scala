@@ -17,6 +17,7 @@ import scala.reflect.ClassTag
 import scala.util.matching.Regex
 
 import carpool.link.Digest
+import carpool.spark.programs.ForeachFunctions
 import carpool.spark.scratch.DamagedFileException
 import org.apache.commons.lang3.reflect.FieldUtils
 import org.apache.hadoop.conf.Configuration
@@ -48,9 +49,13 @@ final class Packer(standIn: RDD[_] => Option[RDD[_]] = _ => None, pythonZone: St
   private lazy val codec = new ValueCodec
 
   private var hasMetUserCode = false
+  private var hasMetForeach = false
 
   /** Whether it has packed a Python function, or an object or a lambda from a user's classes. */
   def holdsUserCode: Boolean = hasMetUserCode
+
+  /** Whether it has packed the function of a `foreach` or a `foreachPartition`. */
+  def holdsForeach: Boolean = hasMetForeach
 
   /** The values of the broadcasts that it met, each in stretches. */
   def broadcasts: Seq[Seq[Array[Byte]]] = values.values.toSeq
@@ -148,6 +153,8 @@ final class Packer(standIn: RDD[_] => Option[RDD[_]] = _ => None, pythonZone: St
       val file = Path.of(python.path)
       val stretches = PackedValue.cut(PackedValue.Pickle, Files.newInputStream(file))
       Packer.requireIntact(stretches)
+      // PySpark sends a function of over 1 MB as a broadcast.
+      hasMetForeach ||= ForeachFunctions.isInPickle(stretches.head)
       stretches
     case other =>
       PackedValue.cut(PackedValue.Serialised, new ByteArrayInputStream(codec.writeLocal(other)))
@@ -159,6 +166,7 @@ final class Packer(standIn: RDD[_] => Option[RDD[_]] = _ => None, pythonZone: St
       enableReplaceObject(true)
       override def replaceObject(part: AnyRef): AnyRef = {
         hasMetUserCode ||= Packer.isUserCode(part)
+        hasMetForeach ||= Packer.isForeach(part)
         val other = Some(part).collect { case rdd: RDD[_] => rdd }.flatMap(standIn)
         other.getOrElse(replace.applyOrElse(part, identity[AnyRef]))
       }
@@ -226,6 +234,12 @@ private object Packer {
     case lambda: SerializedLambda =>
       !Seq("org/apache/spark/", "scala/", "carpool/").exists(lambda.getCapturingClass.startsWith)
     case _ => Option(part.getClass.getClassLoader).exists(!OwnClassLoaders(_))
+  }
+
+  private def isForeach(part: AnyRef): Boolean = part match {
+    case function: PythonFunction => ForeachFunctions.isInPickle(function.command.toArray)
+    case lambda: SerializedLambda => ForeachFunctions.isOne(lambda)
+    case _ => false
   }
 
   private val SplitMethod = """(_(?:doAggregate|subExpr|switchCaseCode)_\w+)\(([^()]*)\)""".r

@@ -63,7 +63,7 @@ object RddSaves {
         settings.initOutputFormat(job)
         settings.assertConf(job, spark)
         val staging = new StagingFolder(recorder, fs, target, ifExists = ifExists)
-        LocalSaves.check(fs, staging, target, isInOutput = false)
+        LocalSaves.check(fs, staging, target)
         staging.orAbort {
           write(redirected(job.getConfiguration, isOldApi, staging.output))
           staging.commit()
