@@ -1,29 +1,34 @@
 package carpool.spark.hadoop
 
 import java.io.{ByteArrayInputStream, InputStream, IOException, OutputStream}
+import java.nio.charset.StandardCharsets.UTF_8
 import java.security.{DigestInputStream, MessageDigest}
-import java.util.{EnumSet, UUID}
+import java.util.EnumSet
 import java.util.concurrent.TimeUnit
 
+import scala.concurrent.duration.FiniteDuration
 import scala.jdk.CollectionConverters._
-import scala.util.Using
+import scala.util.{Try, Using}
 
 import org.apache.hadoop.conf.Configuration
-import org.apache.hadoop.fs.{CreateFlag, Path}
-import org.apache.hadoop.fs.permission.FsPermission
+import org.apache.hadoop.fs.{CreateFlag, FileStatus, Path}
+import org.apache.hadoop.fs.permission.{AclUtil, FsPermission}
 
+import carpool.link.Digest
 import carpool.node.OutputList
 import carpool.node.OutputList.SUCCESS
 import carpool.pool.UserError
+import carpool.spark.programs.{StagingFolder, WriteRecorder}
 
 /**
  * A folder of a Hadoop file system that gets all of a job's files or none. They are written to a
- * hidden draft beside it, which [[publish]] renames. An earlier output is replaced as a whole, so
- * a reader never sees parts of two. Thread-safe.
+ * hidden draft beside it, which [[publish]] commits as a program's overwrite is committed. An earlier
+ * output is replaced as a whole, so a reader never sees parts of two. Thread-safe.
  *
  * @param names of the files to come, relative to the folder
+ * @param patience for how long another commit to the folder may show no sign of life
  */
-private final class RemoteFolder(folder: Path, names: Seq[String], conf: Configuration)
+private final class RemoteFolder(folder: Path, names: Seq[String], conf: Configuration, patience: FiniteDuration = StagingFolder.Patience)
     extends AutoCloseable {
   import RemoteFolder._
 
@@ -34,11 +39,18 @@ private final class RemoteFolder(folder: Path, names: Seq[String], conf: Configu
   private val target = files.makeQualified(folder)
   if (target.isRoot) throw new UserError(s"$target is the root. Name a folder for the output.")
 
-  private val hiddenPrefix = s".${target.getName}.carpool-"
-  private val draft = hiddenSibling()
+  private val recorder = WriteRecorder.withoutJob(Digest.of(target.getName.getBytes(UTF_8)).hex)
 
+  StagingFolder.settleEarlierWrites(recorder, files, target, patience)
   requireOnlyOutput()
-  ensure(files.mkdirs(draft), s"could not make $draft")
+
+  private val staging = new StagingFolder(recorder, files, target, Seq(target), patience = patience)
+  private val draft = staging.output
+
+  staging.orAbort {
+    ensure(files.mkdirs(draft), s"could not make $draft")
+    if (files.exists(target)) copyAccessRights()
+  }
 
   /** Returns once the file has been read back and found to be the same. */
   def write(name: String, content: InputStream): Unit = {
@@ -55,23 +67,24 @@ private final class RemoteFolder(folder: Path, names: Seq[String], conf: Configu
     )
     files.create(new Path(draft, SUCCESS)).close()
     requireOnlyOutput()
-    val earlier = Option.when(files.exists(target))(hiddenSibling())
-    earlier.foreach(rename(target, _))
-    try rename(draft, target)
-    catch {
-      case e: IOException =>
-        if (!files.exists(target)) earlier.foreach(rename(_, target))
-        throw e
-    }
-    // Hadoop renames into a folder that exists, as it would if another `get` had just made it.
-    ensure(
-      !files.delete(new Path(target, draft.getName), true),
-      "another program made it meanwhile"
-    )
-    (earlier ++ abandoned).foreach(files.delete(_, true))
+    staging.commit(names.count(StagingFolder.isDataFile))
+    abandoned.foreach(files.delete(_, true))
   }
 
-  override def close(): Unit = files.delete(draft, true)
+  override def close(): Unit = staging.abort()
+
+  /** The draft takes the target's place, so it must admit the same users, from its first file on. */
+  private def copyAccessRights(): Unit = {
+    val status = files.getFileStatus(target)
+    if (status.getGroup != files.getFileStatus(draft).getGroup)
+      files.setOwner(draft, null, status.getGroup)
+    if (status.hasAcl || files.getFileStatus(draft).hasAcl) {
+      val entries = files.getAclStatus(target).getEntries
+      files.removeAcl(draft) // It has inherited its parent's defaults.
+      files.setAcl(draft, AclUtil.getAclFromPermAndEntries(status.getPermission, entries))
+    }
+    files.setPermission(draft, status.getPermission)
+  }
 
   /** Without that flag, HDFS confirms a file that is only in its data nodes' memory. */
   private def create(file: Path) = files.create(
@@ -84,16 +97,19 @@ private final class RemoteFolder(folder: Path, names: Seq[String], conf: Configu
     null
   )
 
-  private def hiddenSibling() = new Path(target.getParent, hiddenPrefix + UUID.randomUUID)
-
   /** What a `get` that was killed has left. A newer draft may still be in use. */
   private def abandoned: Seq[Path] = {
     val longAgo = System.currentTimeMillis() - AbandonedAfterMillis
+    // Up to 0.3.0, a draft's name had the second form.
+    val prefixes = Seq(recorder.stagingPrefix, s".${target.getName}.carpool-")
+    // An object store's folders have no time of their own, so the files in them are asked too.
+    def isOld(entry: FileStatus) =
+      entry.getModificationTime > 0 && entry.getModificationTime < longAgo
+    def filesIn(draft: Path) = Try(files.listStatus(draft).toSeq).getOrElse(Nil)
     files
-      .listStatus(target.getParent, (path: Path) => path.getName.startsWith(hiddenPrefix))
+      .listStatus(target.getParent, (path: Path) => prefixes.exists(path.getName.startsWith))
       .toSeq
-      // An object store's folders have no time.
-      .filter(entry => entry.getModificationTime > 0 && entry.getModificationTime < longAgo)
+      .filter(entry => isOld(entry) || filesIn(entry.getPath).exists(isOld))
       .map(_.getPath)
   }
 
@@ -124,9 +140,6 @@ private final class RemoteFolder(folder: Path, names: Seq[String], conf: Configu
       )
     }
   }
-
-  private def rename(from: Path, to: Path): Unit =
-    ensure(files.rename(from, to), s"could not rename $from to $to")
 }
 
 private object RemoteFolder {

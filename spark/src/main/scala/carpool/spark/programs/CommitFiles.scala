@@ -9,6 +9,7 @@ import scala.jdk.CollectionConverters._
 import scala.util.Using
 
 import org.apache.hadoop.fs._
+import org.apache.hadoop.fs.viewfs.ViewFileSystem
 import org.apache.hadoop.security.UserGroupInformation
 
 /**
@@ -24,6 +25,17 @@ private final class CommitFiles(fileSystem: FileSystem) {
   val fs: FileSystem = fileSystem match {
     case checksummed: ChecksumFileSystem => checksummed.getRawFileSystem
     case other => other
+  }
+
+  /**
+   * Whether a folder there is renamed in one step. An object store copies and deletes each file
+   * instead, and any file system that is not known to do better is treated as one.
+   */
+  def hasAtomicRename(existing: Path): Boolean = fs match {
+    case _: RawLocalFileSystem => true
+    case filter: FilterFileSystem => new CommitFiles(filter.getRawFileSystem).hasAtomicRename(existing)
+    case mounts: ViewFileSystem => AtomicSchemes(mounts.resolvePath(existing).toUri.getScheme)
+    case _ => AtomicSchemes(fs.getUri.getScheme)
   }
 
   def exists(path: Path): Boolean = local(path).fold(fs.exists(path)) { file =>
@@ -149,6 +161,7 @@ private object CommitFiles {
   /** Begins the name of every folder that a write needs for itself. */
   val HiddenPrefix = ".carpool-"
 
+  private val AtomicSchemes = Set("file", "hdfs", "webhdfs", "swebhdfs")
   private val StickyBit = 1 << 9
 
   final case class Entry(name: String, isFile: Boolean)

@@ -23,6 +23,8 @@ import org.apache.hadoop.security.AccessControlException
  * the subfolder stops the commit for good, wherever it was paused, and can then settle it by its
  * [[CommitPlan]]. A wrong suspicion fails a write, but harms no file.
  *
+ * An object store cannot rename the subfolder in one step, so there a commit is settled where it lies.
+ *
  * @param owner begins the name of each subfolder that this object makes
  * @param patience for how long a holder may show no sign of life
  */
@@ -46,7 +48,7 @@ private final class CommitLock(
   def tryAcquire(): Option[Hold] = {
     if (files.isLink(path))
       throw new IOException(s"Carpool did not make the link $path. Remove it.")
-    val hold = new Hold
+    val hold = newHold()
     // The last holder may remove the lock's folder at this very moment.
     Try(files.makeFolder(hold.folder)).getOrElse(files.makeFolder(hold.folder))
     val isOurs = holders == Seq(hold.folder.getName)
@@ -68,15 +70,20 @@ private final class CommitLock(
 
   /** Stops that holder's commit and settles it, unless it has ended or someone else does so. */
   def takeOver(holder: String): Unit = {
-    val (hold, theirs) = (new Hold, below(path, holder))
+    val (hold, theirs) = (newHold(), below(path, holder))
     // We would follow that user's plan with our rights.
     if (isAnotherUsers || files.isAnotherUsers(base, theirs)) {
       throw new IOException(s"$theirs belongs to another user, who must save again or remove it")
     }
-    val isTaken =
+    def take() =
       try { files.move(base, theirs, hold.folder); true }
       catch { case _: IOException if !files.exists(theirs) => false }
-    if (isTaken) {
+    if (!files.hasAtomicRename(base)) {
+      val inPlace = new Hold(holder)
+      inPlace.showingLife(inPlace.settle())
+      files.delete(base, beatOf(holder))
+      files.deleteIfEmpty(path)
+    } else if (take()) {
       files.delete(base, beatOf(holder))
       hold.showingLife(hold.settle())
     }
@@ -85,16 +92,18 @@ private final class CommitLock(
   /** In a folder such as /tmp, anyone could plant a plan that moves our files. */
   def isAnotherUsers: Boolean = files.isAnotherUsersInACommonFolder(path)
 
+  private def newHold() = new Hold(s"$owner.${randomId()}")
+
   private def beatOf(holder: String) = below(path, s"$holder.alive")
 
   private def lastBeat(holder: String): Long =
     try files.fs.getFileStatus(beatOf(holder)).getModificationTime
     catch { case _: FileNotFoundException => 0 }
 
-  final class Hold private[CommitLock] {
+  final class Hold private[CommitLock] (name: String) {
 
     /** It is made once. Nothing may make it again after it has been taken. */
-    val folder: Path = below(path, s"$owner.${randomId()}")
+    val folder: Path = below(path, name)
 
     def showingLife[T](body: => T): T = {
       val (ended, beat) = (new CountDownLatch(1), beatOf(folder.getName))
@@ -122,7 +131,7 @@ private final class CommitLock(
     def settle(): Boolean = {
       val (happened, unfinished) = CommitPlan.read(files, folder).partition(_.hasHappened)
       happened.foreach(_.finish())
-      if (unfinished.forall(_.undo())) release() else setAside()
+      if (unfinished.forall(_.undo(copyTime = patience / 2))) release() else setAside()
       unfinished.nonEmpty
     }
 

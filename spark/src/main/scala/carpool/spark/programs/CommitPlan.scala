@@ -3,7 +3,7 @@ package carpool.spark.programs
 import java.io.IOException
 import java.util.UUID
 
-import scala.util.Try
+import scala.concurrent.duration.FiniteDuration
 
 import carpool.pool.Json
 import carpool.spark.programs.CommitFiles.below
@@ -15,7 +15,8 @@ import org.apache.hadoop.fs.Path
  * commit that was interrupted. One end of each rename is in the commit's own folder, and that end
  * tells whether it was made.
  *
- * The write has happened once the last of `moves` is made. Until then it is undone.
+ * The write has happened once the last of `moves` is made. Until then it is undone. The first moves
+ * take any `_SUCCESS` away, and it returns only when the target is whole again.
  *
  * @param folder the commit's own, in a [[CommitLock]]
  * @param markerMoves put `_SUCCESS` in place afterwards
@@ -27,15 +28,15 @@ private final class CommitPlan(
     markerMoves: Seq[Move]
 ) {
   private val base = folder.getParent.getParent
+  private val (oldMarkers, dataMoves) = moves.partition(it => !it.isAddition && isMarker(it.visible))
+  private lazy val isAtomic = files.hasAtomicRename(base)
+
+  /** Without atomic renames, this file records that the commit is being undone and must not go on. */
+  private val undoFlag = below(folder, "undoing")
 
   /** @param draft where to write it first. Writing it in place could make the folder again. */
   def store(draft: Path): Unit = {
-    def rows(some: Seq[Move]) = some.map(m => (Seq(m.held, m.visible) ++ m.contents).toArray)
-    files.write(
-      base,
-      draft,
-      Json.MAPPER.writeValueAsBytes(Array(moves, markerMoves).map(rows(_).toArray))
-    )
+    files.write(base, draft, json)
     files.syncTree(draft)
     rename(draft, below(folder, PlanFile))
     files.syncUpwards(folder)
@@ -49,29 +50,75 @@ private final class CommitPlan(
     .nextOption()
 
   /** If this returns, the write has happened. */
-  def carryOut(): Unit = moves.foreach(make)
+  def carryOut(): Unit =
+    for (move <- moves) {
+      try make(move)
+      finally if (!isAtomic) requireNotTakenOver()
+    }
 
-  def hasHappened: Boolean = moves.lastOption.forall(isMade)
+  def hasHappened: Boolean =
+    if (isAtomic) moves.lastOption.forall(isMade)
+    else dataMoves.lastOption.forall(move => !files.exists(source(move))) && !files.exists(undoFlag)
 
-  /** For a write that has happened. A marker that cannot be replaced does not change that. */
+  /** For a write that has happened. */
   def finish(): Unit = {
     sync()
-    Try(markerMoves.dropWhile(isMade).foreach(make))
-    markerMoves.map(visible(_).getParent).distinct.foreach(files.syncFolder)
+    placeMarkers(markerMoves ++ oldMarkers.filter(_.held.startsWith(LiftedMarker)).reverse)
   }
 
   /**
    * Returns false if some old files could not go back, because another tool has written to their
    * place since. Nothing that such a tool wrote is removed.
+   *
+   * @param copyTime how long an object store may go on with a copy after its client has died
    */
-  def undo(): Boolean = {
-    for (move <- moves.reverse if isMade(move)) {
+  def undo(copyTime: FiniteDuration): Boolean = {
+    val isRestored =
+      if (isAtomic) undoRenames()
+      else {
+        files.write(base, undoFlag, Array.emptyByteArray)
+        Thread.sleep(copyTime.toMillis)
+        new FileByFileUndo(files, folder, dataMoves).run()
+      }
+    if (isRestored) placeMarkers(oldMarkers.reverse)
+    isRestored
+  }
+
+  private def json: Array[Byte] = {
+    def rows(some: Seq[Move]) = some.map(m => (Seq(m.held, m.visible) ++ m.contents).toArray)
+    Json.MAPPER.writeValueAsBytes(Array(moves, markerMoves).map(rows(_).toArray))
+  }
+
+  /**
+   * An object store cannot stop a commit that was taken for dead, so the commit stops itself. If it
+   * has moved old files since its plan was settled, it stores the plan again, so that they go back.
+   */
+  private def requireNotTakenOver(): Unit =
+    if (files.exists(undoFlag) || !files.exists(below(folder, PlanFile))) {
+      if (moves.exists(move => !move.isAddition && isMade(move))) {
+        files.write(base, undoFlag, Array.emptyByteArray)
+        files.write(base, below(folder, PlanFile), json)
+      }
+      throw new IOException(s"another process has undone the commit in $folder")
+    }
+
+  /** A marker that someone else has put there stays. */
+  private def placeMarkers(markers: Seq[Move]): Unit = {
+    for (move <- markers if files.exists(held(move))) {
+      if (!files.exists(visible(move)) && files.exists(visible(move).getParent))
+        rename(held(move), visible(move))
+    }
+    markers.map(visible(_).getParent).distinct.foreach(files.syncFolder)
+  }
+
+  private def undoRenames(): Boolean = {
+    for (move <- dataMoves.reverse if isMade(move)) {
       if (!move.isAddition) {
         if (isVacant(visible(move)) && files.exists(visible(move).getParent)) putInPlace(move)
       } else if (files.exists(visible(move))) takeBack(move)
     }
     sync()
-    !moves.exists(move => !move.isAddition && isMade(move))
+    !dataMoves.exists(move => !move.isAddition && isMade(move))
   }
 
   private def takeBack(move: Move): Unit = {
@@ -91,6 +138,7 @@ private final class CommitPlan(
 
   private def held(move: Move) = below(folder, move.held)
   private def visible(move: Move) = below(base, move.visible)
+  private def source(move: Move) = if (move.isAddition) held(move) else visible(move)
   private def isMade(move: Move) = files.exists(held(move)) != move.isAddition
 
   private def make(move: Move): Unit =
@@ -121,13 +169,21 @@ private object CommitPlan {
 
   val PlanFile = "plan.json"
 
+  /** The files that say that a folder is complete, in the order in which they are taken away. */
+  val Markers: Seq[String] = Seq("_SUCCESS", "._SUCCESS.crc")
+
+  /** Begins the held name of an old marker that returns after the write, which has none of its own. */
+  val LiftedMarker = "marker"
+
+  def isMarker(path: String): Boolean = Markers.contains(path.substring(path.lastIndexOf('/') + 1))
+
   /**
    * A rename that adds new files to the target, or one that takes old files out of it. The second
    * stands for a delete, which could be neither undone nor fenced.
    *
    * @param held relative to the commit's folder
    * @param visible relative to the folder that holds the lock
-   * @param contents the files in a folder that is added
+   * @param contents the files in a folder that is added or, without atomic renames, removed
    */
   final case class Move(held: String, visible: String, contents: Seq[String] = Nil) {
     def isAddition: Boolean = held.startsWith(NewFiles)

@@ -148,7 +148,7 @@ final class StagingFolder(
   }
 
   private def requireIntact(prepared: Path, expectedFiles: Int): Unit = {
-    def dataFiles = files.filesIn(prepared).filterNot(_.matches("(.*/)?[._][^/]*"))
+    def dataFiles = files.filesIn(prepared).filter(isDataFile)
     if (!files.exists(marker) || dataFiles.take(expectedFiles).size < expectedFiles) {
       throw new IOException(
         s"nothing was saved to $target, because files that had been prepared in $root were " +
@@ -168,6 +168,8 @@ final class StagingFolder(
 }
 
 object StagingFolder {
+  val Patience: FiniteDuration = CommitLock.Patience
+
   sealed trait IfExists
 
   object IfExists {
@@ -175,6 +177,9 @@ object StagingFolder {
     case object Fail extends IfExists
     case object Skip extends IfExists
   }
+
+  /** Readers skip the files whose names begin with a dot or an underscore. */
+  def isDataFile(path: String): Boolean = !path.matches("(.*/)?[._][^/]*")
 
   /** Call it before asking whether a target exists: an interrupted commit may have moved it away. */
   def settleEarlierWrites(
@@ -204,7 +209,7 @@ object StagingFolder {
         if (hasReplacedFiles(files, revoked)) CommitLock.keep(files, revoked, base)
         else files.delete(base, revoked)
       discard()
-      try files.move(base, folder, revoked)
+      try if (files.hasAtomicRename(base)) files.move(base, folder, revoked) else files.delete(base, folder)
       catch { case _: IOException if !files.exists(folder) => () }
       discard()
       for (path <- CommitLock.in(files, base, Nil)) {

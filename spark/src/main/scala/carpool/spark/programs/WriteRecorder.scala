@@ -123,5 +123,9 @@ object WriteRecorder {
    */
   @volatile var current: Option[WriteRecorder] = None
 
+  /** For a writer that is no job's try, such as `carpool get`. It records nothing. */
+  def withoutJob(id: String): WriteRecorder =
+    new WriteRecorder(id, new Redactor(java.util.List.of()), _(ProgramState.NONE), () => ())
+
   def stagingPrefixOf(tryId: String): String = s".carpool-staging-${tryId.take(16)}-"
 }

@@ -2,14 +2,16 @@ package carpool.spark.hadoop
 
 import java.io.ByteArrayInputStream
 import java.nio.file.{Files, Path}
+import java.nio.file.attribute.PosixFilePermissions
 
+import scala.concurrent.duration.Duration
 import scala.util.Using
 
 import carpool.node.OutputList
 import carpool.pool.UserError
 import org.apache.hadoop.conf.Configuration
 import org.apache.hadoop.fs.{Path => HadoopPath}
-import org.junit.jupiter.api.Assertions.{assertFalse, assertThrows, assertTrue}
+import org.junit.jupiter.api.Assertions.{assertEquals, assertFalse, assertThrows, assertTrue}
 import org.junit.jupiter.api.Test
 import org.junit.jupiter.api.io.TempDir
 
@@ -56,6 +58,40 @@ class RemoteFolderTest {
     get(out, Seq("part-00000.parquet"))
     assertFalse(Files.exists(out.resolve("part-00007.parquet")))
   }
+
+  @Test def aPrivateFolderStaysPrivate(@TempDir dir: Path): Unit = {
+    val ownerOnly = PosixFilePermissions.fromString("rwx------")
+    val out = Files.setPosixFilePermissions(Files.createDirectory(dir.resolve("out")), ownerOnly)
+    get(out, Parts)
+    assertEquals(ownerOnly, Files.getPosixFilePermissions(out))
+  }
+
+  @Test def onS3TheMarkerStandsOnlyBesideAWholeOutput(@TempDir dir: Path): Unit =
+    Using.resource(new FlakyBucket(dir)) { bucket =>
+      val (before, after) = (Seq("part-00000", "part-00002"), Seq("part-00000", "part-00001"))
+      val target = bucket.newTarget()
+      def prepared(names: Seq[String], text: String) = {
+        val folder = new RemoteFolder(target, names, bucket.conf, Duration.Zero)
+        names.foreach(folder.write(_, new ByteArrayInputStream(text.getBytes)))
+        folder
+      }
+      def parts = bucket.contents(target).filter(_._1.startsWith("part-"))
+      def isMarked = bucket.fs.exists(new HadoopPath(target, OutputList.SUCCESS))
+      val (oldParts, newParts) = (before.map(_ -> "old").toMap, after.map(_ -> "new").toMap)
+
+      val trials = Iterator.from(0).takeWhile { changes =>
+        // This one also has to cope with what the last trial left.
+        prepared(before, "old").publish()
+        assertEquals(oldParts, parts)
+        val folder = prepared(after, "new")
+        val wasCutOff = bucket.isCutOffAfter(changes)(folder.publish())
+        assertTrue(!isMarked || Set(oldParts, newParts)(parts), s"after $changes changes: $parts")
+        wasCutOff
+      }
+      assertTrue(trials.size > 10)
+      assertEquals(newParts, parts)
+      assertTrue(isMarked)
+    }
 
   private def get(out: Path, names: Seq[String]): Unit = {
     val conf = new Configuration

@@ -39,6 +39,17 @@ class InterruptedSaveTest {
         wasKilled
       }
 
+  @Test def theMarkerStandsOnlyBesideAWholeSave(@TempDir dir: LocalPath): Unit =
+    for (save <- Changes if save.target.isEmpty) atEveryStep(dir, Marked) { (folder, at) =>
+      val wasKilled = isKilled(at)(new folder.Job().write(save, "first", _))
+      def isMarked = Files.exists(folder.out.resolve("_SUCCESS"))
+      val isWhole = Set(Old, save.after(Old, "first").get)(folder.visible)
+      assertTrue(isWhole || !isMarked, s"$save, step $at: ${folder.visible}")
+      new folder.Job().settle("next", () => ())
+      assertTrue(isMarked, s"$save, step $at")
+      wasKilled
+    }
+
   @Test def soDoesAReaderOfAFolderOrAGlobFarAbove(@TempDir dir: LocalPath): Unit =
     for (save <- Seq(Overwrite, Dynamic); read <- Seq("", "*/a/o?t", "{lake/a,b}/out")) {
       val reader = new SavedFolder(dir, Map.empty)
