@@ -15,7 +15,7 @@
     <delta.version>4.1.0</delta.version>
   </properties>
 
-  <!-- No module of ours: these tests know only what ./carpool prints and writes. -->
+  <!-- No module of the product: these tests know only what ./carpool prints and writes. -->
   <dependencies>
     <dependency>
       <groupId>org.duckdb</groupId>
@@ -97,6 +97,12 @@
           <artifactId>*</artifactId>
         </exclusion>
       </exclusions>
+    </dependency>
+    <dependency>
+      <groupId>dev.carpool</groupId>
+      <artifactId>carpool-local-s3</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
     </dependency>
   </dependencies>
 

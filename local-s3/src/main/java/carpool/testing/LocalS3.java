@@ -13,7 +13,9 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * An S3 server (S3Proxy) on the loopback address, with one empty bucket that it keeps in memory.
@@ -25,6 +27,9 @@ public final class LocalS3 implements AutoCloseable {
   /** Runs its arguments until its standard input is closed. */
   private static final String UNTIL_INPUT_ENDS = "\"$@\" & read -r _; kill -9 $!";
 
+  private static final Pattern CLIENT_JARS =
+      Pattern.compile("/(hadoop-aws|software/amazon|httpcomponents|reactivestreams)/");
+
   private final Path folder;
   private final String endpoint;
   private final String bucket;
@@ -35,6 +40,7 @@ public final class LocalS3 implements AutoCloseable {
    */
   public LocalS3(Path folder) throws IOException, InterruptedException {
     this.folder = Files.createDirectories(folder);
+    System.setProperty("aws.disableEc2Metadata", "true");
     int port;
     try (var probe = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
       port = probe.getLocalPort();
@@ -77,6 +83,13 @@ public final class LocalS3 implements AutoCloseable {
     Path conf = Files.createDirectories(folder.resolve("conf"));
     Files.writeString(conf.resolve("core-site.xml"), xml);
     return conf;
+  }
+
+  /** The jars of Hadoop's client that Spark lacks, as a value for {@code CARPOOL_CLASSPATH}. */
+  public static String clientClassPath() {
+    return Stream.of(System.getProperty("java.class.path").split(":"))
+        .filter(CLIENT_JARS.asPredicate())
+        .collect(Collectors.joining(":"));
   }
 
   @Override

@@ -25,7 +25,8 @@ public enum Variable {
           + " Default: a quarter of its memory, or an eighth from 15 GiB up."),
   CARPOOL_APPLICATION_OPTS("JVM flags for the process of each PySpark or jar job."),
   CARPOOL_CLIENT_OPTS("JVM flags for what a command starts, such as `load` and `reference`."),
-  CARPOOL_CLASSPATH("More jars for `load` and `get`, for another Hadoop file system."),
+  CARPOOL_CLASSPATH(
+      "More jars, such as `/opt/s3a/*`. On a client they are for `load` and `get`. On the nodes they are for programs, and must be the same on each."),
   HADOOP_CONF_DIR(
       "The folder with `core-site.xml` and `hdfs-site.xml`, for `load`, `get` and programs."),
   PYSPARK_PYTHON("The interpreter of PySpark jobs, unless `--python` is given."),

@@ -9,6 +9,7 @@ import carpool.system.harness.TestPool;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Path;
+import org.apache.hadoop.fs.permission.AclEntry;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -93,11 +94,19 @@ class TablesTest {
     pool.get("week").assertIdenticalTo(output);
     pool.oracle().assertAnswers(pool.get("none"), none);
 
-    // Another job's output replaces the first as a whole, and no draft is left.
+    // Another job's output replaces the first as a whole, as privately, and no draft is left.
+    var fetched = new org.apache.hadoop.fs.Path("/out/week");
+    hdfs.files().setOwner(fetched, null, "billing");
+    hdfs.files()
+        .setAcl(
+            fetched, AclEntry.parseAclSpec("user::rwx,user:ann:r-x,group::---,other::---", true));
+    var rights = hdfs.files().getAclStatus(fetched);
     pool.carpool("get", "recent", "hdfs://" + hdfs.address() + "/out/week").succeeds();
     pool.oracle().assertAnswers(hdfs.parts("/out/week", pool.folder().resolve("recent")), recent);
     assertThat(hdfs.names("/out")).containsExactly("week");
     assertThat(hdfs.names("/out/week")).contains("_SUCCESS");
+    assertThat(hdfs.files().getAclStatus(fetched)).isEqualTo(rights);
+    assertThat(hdfs.files().getFileStatus(fetched).getPermission()).hasToString("rwxr-x---");
 
     pool.carpool("get", "week", "hdfs://lake/logs/scans").failsSaying("day=", "would be lost");
     assertThat(hdfs.names("/logs/scans")).hasSize(28);

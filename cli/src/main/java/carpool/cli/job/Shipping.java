@@ -135,7 +135,11 @@ public final class Shipping implements Closeable {
 
   private StoredFile store(String name, Path file) throws IOException {
     if (Files.size(file) > MOST_FILE_BYTES) {
-      throw new UserError(file + " is too large to ship with a job. Load it as a table.");
+      String advice =
+          name.endsWith(".jar")
+              ? "Put it in a folder on every node, and start the nodes with CARPOOL_CLASSPATH='FOLDER/*'."
+              : "Load it as a table.";
+      throw new UserError(file + " is too large to ship with a job. " + advice);
     }
     byte[] bytes = Files.readAllBytes(file);
     Digest digest = Digest.of(bytes);

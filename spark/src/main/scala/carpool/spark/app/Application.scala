@@ -12,7 +12,7 @@ import carpool.pool.{ApplicationSpec, Job, Json, LocalMetastore, Pool, StoredFil
 import carpool.spark.lake.CatalogChoice
 import carpool.spark.plan.TodaysDate
 import carpool.spark.programs.{LocalSaves, ProgramSettings}
-import carpool.spark.shipped.{Launch, Request, Workspace}
+import carpool.spark.shipped.{Launch, NodeJars, Request, Workspace}
 import carpool.spark.stream.ShippedFiles
 import carpool.spark.task.BlockSource
 import org.apache.spark.carpool.AddedFiles
@@ -29,6 +29,7 @@ private final class Application {
   val workspace =
     new Workspace(
       ShippedFiles(job.files.asScala.toSeq, download),
+      NodeJars.ofThisNode(),
       added = Map.empty,
       settings = Nil,
       spec.python,

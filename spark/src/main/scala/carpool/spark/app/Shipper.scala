@@ -149,6 +149,8 @@ private final class Shipper(host: HostLine, job: Job, standIns: () => RDD[_] => 
     id.putLong(InputMetrics.Bytes.toLong) // Each map output begins its memo with that many.
     earlier.foreach(stage => id.putDigest(stage.id))
     job.files.forEach(file => id.putString(file.name).putDigest(file.digest))
+    val nodeJars = Application.current.workspace.nodeJars
+    nodeJars.jars.foreach(jar => id.putString(jar.name).putDigest(jar.digest))
     added.foreach { case (name, value) => value.digests.foreach(id.putString(name).putDigest) }
     if (holdsFunctions || pack.holdsUserCode) {
       for ((key, value) <- contextSettings if !ProgramSettings.Labels(key))
@@ -194,6 +196,7 @@ private final class Shipper(host: HostLine, job: Job, standIns: () => RDD[_] => 
       pack.broadcasts.map(hand),
       pack.accumulators,
       added.toMap,
+      nodeJars,
       contextSettings,
       bound.rows.context.applicationId,
       properties.labels,

@@ -10,6 +10,7 @@ import carpool.pool._
 import carpool.pool.JobRecord.State
 import carpool.pool.jobs.ProgramState
 import carpool.spark.programs.{StagingFolder, TryLease, WriteRecorder}
+import carpool.spark.shipped.JobFileSystems
 import org.apache.hadoop.fs.Path
 import org.apache.spark.internal.Logging
 
@@ -72,10 +73,17 @@ private final class ProgramTries(cluster: HostContext) extends Logging {
       .getOrElse(Nil)
       .map(new Path(_))
       .filter(_.getName.startsWith(WriteRecorder.stagingPrefixOf(tryId)))
+    val fileSystems = new JobFileSystems(
+      job,
+      cluster.session.sparkContext.hadoopConfiguration,
+      (file, copy) => cluster.store.download(new Whereabouts(cluster).of(file), copy)
+    )
     def undo(): Unit = for (folder <- folders) {
-      val settings = cluster.session.sparkContext.hadoopConfiguration
-      try StagingFolder.revoke(folder.getFileSystem(settings), folder)
-      catch { case NonFatal(e) => logWarning(s"job=${job.name} could not clear $folder: $e") }
+      try fileSystems.using(folder)(StagingFolder.revoke(_, folder))
+      catch {
+        case e @ (NonFatal(_) | _: LinkageError) =>
+          logWarning(s"job=${job.name} could not clear $folder: $e")
+      }
     }
     if (folders.nonEmpty) Threads.start("undo-saves", () => undo()).join(ProgramTries.UndoMillis)
   }

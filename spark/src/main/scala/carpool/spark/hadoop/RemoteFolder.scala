@@ -28,8 +28,12 @@ import carpool.spark.programs.{StagingFolder, WriteRecorder}
  * @param names of the files to come, relative to the folder
  * @param patience for how long another commit to the folder may show no sign of life
  */
-private final class RemoteFolder(folder: Path, names: Seq[String], conf: Configuration, patience: FiniteDuration = StagingFolder.Patience)
-    extends AutoCloseable {
+private final class RemoteFolder(
+    folder: Path,
+    names: Seq[String],
+    conf: Configuration,
+    patience: FiniteDuration = StagingFolder.Patience
+) extends AutoCloseable {
   import RemoteFolder._
 
   private val files = folder.getFileSystem(conf)

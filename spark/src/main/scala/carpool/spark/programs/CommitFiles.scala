@@ -33,7 +33,8 @@ private final class CommitFiles(fileSystem: FileSystem) {
    */
   def hasAtomicRename(existing: Path): Boolean = fs match {
     case _: RawLocalFileSystem => true
-    case filter: FilterFileSystem => new CommitFiles(filter.getRawFileSystem).hasAtomicRename(existing)
+    case filter: FilterFileSystem =>
+      new CommitFiles(filter.getRawFileSystem).hasAtomicRename(existing)
     case mounts: ViewFileSystem => AtomicSchemes(mounts.resolvePath(existing).toUri.getScheme)
     case _ => AtomicSchemes(fs.getUri.getScheme)
   }

@@ -28,7 +28,8 @@ private final class CommitPlan(
     markerMoves: Seq[Move]
 ) {
   private val base = folder.getParent.getParent
-  private val (oldMarkers, dataMoves) = moves.partition(it => !it.isAddition && isMarker(it.visible))
+  private val (oldMarkers, dataMoves) =
+    moves.partition(it => !it.isAddition && isMarker(it.visible))
   private lazy val isAtomic = files.hasAtomicRename(base)
 
   /** Without atomic renames, this file records that the commit is being undone and must not go on. */

@@ -20,7 +20,8 @@ private final class FileByFileUndo(files: CommitFiles, folder: Path, moves: Seq[
 
   /** Returns false if some old files stay aside, because another tool has written in their place. */
   def run(): Boolean = {
-    for (file <- newFiles -- oldFiles if isUnsettled && !files.isFolder(file)) files.delete(base, file)
+    for (file <- newFiles -- oldFiles if isUnsettled && !files.isFolder(file))
+      files.delete(base, file)
     for (move <- additions if isUnsettled) deleteEmptyFolders(below(base, move.visible))
     removals.map(restore).forall(identity)
   }
@@ -33,7 +34,8 @@ private final class FileByFileUndo(files: CommitFiles, folder: Path, moves: Seq[
     val names =
       if (files.isFolder(held)) files.filesIn(held).toSet
       else Set("").filter(_ => files.exists(held))
-    def isAnotherTools(name: String) = !names(name) && !isMarker(name) && !oldFiles(below(visible, name))
+    def isAnotherTools(name: String) =
+      !names(name) && !isMarker(name) && !oldFiles(below(visible, name))
     val canRestore = names.isEmpty || !files.filesIn(visible).exists(isAnotherTools)
     if (canRestore) {
       for (name <- names if isUnsettled) restoreFile(below(held, name), below(visible, name))
@@ -52,7 +54,9 @@ private final class FileByFileUndo(files: CommitFiles, folder: Path, moves: Seq[
 
   /** Deleting a folder's last object leaves a marker, by which a new target would seem to exist. */
   private def deleteEmptyFolders(path: Path): Unit = if (files.isFolder(path)) {
-    for (entry <- files.list(path) if !entry.isFile && !entry.name.startsWith(CommitFiles.HiddenPrefix))
+    for (
+      entry <- files.list(path) if !entry.isFile && !entry.name.startsWith(CommitFiles.HiddenPrefix)
+    )
       deleteEmptyFolders(below(path, entry.name))
     files.deleteIfEmpty(path)
   }

@@ -16,7 +16,9 @@ object SideEffects {
    */
   def rerunsOfAction(callSite: String, hasForeachFunction: Boolean): Reruns = {
     val isForeach = hasForeachFunction || callSite.startsWith("foreach")
-    WriteRecorder.current.filter(it => (isForeach || it.isWithinAWrite) && !isCalledByDeltaLake) match {
+    WriteRecorder.current.filter(it =>
+      (isForeach || it.isWithinAWrite) && !isCalledByDeltaLake
+    ) match {
       case Some(recorder) => if (recorder.isRestartable) Reruns.IF_LOST else Reruns.NEVER
       case None => if (isForeach) Reruns.IF_LOST else Reruns.FREELY
     }

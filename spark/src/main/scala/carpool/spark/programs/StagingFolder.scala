@@ -209,7 +209,9 @@ object StagingFolder {
         if (hasReplacedFiles(files, revoked)) CommitLock.keep(files, revoked, base)
         else files.delete(base, revoked)
       discard()
-      try if (files.hasAtomicRename(base)) files.move(base, folder, revoked) else files.delete(base, folder)
+      try
+        if (files.hasAtomicRename(base)) files.move(base, folder, revoked)
+        else files.delete(base, folder)
       catch { case _: IOException if !files.exists(folder) => () }
       discard()
       for (path <- CommitLock.in(files, base, Nil)) {

@@ -112,7 +112,10 @@ final class ApplicationProcess(job: Job, desk: Desk) {
         s"${spec.main} ran out of its ${heapBytes >> 20} MB of memory. Either it collects too much, or " +
           s"a file that it reads expands to a huge record. If neither is a mistake, raise $HeapKey"
       )
-    else new UserError(s"${spec.main} ended with status $status:\n$words")
+    else {
+      val advice = if (MissingClass.exists(words.contains)) s"\n$JarAdvice" else ""
+      new UserError(s"${spec.main} ended with status $status:\n$words$advice")
+    }
   }
 
   private def serve(): Unit =
@@ -157,6 +160,12 @@ object ApplicationProcess {
   private val HeapKey = "spark.driver.memory"
   private val LogMillis = 3000L
   private val LeastFreeBytes = 1L << 20
+
+  private val MissingClass = Seq("ClassNotFoundException", "NoClassDefFoundError")
+
+  private val JarAdvice =
+    "If a jar is missing, ship it with --jars, or put it in CARPOOL_CLASSPATH on " +
+      s"every node. The program ran on ${sys.props.getOrElse("carpool.site", "this machine")}."
 
   private val TooLarge: String =
     s"one action's accumulators hold over ${Channel.MostBytes >> 20} MB: collect that data instead"

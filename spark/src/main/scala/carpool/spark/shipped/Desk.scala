@@ -167,7 +167,14 @@ final class Desk(
       }
       val files = ShippedFiles(job.files.asScala.toSeq, host.source)
       sc.broadcast(
-        new Workspace(files, added, spec.settings, ApplicationSpec.of(job).python, redactor)
+        new Workspace(
+          files,
+          spec.nodeJars,
+          added,
+          spec.settings,
+          ApplicationSpec.of(job).python,
+          redactor
+        )
       )
     }
     val earlier = spec.earlier.map(number => number -> stages.get(number)).toMap

@@ -142,6 +142,7 @@ final case class StageSpec(
     broadcasts: Seq[Value],
     accumulators: IndexedSeq[Long],
     addedFiles: Map[String, Value],
+    nodeJars: NodeJars,
     settings: Seq[(String, String)],
     context: String,
     labels: Map[String, String],

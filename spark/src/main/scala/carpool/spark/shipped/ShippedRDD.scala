@@ -75,6 +75,7 @@ private final class ShippedRDD(
     val input = split.asInstanceOf[ShippedInput]
     CheckedRowQueues.install()
     SyncOnClose.inTasks
+    cargo.current.nodeJars.locate()
     val unpack = cargo.unpacker(input.sources)
     val (thread, before) = (Thread.currentThread, Thread.currentThread.getContextClassLoader)
     task.addTaskCompletionListener[Unit](_ => thread.setContextClassLoader(before))
@@ -114,6 +115,7 @@ private final class ShippedRDD(
       private def end(): Unit = {
         blamingTheJob(own.complete())
         cargo.current.verify()
+        cargo.current.nodeJars.locate() // One may have been replaced while the task ran.
         memo.foreach(bytes => reported.add(input.index -> bytes))
         // A Python worker's time can't be asked for, but this thread waited that long.
         if (unpack.usesPython) TaskNotes.spentOutside(ShippedRDD.idleNanos - startNanos)

@@ -17,6 +17,7 @@ import carpool.spark.task.BlockSource
  * An application's files, unpacked once by each process that needs them. They are deleted when that
  * process lets go of this object.
  *
+ * @param nodeJars those that each node has already. They come after the shipped ones.
  * @param added by name, those that the program added while it ran. A folder's ends in a slash.
  * @param settings those that its tasks see in place of the pool's
  * @param python the interpreter for its Python functions
@@ -24,6 +25,7 @@ import carpool.spark.task.BlockSource
  */
 final class Workspace(
     files: ShippedFiles,
+    val nodeJars: NodeJars,
     added: Map[String, Seq[BlockSource]],
     settings: Seq[(String, String)],
     val python: String,
@@ -31,7 +33,8 @@ final class Workspace(
 ) extends Serializable {
   @transient private var unpacked: UnpackedFiles = _
   @transient private var damage: DamagedFileException = _
-  @transient private lazy val replacement = new Workspace(files, added, settings, python, redactor)
+  @transient private lazy val replacement =
+    new Workspace(files, nodeJars, added, settings, python, redactor)
 
   @transient lazy val folder: Path = {
     val made = Files.createTempDirectory("application")
@@ -74,7 +77,11 @@ final class Workspace(
   private def latest: Workspace = if (synchronized(damage) == null) this else replacement.latest
 
   @transient lazy val classLoader: ProgramClassLoader =
-    new ProgramClassLoader(searchPath(".jar").map(_.toUri.toURL), getClass.getClassLoader, settings)
+    new ProgramClassLoader(
+      (searchPath(".jar") ++ nodeJars.locate()).map(_.toUri.toURL),
+      getClass.getClassLoader,
+      settings
+    )
 
   def pythonPath: String =
     (searchPath(".zip", ".egg", ".whl") ++ sys.env.get("PYTHONPATH")).mkString(File.pathSeparator)

@@ -73,13 +73,21 @@ class ObjectStoreSaveTest {
     bucket.put(target, before)
     val replaced = save.replaced.map(CommitFiles.below(target, _))
     val staging =
-      new StagingFolder(recorder, bucket.fs, target, replaced, save.isDynamic, patience = Duration.Zero)
+      new StagingFolder(
+        recorder,
+        bucket.fs,
+        target,
+        replaced,
+        save.isDynamic,
+        patience = Duration.Zero
+      )
     bucket.put(staging.output, filesOf(save))
     target -> bucket.isCutOffAfter(changes)(staging.commit(save.files("new").size))
   }
 
   /** Spark writes no marker for a dynamic overwrite. */
-  private def filesOf(save: Save) = save.files("new") ++ Option.unless(save.isDynamic)(Marker -> "new")
+  private def filesOf(save: Save) =
+    save.files("new") ++ Option.unless(save.isDynamic)(Marker -> "new")
 
   private def settle(target: Path): Unit =
     StagingFolder.settleEarlierWrites(recorder, bucket.fs, target, Duration.Zero)

@@ -1,0 +1,80 @@
+package carpool.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import carpool.system.harness.Outcome;
+import carpool.system.harness.TestPool;
+import carpool.testing.LocalS3;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.file.Path;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+
+/** Programs, load and get on S3, with the client's jars in each node's CARPOOL_CLASSPATH. */
+class ObjectStoreTest {
+  private static final Path PROGRAM =
+      Path.of("src/test/resources/programs/object_store.py").toAbsolutePath();
+
+  private TestPool pool;
+  private LocalS3 s3;
+
+  @BeforeAll
+  void start() throws IOException, InterruptedException {
+    pool = new TestPool("object-store");
+    s3 = new LocalS3(pool.folder().resolve("s3").root());
+    pool.export("HADOOP_CONF_DIR", s3.writeHadoopConfDir());
+    pool.export("CARPOOL_CLASSPATH", LocalS3.clientClassPath());
+    pool.export("AWS_EC2_METADATA_DISABLED", true);
+    pool.carpool("up", "--nodes", "3,0,0").succeeds();
+  }
+
+  @AfterAll
+  void stop() throws IOException {
+    s3.close();
+    pool.close();
+  }
+
+  @Test
+  void tasksWriteAndReadWithTheNodesJars() {
+    Outcome run = pool.carpool("run", PROGRAM, "--", "tasks", s3.root() + "/lines");
+
+    assertThat(run.succeeds().out()).isEqualTo("4950 6\n");
+  }
+
+  @Test
+  void aKilledOverwriteIsUndoneBeforeItsJobEnds() {
+    String days = s3.root() + "/days";
+    pool.carpool("run", PROGRAM, "--", "old", days).succeeds();
+
+    pool.carpool("run", PROGRAM, "--", "killed", days).failsSaying("was killed");
+
+    pool.carpool("load", "days", days).succeeds();
+    pool.run(1, pool.job("versions", "SELECT version, count(*) n FROM days GROUP BY 1"));
+    pool.oracle().assertAnswers(pool.get("versions"), "SELECT 'old', 30");
+  }
+
+  @Test
+  void getReplacesAnEarlierOutput() {
+    String out = s3.root() + "/out/ids";
+    for (int rows : new int[] {900, 7}) {
+      pool.run(1, pool.job("ids", "SELECT id FROM range(" + rows + ")"));
+      pool.carpool("get", "ids", out).succeeds();
+    }
+
+    pool.carpool("load", "fetched", out).succeeds();
+    pool.run(1, pool.job("counted", "SELECT count(*) n FROM fetched"));
+    pool.oracle().assertAnswers(pool.get("counted"), "SELECT 7");
+  }
+
+  @Test
+  void aJarThatIsTooLargeToShipIsRefusedWithAdvice() throws IOException {
+    Path bundle = pool.folder().write("bundle.jar", "");
+    try (var sparse = new RandomAccessFile(bundle.toFile(), "rw")) {
+      sparse.setLength(640L << 20);
+    }
+
+    pool.carpool("run", "--jars", bundle, PROGRAM).failsSaying("bundle.jar", "CARPOOL_CLASSPATH");
+  }
+}
