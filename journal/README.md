@@ -82,6 +82,8 @@ mostly taken once, on a busy machine; [BENCHMARKS.md](../BENCHMARKS.md) has the 
 - [ZooKeeper: what it doesn't give, and what we added](zookeeper.md)
 - [A ZooKeeper server restarts while another is down](zookeeper-restart-with-a-server-down.md)
 - [A save to a path that is whole](saving-to-paths.md)
+- [Writes that last, and are repeated only when allowed](lasting-writes.md)
+- [Commits on an object store, where a rename is many copies](object-store-commits.md)
 
 ## Bugs
 
@@ -91,19 +93,19 @@ One page for each bug. [The README](../README.md#known-issues) says how to avoid
 
 - [A cache cannot be read on another node if its constant has a field that is computed on first use](bug-cache-of-a-constant-with-a-lazy-field-is-refused.md)
 - [A cache cannot be read on another node if it refers to a singleton that differs there](bug-cache-that-refers-to-a-lazy-table-or-a-singleton-is-refused.md)
-- [A jar's cache holds copies of its objects, and not the objects themselves](bug-cached-objects-are-copies.md)
 - [A checkpoint does not free the stages before it](bug-checkpoints-do-not-free-earlier-stages.md)
 - [A client that is killed as it exits has its programs repeated by the retry](bug-client-killed-as-it-exits-repeats-its-programs.md)
 - [A program finds that its catalog is called `carpool`, and not `spark_catalog`](bug-default-catalog-is-called-carpool.md)
 - [An INSERT outside the pool commits apart from the rest of its statement](bug-insert-outside-the-pool-commits-by-itself.md)
+- [A CSV file's first line that could be a header or a row can be misjudged](bug-csv-first-line-that-could-be-either-is-misjudged.md)
+- [A table that an earlier release loaded knows little of its files](bug-earlier-tables-know-little-of-their-files.md)
+- [A file in Hadoop's LZ4 or Snappy format that is cut between two blocks loads as a shorter file](bug-hadoop-file-cut-between-blocks-looks-whole.md)
 - [A job that crashes executors can fail a sound job that cannot be kept apart from it](bug-job-that-crashes-executors-fails-its-neighbours.md)
 - [A job that shared a scan maps again when it is run again by itself](bug-job-that-shared-a-scan-maps-again-alone.md)
 - [A large aggregation of objects on a partitioned RDD runs out of memory](bug-large-aggregate-of-objects-on-a-partitioned-rdd-does-not-spill.md)
 - [A notebook's statement with several INSERTs fails if its server's session expires while it runs](bug-notebooks-joint-inserts-fail-if-their-session-ends.md)
 - [A program fails if it changes exactly one byte of its copy of an added file](bug-one-changed-byte-of-an-added-file-passes-for-damage.md)
-- [Other tools can see half of a killed save](bug-other-tools-see-half-of-a-killed-save.md)
 - [A task on a paused node can write after it wakes](bug-paused-task-writes-after-it-wakes.md)
-- [A program sees no metrics of its shuffles, its caches or its plans' operators](bug-program-sees-no-shuffle-or-plan-metrics.md)
 - [A random script or function that runs only once gets no note that P1 cannot apply](bug-random-script-that-runs-once-gets-no-note.md)
 - [A program that is run again after a cancel, or after its own failure, maps again whatever parses a timestamp](bug-rerun-maps-again-whatever-parses-a-timestamp.md)
 - [A restarted program maps again after `rand()` or a sample without a seed](bug-restarted-program-maps-again-with-bad-lines-or-rand.md)
@@ -111,11 +113,19 @@ One page for each bug. [The README](../README.md#known-issues) says how to avoid
 - [Small shuffles send more than 1.5 times their computed load](bug-small-shuffles-exceed-their-load.md)
 - [`carpool reference` fails for a program that has removed the rows which it read](bug-some-programs-have-no-reference.md)
 - [A stuck task that may have side effects is awaited for ever](bug-stuck-task-with-side-effects-is-awaited-for-ever.md)
-- [`TRUNCATE TABLE ... PARTITION` accepts a partition that does not exist](bug-truncate-accepts-a-partition-that-does-not-exist.md)
 - [Nodes that were down refuse the right catalog after a backup has been tried](bug-two-nodes-that-were-down-refuse-the-right-catalog.md)
+
+### Stated limits
+
+- [A jar's cache holds copies of its objects, and not the objects themselves](bug-cached-objects-are-copies.md)
+- [A program finds that its catalog is called `carpool`, and not `spark_catalog`](bug-default-catalog-is-called-carpool.md)
+- [Other tools can see half of a killed save](bug-other-tools-see-half-of-a-killed-save.md)
+- [A program sees no metrics of its shuffles, its caches or its plans' operators](bug-program-sees-no-shuffle-or-plan-metrics.md)
 
 ### Fixed
 
+- [An INSERT outside the pool commits apart from the rest of its statement](bug-insert-outside-the-pool-commits-by-itself.md)
+- [`TRUNCATE TABLE ... PARTITION` accepts a partition that does not exist](bug-truncate-accepts-a-partition-that-does-not-exist.md)
 - [After `--accept-catalog`, a table could not be read although all its chunks were on the nodes](bug-accepted-catalog-cannot-find-chunks-that-have-moved.md)
 - [An `add` that waited for a large machine failed the programs of a healthy pod](bug-add-that-waits-for-a-large-machine-fails-programs.md)
 - [A file from `addFile` was not verified on the program's own node](bug-added-file-is-not-verified.md)

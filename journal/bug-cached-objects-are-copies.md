@@ -1,4 +1,4 @@
-# Open: A jar's cache holds copies of its objects, and not the objects themselves
+# Limit: A jar's cache holds copies of its objects, and not the objects themselves
 
 **How it shows.** A task changes a cached object in place, or the function that made it goes on changing it. Later actions see the object as it was when the function gave it. And an object that records share with the rest of the program, other than a [constant](../docs/python.md#caching), comes back as a copy, so `==` with the original is false. That is so for a member of a static array that has a null, of a static `HashMap` or of a broadcast's value, and for a singleton in a field that is not final. Stock Spark keeps the very objects, as long as their partition stays in memory and is read on the same executor.
 
@@ -21,4 +21,4 @@ Neither made `==` true for a member of a static `HashMap`.
 
 **For users.** Make new objects with `map` instead of changing cached ones, and compare with `equals`.
 
-**Test.** `known-bugs/run cached-objects-are-copies` is expected to fail.
+**Outcome.** This is a stated limit in [the guide](../docs/python.md).

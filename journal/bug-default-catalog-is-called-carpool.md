@@ -1,4 +1,4 @@
-# Open: A program finds that its catalog is called `carpool`, and not `spark_catalog`
+# Limit: A program finds that its catalog is called `carpool`, and not `spark_catalog`
 
 **How it shows.** `current_catalog()`, `spark.catalog.currentCatalog()` and the `catalog` of a listed table give `carpool`. Either name finds the tables, so only a program that prints, saves or compares the name can tell.
 
@@ -10,4 +10,4 @@
 
 **For users.** Do not compare the catalog's name with Spark's.
 
-**Test.** `known-bugs/run default-catalog-is-called-carpool` is expected to fail.
+**Outcome.** This is a stated limit in [the guide](../docs/python.md).

@@ -1,4 +1,4 @@
-# Open: an INSERT outside the pool commits apart from the rest of its statement
+# Fixed: an INSERT outside the pool commits apart from the rest of its statement
 
 **How it shows.** A statement inserts into one of the pool's tables, overwrites a directory, and then fails in an INSERT to another directory, or in an overwrite of a table. The directory stays, and so do the table's rows. Running the statement again adds them twice.
 The same happens if a sink such as JDBC fails after an INSERT into a table. The job's error lists the writes that were made, and a plain rerun is refused.
@@ -18,4 +18,4 @@ Two paths likewise share no commit: the renames of one can fail, or be cut off, 
 An overwrite of a table cannot be moved before the path as the appends are, because it may remove the rows that the path is to keep, and they would be lost if the renames failed.
 Keeping every path's files staged until the statement's last query has run would mend the script's case, though not a crash, a failed rename or a sink. That was not tried: Spark's command expects its files to be in place when it returns, and then updates its catalog and caches.
 
-**Script.** `known-bugs/insert-outside-the-pool-commits-by-itself`.
+**Outcome.** The statement is now refused: see [the rule for writes](lasting-writes.md).

@@ -1,4 +1,4 @@
-# Open: other tools can see half of a killed save
+# Limit: other tools can see half of a killed save
 
 **How it shows.** A save that adds to several partitions is killed in its commit. Until it is undone, another tool finds the new files in only some of them.
 
@@ -13,4 +13,4 @@
 the machine can stop between any two changes. Building a whole new folder and swapping it in needs hard links and an atomic exchange, which HDFS lacks, and would lose what another tool wrote meanwhile.
 With two plain renames the folder is missing in between, which a reader also takes for an answer. Only a table format with a log, such as Delta Lake or the pool's own tables, closes the window.
 
-**Script.** `known-bugs/other-tools-see-half-of-a-killed-save`.
+**Outcome.** This is a stated limit in [the guide](../docs/python.md).

@@ -1,4 +1,4 @@
-# Open: A program sees no metrics of its shuffles, its caches or its plans' operators
+# Limit: A program sees no metrics of its shuffles, its caches or its plans' operators
 
 **How it shows.** A task's `shuffleWriteMetrics` and `shuffleReadMetrics` are 0, `getRDDStorageInfo` is empty, and a query's `executedPlan` has no operators with metrics. The rows are not affected.
 
@@ -10,4 +10,4 @@
 
 **For users.** Count with `observe()` or an accumulator, and see `carpool report --stages`.
 
-**Test.** `known-bugs/run program-sees-no-shuffle-or-plan-metrics` is expected to fail.
+**Outcome.** This is a stated limit in [the guide](../docs/python.md).

@@ -1,4 +1,4 @@
-# Open: `TRUNCATE TABLE ... PARTITION` accepts a partition that does not exist
+# Fixed: `TRUNCATE TABLE ... PARTITION` accepts a partition that does not exist
 
 **How it shows.** Spark fails with `PARTITIONS_NOT_FOUND`. Carpool accepts the statement, and removes no rows.
 
@@ -8,4 +8,4 @@
 
 **State.** Open, and no fix has been built. Refusing a partition without rows would also refuse a second `TRUNCATE` of one that was emptied, which Spark accepts. A fix has to record empty partitions in the catalog.
 
-**Test.** `known-bugs/run truncate-accepts-a-partition-that-does-not-exist` is expected to fail.
+**Outcome.** The statement is now refused: see [the rule for writes](lasting-writes.md).

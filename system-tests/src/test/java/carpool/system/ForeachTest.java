@@ -48,8 +48,10 @@ class ForeachTest {
   void aJarDoesNotSendItAgain() {
     Path jar = Jars.build(PROGRAMS.resolve("Mailer.java"), pool.folder());
 
-    pool.carpool("run", jar, "--", path("outbox")).failsSaying("was not run again");
+    Outcome run = pool.carpool("run", jar, "--", path("outbox"));
 
+    assertThat(run.status()).isOne();
+    assertThat(run.err()).contains("was not run again");
     assertThat(path("outbox")).hasContent("mail");
   }
 

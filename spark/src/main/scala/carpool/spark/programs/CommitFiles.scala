@@ -66,7 +66,7 @@ private final class CommitFiles(fileSystem: FileSystem) {
 
   /** The files below a folder, relative to it, without those in Carpool's hidden folders. */
   def filesIn(folder: Path): Iterator[String] =
-    list(folder).iterator.filterNot(_.name.startsWith(HiddenPrefix)).flatMap { entry =>
+    list(folder).iterator.filterNot(_.isHiddenFolder).flatMap { entry =>
       if (entry.isFile) Iterator(entry.name)
       else filesIn(below(folder, entry.name)).map(name => s"${entry.name}/$name")
     }
@@ -165,7 +165,9 @@ private object CommitFiles {
   private val AtomicSchemes = Set("file", "hdfs", "webhdfs", "swebhdfs")
   private val StickyBit = 1 << 9
 
-  final case class Entry(name: String, isFile: Boolean)
+  final case class Entry(name: String, isFile: Boolean) {
+    def isHiddenFolder: Boolean = !isFile && name.startsWith(HiddenPrefix)
+  }
 
   /** Unlike Hadoop's constructor, it does not take a colon for the end of a URI's scheme. */
   def below(folder: Path, relative: String): Path =

@@ -103,11 +103,13 @@ private final class CommitPlan(
       throw new IOException(s"another process has undone the commit in $folder")
     }
 
-  /** A marker that someone else has put there stays. */
+  /** A marker that someone else has put there stays. Whoever takes the commit over does the rest. */
   private def placeMarkers(markers: Seq[Move]): Unit = {
-    for (move <- markers if files.exists(held(move))) {
-      if (!files.exists(visible(move)) && files.exists(visible(move).getParent))
-        rename(held(move), visible(move))
+    def isPending(move: Move) = files.exists(held(move)) && !files.exists(visible(move)) &&
+      files.exists(visible(move).getParent)
+    for (move <- markers if isPending(move)) {
+      try rename(held(move), visible(move))
+      catch { case _: IOException if !isPending(move) => () }
     }
     markers.map(visible(_).getParent).distinct.foreach(files.syncFolder)
   }

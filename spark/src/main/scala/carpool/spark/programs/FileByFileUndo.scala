@@ -54,9 +54,7 @@ private final class FileByFileUndo(files: CommitFiles, folder: Path, moves: Seq[
 
   /** Deleting a folder's last object leaves a marker, by which a new target would seem to exist. */
   private def deleteEmptyFolders(path: Path): Unit = if (files.isFolder(path)) {
-    for (
-      entry <- files.list(path) if !entry.isFile && !entry.name.startsWith(CommitFiles.HiddenPrefix)
-    )
+    for (entry <- files.list(path) if !entry.isFile && !entry.isHiddenFolder)
       deleteEmptyFolders(below(path, entry.name))
     files.deleteIfEmpty(path)
   }

@@ -32,16 +32,29 @@ class ObjectStoreSaveTest {
   @Test def anUndoneSaveToANewPathLeavesNoFolder(): Unit = cutOffAtEveryChange(Append, Map.empty)
 
   @Test def theUndoMayBeCutOffToo(): Unit = {
-    def isHalfAdded(target: Path) = bucket.contents(target).values.toSeq == Seq("new")
-    val at = (0 to 200).find(at => isHalfAdded(cutOff(Overwrite, Marked, at)._1)).get
     val trials = Iterator.from(0).takeWhile { changes =>
-      val (target, _) = cutOff(Overwrite, Marked, at)
+      val (target, _) = cutOff(Overwrite, Marked, halfway)
       val wasCutOff = bucket.isCutOffAfter(changes)(settle(target))
       assertRecovers(target, Set(Marked), s"undo cut off after $changes changes")
       wasCutOff
     }
     assertTrue(trials.size > 5)
   }
+
+  @Test def oldFilesStayAsideIfAnotherToolHasWrittenInTheirPlace(): Unit = {
+    val (target, _) = cutOff(Overwrite, Marked, halfway)
+    val mended = Map("day=1/part-mended" -> "mended")
+    bucket.put(target, mended)
+    settle(target)
+    assertEquals(mended, bucket.contents(target))
+    val kept = bucket.contents(target.getParent).keys.filter(_.startsWith(".carpool-kept"))
+    assertEquals(Old.size, kept.count(_.endsWith("part-old")))
+  }
+
+  /** After so many changes, an overwrite's target has one of the new files and none of the old. */
+  private lazy val halfway: Int = (0 to 200).find { changes =>
+    bucket.contents(cutOff(Overwrite, Marked, changes)._1).values.toSeq == Seq("new")
+  }.get
 
   private def cutOffAtEveryChange(save: Save, before: Tree): Unit = {
     val after = save.after(before, "new").get ++ filesOf(save)
