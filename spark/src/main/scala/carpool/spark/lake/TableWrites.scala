@@ -20,7 +20,7 @@ object TableWrites {
       StagedCommitProtocol.putInForce(SQLConf.get)
       write match {
         case files: InsertIntoHadoopFsRelationCommand =>
-          StagedCommitProtocol.withIntent(files, hasOutput = false)
+          StagedCommitProtocol.withIntent(files)
         case withHiveSerDe => withHiveSerDe
       }
   }
