@@ -2,7 +2,7 @@
 
 **The rule:** a count, offset or size that grows with the data is a `long`. An `int` is allowed only where a constant bounds it, or where overflow fails the job with an error.
 
-At [Larkspur's size](full-size-projection.md) one customer has 139 billion scans, and one hub 132 billion. An `int` ends at 2.1 billion.
+At [Larkspur's size](../docs/larkspur.md) one customer has 139 billion scans, and one hub 132 billion. An `int` ends at 2.1 billion.
 
 ## The window operator lost rows
 
