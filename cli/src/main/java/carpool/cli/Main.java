@@ -61,6 +61,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       DrainCommand.class,
       ReplaceCommand.class,
       RacksCommand.class,
+      DisksCommand.class,
       InitCommand.class,
       RotateSecretCommand.class,
       DoctorCommand.class,

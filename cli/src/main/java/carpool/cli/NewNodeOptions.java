@@ -1,6 +1,7 @@
 package carpool.cli;
 
 import carpool.cli.setup.NewNode;
+import java.util.List;
 import picocli.CommandLine.Option;
 
 /** How {@code add} and {@code replace} describe a node. */
@@ -54,8 +55,15 @@ final class NewNodeOptions {
       description = "Its folder. Default: nodes/NAME in the pool's.")
   private String dir;
 
+  @Option(
+      names = "--data-dir",
+      paramLabel = "DIR",
+      description =
+          "A folder to spread its data over. Give one for each disk. Default: its class's.")
+  private List<String> dataDirs;
+
   NewNode named(String name, Integer podOrNull) {
     return new NewNode(
-        name, nodeClass, cores, memory, disk, address, port, host, rack, dir, podOrNull);
+        name, nodeClass, cores, memory, disk, address, port, host, rack, dir, dataDirs, podOrNull);
   }
 }

@@ -239,6 +239,15 @@ final class UpCommand extends PoolCommand {
               + local.dir()
               + " has other nodes or pods. Restart it with `carpool up` alone, or name a new folder with --dir.");
     }
+    if (local.exists() && poolFile != null) {
+      Optional<String> node =
+          request.orElseThrow().nodeWithOtherDataDirs(local.spec(), local.dir());
+      if (node.isPresent()) {
+        throw new UserError(
+            "node %1$s has other data folders than the file lists. Start the pool with `carpool up` alone, and change them with `carpool disks %1$s --add DIR`."
+                .formatted(node.get()));
+      }
+    }
     if (local.exists()
         && (poolFile != null || racks != null)
         && !request.orElseThrow().racksFor(local.spec()).equals(local.spec().racksByNode())) {

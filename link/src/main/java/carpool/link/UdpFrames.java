@@ -60,7 +60,9 @@ public final class UdpFrames implements Frames, Closeable {
             nodes,
             sockets::send);
     maxPayloadBytes = network.maxPayloadBytes();
-    completions = new BatchingExecutor(sockets.loop()::inEventLoop, Threads.COMPLETIONS);
+    // Senders read their next frames from disk on these threads, and a disk may hang.
+    completions =
+        new BatchingExecutor(sockets.loop()::inEventLoop, Threads.pool("frame-completion", 8));
     outbox =
         new Outbox(maxPayloadBytes, () -> sockets.loop().execute(this::sendBurst), completions);
     long session = new SecureRandom().nextLong();

@@ -1,11 +1,10 @@
 package carpool.node;
 
 import carpool.link.Digest;
-import carpool.link.MalformedException;
 import carpool.link.RefusedException;
+import carpool.pool.DataFolder;
 import carpool.pool.DurableFiles;
 import carpool.shuffle.protocol.DiskBudget;
-import carpool.shuffle.worker.Folders;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
@@ -17,6 +16,7 @@ import java.nio.file.StandardCopyOption;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.regex.Pattern;
 import org.slf4j.Logger;
@@ -30,7 +30,7 @@ import org.slf4j.LoggerFactory;
  * a blob (an install or a confirmation) gives it a new version, so {@link #delete} cannot remove a
  * blob that somebody was promised after the collector last looked.
  */
-final class BlobStore {
+final class BlobStore implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(BlobStore.class);
 
   /** No separators, and no leading dot: that rules out "..", and the store's own drafts. */
@@ -52,34 +52,35 @@ final class BlobStore {
    */
   record Blob(Digest digest, long bytes, long version, Claimant claimant, boolean damaged) {}
 
-  private final Path folder;
-  private final Path scratch;
+  private final BlobFiles files;
   private final DiskBudget budget;
-  private final long device;
   private final AtomicLong counter = new AtomicLong();
   private final Map<Digest, Blob> blobs = new HashMap<>();
   private final ScratchDigests scratchDigests = new ScratchDigests();
   private long damagesFound;
   private long claims;
 
-  /** Sweeps {@code scratch}, and reserves the space of what is in {@code folder}. */
-  BlobStore(Path folder, Path scratch, DiskBudget budget) throws IOException {
-    this.folder = folder;
-    this.scratch = scratch;
+  /** Deletes unfinished files, and reserves the space of the blobs that the folders have. */
+  BlobStore(List<DataFolder> folders, DiskBudget budget) throws IOException {
     this.budget = budget;
-    DurableFiles.createFolder(folder);
-    device = (Long) Files.getAttribute(folder, "unix:dev");
-    Folders.empty(scratch);
-    for (Path file : Folders.list(folder)) {
-      try {
-        Digest digest = Digest.parse(file.getFileName().toString());
-        long bytes = Files.size(file);
-        budget.reserve(bytes);
-        blobs.put(digest, new Blob(digest, bytes, 0, Claimant.UNKNOWN, false));
-      } catch (MalformedException e) {
-        LOG.warn("{} is not a blob, and is left alone", file);
-      }
-    }
+    files = new BlobFiles(folders);
+    files
+        .scan()
+        .forEach(
+            (digest, bytes) -> {
+              budget.reserve(bytes);
+              blobs.put(digest, new Blob(digest, bytes, 0, Claimant.UNKNOWN, false));
+            });
+  }
+
+  List<DataFolder> folders() {
+    return files.folders();
+  }
+
+  /** Afterwards no blob is installed or deleted. Never waits for a disk. */
+  @Override
+  public void close() {
+    files.close();
   }
 
   static boolean isScratchName(String name) {
@@ -87,7 +88,7 @@ final class BlobStore {
   }
 
   Volume volume() {
-    return new Volume(device, folder.toFile().getUsableSpace());
+    return files.volume();
   }
 
   synchronized List<Blob> list() {
@@ -148,7 +149,12 @@ final class BlobStore {
       if (before == null) {
         return false;
       }
-      boolean intact = matches(file(digest), digest);
+      List<Path> copies = files.files(digest);
+      Optional<Path> good = copies.stream().filter(file -> matches(file, digest)).findFirst();
+      boolean intact = good.isPresent();
+      if (intact && copies.size() > 1) {
+        keepOnly(digest, good.get());
+      }
       synchronized (this) {
         Blob now = blobs.get(digest);
         if (now != null && (intact || now.version() == before.version())) {
@@ -164,6 +170,22 @@ final class BlobStore {
     }
   }
 
+  private void keepOnly(Digest digest, Path intact) {
+    try {
+      sync(intact);
+      synchronized (this) {
+        files.keepOnly(digest, intact);
+      }
+    } catch (IOException e) {
+      LOG.warn("cannot delete a second file of blob {}: {}", digest, e.toString());
+    }
+  }
+
+  private static void sync(Path blob) throws IOException {
+    DurableFiles.sync(blob);
+    DurableFiles.sync(blob.getParent());
+  }
+
   /** Claims the blob. True if it is here, intact and durable. */
   boolean confirm(Digest digest, Claimant claimant) throws IOException {
     synchronized (this) {
@@ -177,20 +199,19 @@ final class BlobStore {
       return false;
     }
     // Whoever installed it may have died, or may still be busy, before the folder's sync.
-    DurableFiles.sync(file(digest));
-    syncNames();
+    sync(file(digest));
     return true;
   }
 
   void syncNames() throws IOException {
-    DurableFiles.sync(folder);
+    files.syncNames();
   }
 
   private Path scratchFile(String name) {
     if (!isScratchName(name)) {
       throw new RefusedException(StoreClient.BAD_REQUEST, "not the name of a scratch file");
     }
-    return scratch.resolve(name);
+    return files.staged(name);
   }
 
   /** See {@link StoreClient#hashSoFar}. */
@@ -213,7 +234,7 @@ final class BlobStore {
       if (!written) {
         throw new RefusedException(StoreClient.ABSENT, "there is no scratch file " + scratchName);
       }
-      try (Draft draft = draft(digest, bytes)) {
+      try (Draft draft = draft(digest, bytes, files.newDraftIn(source.getParent()))) {
         ScratchDigests.Progress hashed = scratchDigests.take(source);
         Files.move(source, draft.path(), StandardCopyOption.ATOMIC_MOVE);
         if (Files.size(draft.path()) != bytes || !hashed.matches(draft.path(), digest)) {
@@ -235,6 +256,10 @@ final class BlobStore {
    * @throws RefusedException {@link DiskBudget#FULL}
    */
   Draft draft(Digest digest, long bytes) throws IOException {
+    return draft(digest, bytes, files.newDraft(bytes));
+  }
+
+  private Draft draft(Digest digest, long bytes, Path path) throws IOException {
     try {
       budget.reserve(bytes);
     } catch (RefusedException full) {
@@ -245,7 +270,7 @@ final class BlobStore {
       }
       budget.reserve(bytes);
     }
-    return new Draft(digest, bytes);
+    return new Draft(digest, bytes, path);
   }
 
   /** Removes the blob, unless it has been claimed since the caller saw it. */
@@ -254,7 +279,7 @@ final class BlobStore {
     if (now == null || now.version() != seen.version()) {
       return false;
     }
-    Files.deleteIfExists(file(seen.digest()));
+    files.delete(seen.digest());
     blobs.remove(seen.digest());
     budget.release(now.bytes());
     return true;
@@ -262,11 +287,12 @@ final class BlobStore {
 
   /** A blob on its way in. Closing it gives up whatever was not installed. Not thread-safe. */
   final class Draft implements Closeable {
-    private final Path path = scratch.resolve(".draft-" + counter.incrementAndGet());
+    private final Path path;
     private final Digest digest;
     private long reservedBytes;
 
-    private Draft(Digest digest, long bytes) {
+    private Draft(Digest digest, long bytes, Path path) {
+      this.path = path;
       this.digest = digest;
       this.reservedBytes = bytes;
     }
@@ -284,10 +310,9 @@ final class BlobStore {
 
     /** As {@link #install}, but nobody may be told of the blob before {@link #syncNames}. */
     void name(Claimant claimant) throws IOException {
-      DurableFiles.sync(path);
-      DurableFiles.createFolder(folder);
+      files.prepare(path);
       synchronized (BlobStore.this) {
-        Files.move(path, file(digest), StandardCopyOption.ATOMIC_MOVE);
+        files.install(path, digest);
         Blob replaced = claim(digest, reservedBytes, claimant, false);
         reservedBytes = replaced == null ? 0 : replaced.bytes();
       }
@@ -318,7 +343,7 @@ final class BlobStore {
   }
 
   private Path file(Digest digest) {
-    return folder.resolve(digest.hex());
+    return files.file(digest);
   }
 
   private static boolean matches(Path file, Digest digest) {

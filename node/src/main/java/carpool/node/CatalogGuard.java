@@ -37,9 +37,9 @@ final class CatalogGuard {
   private final Path poolDir;
   private final NodeSpec self;
   private final NodeFolder folder;
-  private final BlobStore store;
   private final Set<Digest> blobsAtStart;
   private final Set<Digest> unknownBlobs = new HashSet<>();
+  private volatile BlobStore store;
   private Label label;
   private long stampedClaims;
   private int heldFilesHash;
@@ -79,6 +79,11 @@ final class CatalogGuard {
       save(folder, label);
     }
     return label;
+  }
+
+  /** The node has opened its store again, with other folders. */
+  void follow(BlobStore reopened) {
+    store = reopened;
   }
 
   /**
@@ -186,7 +191,7 @@ final class CatalogGuard {
       return;
     }
     if (pool.identity().isBlank()) {
-      throw new WrongCatalogException("is empty, though " + self.blobs() + " has files");
+      throw new WrongCatalogException("is empty, though " + blobFolders() + " has files");
     }
     unknownBlobs.addAll(blobsAtStart);
     writeUnknownBlobs();
@@ -194,7 +199,7 @@ final class CatalogGuard {
         "the catalog lists none of the {} files in {} on this node. They may be another pool's, and"
             + " are kept until you delete {} and restart the node",
         blobsAtStart.size(),
-        self.blobs(),
+        blobFolders(),
         folder.unknownBlobsFile());
   }
 
@@ -205,10 +210,17 @@ final class CatalogGuard {
 
   private void readUnknownBlobs() throws IOException {
     if (Files.exists(folder.unknownBlobsFile())) {
-      Set<String> listed =
-          Set.copyOf(Files.readAllLines(folder.unknownBlobsFile(), StandardCharsets.ISO_8859_1));
-      blobsAtStart.stream().filter(it -> listed.contains(it.hex())).forEach(unknownBlobs::add);
+      Files.readAllLines(folder.unknownBlobsFile(), StandardCharsets.ISO_8859_1).stream()
+          .filter(line -> line.matches("[0-9a-f]{32}"))
+          .map(Digest::parse)
+          .forEach(unknownBlobs::add);
     }
+  }
+
+  private String blobFolders() {
+    return store.folders().stream()
+        .map(it -> it.blobs().toString())
+        .collect(Collectors.joining(", "));
   }
 
   private boolean raise(Pool pool, boolean mustMatchLabel) {
@@ -230,7 +242,7 @@ final class CatalogGuard {
       throw new WrongCatalogException(
           (found.catalog() == null ? "is empty, or older than" : "is not")
               + " the one that lists the files in "
-              + self.blobs());
+              + blobFolders());
     }
     if (found.count() < label.stamp()) {
       throw new WrongCatalogException(

@@ -68,7 +68,8 @@ public final class Daemon {
     resources.add(DiskWatchdog.of(Path.of(self.dir())));
     resources.add(new Chore("shrink", HeapShrinker.LOOK_MILLIS, new HeapShrinker()::shrinkIfIdle));
     Pool pool = node.join();
-    resources.add(Supervision.ofNode(pool, self, node.candidacy(), poolDir, jvm));
+    resources.add(
+        Supervision.ofNode(pool, self, node.candidacy(), node::executorFiles, poolDir, jvm));
     LoggerFactory.getLogger(Daemon.class).info("up, on {}", self.socketAddress());
     // A node that takes a keeper's place takes its dashboard too.
     AtomicBoolean served = new AtomicBoolean();
@@ -76,7 +77,7 @@ public final class Daemon {
         pool.lineup()
             .follow(
                 latest -> {
-                  if (Sites.of(latest).contains(self) && !served.getAndSet(true)) {
+                  if (Sites.of(latest).contains(latest.node(id)) && !served.getAndSet(true)) {
                     serveDashboard(pool, self, resources);
                   }
                 }));

@@ -102,7 +102,7 @@ final class Disk implements DiskBudget {
   }
 
   /** A file that vanishes meanwhile counts as nothing. */
-  private static long bytesIn(File file) {
+  static long bytesIn(File file) {
     File[] entries = file.listFiles();
     return entries == null ? file.length() : Arrays.stream(entries).mapToLong(Disk::bytesIn).sum();
   }
@@ -126,11 +126,16 @@ final class Disk implements DiskBudget {
     return Math.min(capacityBytes - usedBytes - unreservedBytes, onFileSystem);
   }
 
+  static boolean isOutOfSpace(IOException failure) {
+    String reason = String.valueOf(failure.getMessage());
+    return reason.contains("No space left") || reason.contains("quota");
+  }
+
   /** What to tell a caller about a failed read or write. */
   RefusedException refusal(IOException failure) {
     // Java gives no errno, and the text may be translated: so the free space is asked too.
     String reason = String.valueOf(failure.getMessage());
-    return reason.contains("No space left") || reason.contains("quota") || freeBytes() == 0
+    return isOutOfSpace(failure) || freeBytes() == 0
         ? new RefusedException(FULL, "the disk of " + nodeName + " is full: " + reason)
         : new RefusedException(
             StoreClient.DISK_ERROR, "the disk of " + nodeName + " failed: " + failure);

@@ -7,11 +7,13 @@ import java.nio.file.StandardOpenOption;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /**
- * Turns a disk that hangs into a crash. A daemon stuck on its disk would go on answering signs of
- * life, so the others would wait for it; of one that has ended they know what to do.
+ * Turns a hang of the disk with the node's own folder, where its logs are, into a crash. A daemon
+ * stuck on its disk would go on answering signs of life, so the others would wait for it; of one
+ * that has ended they know what to do.
  */
 final class DiskWatchdog implements AutoCloseable {
   static final long TICK_MILLIS = 2_000;
+  static final String PROBE_FILE = "disk-probe";
 
   /** Counted in ticks and not by the clock, so that a pause of the whole process is not blamed. */
   private static final int MOST_SILENT_TICKS = 60;
@@ -42,7 +44,7 @@ final class DiskWatchdog implements AutoCloseable {
 
   /** Halts the process, without a word in the log: that is on the same disk. */
   static DiskWatchdog of(Path folder) {
-    Path file = folder.resolve("disk-probe");
+    Path file = folder.resolve(PROBE_FILE);
     return new DiskWatchdog(
         TICK_MILLIS,
         () -> Files.write(file, new byte[1], StandardOpenOption.CREATE, StandardOpenOption.DSYNC),

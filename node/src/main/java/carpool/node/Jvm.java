@@ -27,6 +27,9 @@ import java.util.stream.Stream;
  * behind ours are in journal/jvm-and-warm-up.md.
  */
 public final class Jvm {
+  /** Tells a node's own executor where its daemon listens. */
+  public static final String SOCKET_PROPERTY = "carpool.socket";
+
   public static final String REFERENCE_MAIN = "carpool.spark.ReferenceMain";
 
   /**
@@ -154,7 +157,7 @@ public final class Jvm {
         arguments(poolDir, site));
   }
 
-  public List<String> executor(Path poolDir, SparkSite site, String driverUrl) {
+  List<String> executor(Path poolDir, SparkSite site, String driverUrl, ExecutorFiles files) {
     List<String> flags =
         sparkFlags(
             site instanceof Crew crew
@@ -170,7 +173,14 @@ public final class Jvm {
         "-XX:+UseTransparentHugePages",
         "-XX:+UnlockDiagnosticVMOptions",
         "-XX:CompilerDirectivesFile=" + home.resolve("lib/spark/executor.directives"));
-    flags.add("-Djava.io.tmpdir=" + executorTemp(site));
+    flags.add("-Djava.io.tmpdir=" + files.temp());
+    if (files.folders().size() > 1) {
+      List<String> spillFolders = files.spillFolders().stream().map(Path::toString).toList();
+      flags.add("-Dspark.local.dir=" + String.join(",", spillFolders));
+    }
+    if (files.socket() != null) {
+      flags.add("-D" + SOCKET_PROPERTY + "=" + files.socket());
+    }
     flags.add("-Dcarpool.site=" + site.name());
     List<String> arguments = arguments(poolDir, site);
     arguments.add(driverUrl);

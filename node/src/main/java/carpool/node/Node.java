@@ -1,13 +1,10 @@
 package carpool.node;
 
-import carpool.dashboard.Vitals;
-import carpool.link.CallServer;
 import carpool.link.PoolSecret;
 import carpool.link.TcpCalls;
-import carpool.link.UdpFrames;
-import carpool.node.checkup.Checkup;
-import carpool.planner.Limits;
+import carpool.link.Threads;
 import carpool.pool.Crew;
+import carpool.pool.DataFolder;
 import carpool.pool.DurableFiles;
 import carpool.pool.Membership;
 import carpool.pool.NodeFolder;
@@ -17,33 +14,22 @@ import carpool.pool.PoolSpec;
 import carpool.pool.UserError;
 import carpool.pool.Witnesses;
 import carpool.pool.WrongCatalogException;
-import carpool.shuffle.protocol.Messages;
-import carpool.shuffle.worker.ShuffleWorker;
-import com.sun.security.auth.module.UnixSystem;
-import java.io.File;
+import carpool.pool.security.PrivateFolders;
+import carpool.shuffle.worker.Folders;
 import java.io.IOException;
 import java.net.BindException;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
 import java.nio.channels.FileChannel;
-import java.nio.file.Files;
-import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.IntFunction;
 
 /**
  * Everything that a daemon does but run children. It starts in two steps, and the first waits for
  * no other node: so nodes that start together, each lacking what another has, cannot deadlock.
  */
 final class Node implements AutoCloseable {
-  private static final int COPY_THREADS = 12;
-  private static final int DISK_THREADS = 4;
-  private static final long DISK_USE_MILLIS = 500;
-
   private final Path poolDir;
   private volatile PoolSpec spec;
   private final NodeSpec self;
@@ -52,11 +38,19 @@ final class Node implements AutoCloseable {
   private final Services services = new Services();
   private final CompletableFuture<UserError> refusal = new CompletableFuture<>();
   private TcpCalls calls;
-  private UdpFrames frames;
-  private Upkeep upkeep;
   private KeeperSeat seat;
-  private Candidacy candidacy;
-  private volatile boolean caughtUp;
+  private CatalogGuard guard;
+  private DataServices.Context context;
+  private volatile Candidacy candidacy;
+
+  /** Held while {@link #data} is replaced. */
+  private final Object dataLock = new Object();
+
+  /** Null while the folders change. */
+  private volatile DataServices data;
+
+  /** Null until the node has caught up. */
+  private Pool joined;
 
   private Node(Path poolDir, int id) {
     this.poolDir = poolDir;
@@ -99,23 +93,50 @@ final class Node implements AutoCloseable {
     KeeperGossip gossip = new KeeperGossip(self.id(), pool, calls);
     services.addForCalls(KeeperGossip.SERVICE, gossip);
     resources.add(new Chore("keepers", KeeperGossip.PERIOD_MILLIS, () -> gossip(gossip, pool)));
-    upkeep.catchUp(pool);
+    Upkeep.awaitZooKeeper(
+        () -> {
+          guard.join(pool);
+          return null;
+        });
+    for (DataServices tried = data; tried == null || !tried.catchUp(pool); tried = data) {
+      Thread.sleep(DiskMonitor.TICK_MILLIS);
+    }
     Upkeep.awaitZooKeeper(
         () -> {
           pool.lineup().refuseEarlierBuilds();
           return null;
         });
     services.addForCalls(
-        Witnesses.SERVICE,
-        new WitnessService(() -> upkeep.stamp(pool), resources.threads("witness", 1)));
-    caughtUp = true;
+        Witnesses.SERVICE, new WitnessService(() -> stamp(pool), resources.threads("witness", 1)));
     candidacy = new PodCandidacy(pool.membership(), spec, self, preference(pool));
-    upkeep.begin(pool, () -> candidacy.term() != Candidacy.NONE, resources);
+    synchronized (dataLock) {
+      joined = pool;
+      currentData().ifPresent(it -> it.begin(pool, candidacy));
+    }
     if (spec.changes().awaited().contains(self.id())) {
       Upkeep.awaitZooKeeper(() -> pool.lineup().markJoined(self.id()));
     }
     resources.add(Upkeep.awaitZooKeeper(() -> pool.membership().join(self)));
     return pool;
+  }
+
+  /** Returns whether a new stamp is on the node's disk. */
+  private boolean stamp(Pool pool) {
+    try {
+      return guard.stamp(pool);
+    } catch (WrongCatalogException e) {
+      refusal.complete(e);
+      return false;
+    }
+  }
+
+  /** Empty while the folders change, when no executor should run. */
+  Optional<ExecutorFiles> executorFiles() {
+    return currentData().map(DataServices::executorFiles);
+  }
+
+  private Optional<DataServices> currentData() {
+    return Optional.ofNullable(data);
   }
 
   /** The driver should run on a large node that can reach its pod. A crew has its own. */
@@ -168,7 +189,7 @@ final class Node implements AutoCloseable {
     boolean hasChanged = !latest.equals(spec);
     spec = latest;
     if (hasChanged) {
-      frames.follow(latest.multicastGroups());
+      currentData().ifPresent(it -> it.follow(latest));
     }
     seat.follow(latest);
     if (!latest.has(self.id())) {
@@ -193,90 +214,62 @@ final class Node implements AutoCloseable {
   private void listen(Patience patience) throws IOException {
     NodeFolder.Label label = CatalogGuard.claimFolder(poolDir, spec, self);
     PoolSecret secret = PoolSecret.load(PoolSpec.secretDir(poolDir));
-    InetAddress address = self.socketAddress().getAddress();
-    IntFunction<InetSocketAddress> nodes = node -> spec.addressOf(node);
-    calls = resources.add(TcpCalls.forDaemon(secret, address, nodes));
-    frames =
+    calls =
         resources.add(
-            UdpFrames.open(
-                secret,
-                self.id(),
-                address,
-                spec.multicastGroups(),
-                spec.multicast(),
-                nodes,
-                services));
-    MulticastCheck multicast = MulticastCheck.inPodOf(self, () -> spec, secret);
-    resources.add(
-        new Chore(
-            "multicast",
-            MulticastCheck.CHECK_MILLIS,
-            () -> frames.useMulticast(multicast.check())));
-
-    File home = new File(self.dir());
-    Disk disk = new Disk(self.name(), self.diskBytes(), home.getTotalSpace(), home::getUsableSpace);
-    BlobStore store = new BlobStore(self.blobs(), self.scratch(), disk);
-    Uploads uploads = resources.add(new Uploads(store, System::nanoTime));
-    Copier copier = new Copier(self.id(), store, calls);
-    StoreClient client = new StoreClient(calls);
-    Mender mender =
-        new Mender(() -> spec, self, store, copier, client, resources.threads("mend", 4));
-    CatalogGuard guard = new CatalogGuard(poolDir, self, label, store);
-    upkeep = new Upkeep(self, store, guard, mender, client, patience, refusal::complete);
-    resources.add(new Chore("upload-expiry", 5_000, uploads::expire));
-    services.add(
-        StoreOp.SERVICE,
-        new StoreService(
-            store,
-            disk,
-            uploads,
-            copier,
-            resources.threads("copy", COPY_THREADS),
-            frames::afterArrivals,
-            mender::missingCopies,
-            () -> caughtUp));
-    ShuffleWorker exchange =
-        resources.add(
-            new ShuffleWorker(
-                self.id(),
-                self.stages(),
-                calls,
-                frames,
-                disk,
-                Long.getLong(
-                    "carpool.shuffle.buffer.bytes", Limits.shuffleBufferBytes(self.memoryBytes())),
-                resources.threads("disk", DISK_THREADS)));
-    services.add(Messages.SERVICE, exchange);
-    Monitor monitor = new Monitor(self, exchange, copier);
-    resources.add(new Chore("monitor", Monitor.SAMPLE_MILLIS, monitor::sample));
-    services.addForCalls(Vitals.SERVICE, monitor.service(disk, mender::missingCopies));
-    services.addForCalls(
-        Checkup.SERVICE,
-        new Checkup(
-            () -> spec, self, secret, calls, frames.mtu(), resources.threads("checkup", 2)));
-    disk.evictFrom(exchange.cache());
-    disk.enforce();
-    List<Path> unreserved =
-        List.of(Jvm.executorTemp(self), self.stages().resolve(ShuffleWorker.INCOMING));
-    resources.add(new Chore("disk-use", DISK_USE_MILLIS, () -> disk.measureUnreserved(unreserved)));
-    for (Path folder :
-        List.of(self.blobs(), self.scratch(), self.stages(), self.localSocket().getParent())) {
-      makePrivate(folder);
+            TcpCalls.forDaemon(
+                secret, self.socketAddress().getAddress(), node -> spec.addressOf(node)));
+    DiskMonitor disks =
+        new DiskMonitor(
+            () -> spec.node(self.id()).dataFolders(),
+            new DiskProbe(poolDir, () -> spec, self),
+            folder -> Threads.pool("disk-probe", 1));
+    List<DataFolder> folders =
+        self.dataDirs().isEmpty() ? disks.useUntested() : disks.useThoseThatWork();
+    for (DataFolder folder : folders) {
+      PrivateFolders.ensure(folder.scratch());
+      Folders.empty(folder.scratch());
     }
+    context =
+        new DataServices.Context(
+            () -> spec, self, secret, calls, services, disks, patience, refusal::complete);
+    data = new DataServices(context, folders);
+    resources.add(() -> currentData().ifPresent(DataServices::close));
+    data.listen();
+    guard = new CatalogGuard(poolDir, self, label, data.store());
+    data.guardWith(guard);
+    resources.add(new Chore("disks", DiskMonitor.TICK_MILLIS, () -> useFolders(disks.tick())));
 
-    resources.add(CallServer.tcp(secret, self.socketAddress(), services));
-    resources.add(CallServer.unix(self.localSocket(), services));
     seat = resources.add(new KeeperSeat(self.id(), secret, refusal::complete));
     seat.follow(spec);
   }
 
-  /** The socket's folder may be under /tmp, where another user could have made it first. */
-  private static void makePrivate(Path folder) throws IOException {
-    Files.createDirectories(folder);
-    int owner = (Integer) Files.getAttribute(folder, "unix:uid", LinkOption.NOFOLLOW_LINKS);
-    if (owner != new UnixSystem().getUid()) {
-      throw new UserError(folder + " belongs to another user: remove it");
+  /** The node's ZooKeeper server, its membership and its driver are not disturbed. */
+  private void useFolders(List<DataFolder> folders) throws IOException, InterruptedException {
+    synchronized (dataLock) {
+      DataServices old = data;
+      if (folders.isEmpty() || old != null && old.isFor(folders)) {
+        return;
+      }
+      data = null;
+      if (old != null) {
+        old.abandon();
+      }
+      DataServices fresh = new DataServices(context, folders);
+      try {
+        fresh.listen();
+        guard.follow(fresh.store());
+        fresh.guardWith(guard);
+        if (joined != null) {
+          fresh.begin(joined, candidacy);
+        }
+      } catch (IOException | RuntimeException e) {
+        fresh.abandon();
+        throw e;
+      }
+      synchronized (this) {
+        data = fresh;
+        fresh.follow(spec);
+      }
     }
-    Files.setPosixFilePermissions(folder, PosixFilePermissions.fromString("rwx------"));
   }
 }

@@ -3,7 +3,9 @@ package carpool.node;
 import carpool.link.Threads;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 import java.util.concurrent.ExecutorService;
+import java.util.concurrent.TimeUnit;
 import org.slf4j.LoggerFactory;
 
 /** Closes what it was given, last first. What it is given after that is closed at once. */
@@ -30,11 +32,27 @@ final class Resources implements AutoCloseable {
   public synchronized void close() {
     closed = true;
     while (!open.isEmpty()) {
-      try {
-        open.pop().close();
-      } catch (Exception e) {
-        LoggerFactory.getLogger(Resources.class).warn("failed to close something", e);
-      }
+      close(open.pop());
+    }
+  }
+
+  /** Closes each on a thread of its own, and stops waiting for those that are stuck. */
+  synchronized void closeInParallel(long timeoutMillis) throws InterruptedException {
+    closed = true;
+    long deadline = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(timeoutMillis);
+    List<Thread> threads =
+        open.stream().map(it -> Threads.start("close", () -> close(it))).toList();
+    open.clear();
+    for (Thread thread : threads) {
+      TimeUnit.NANOSECONDS.timedJoin(thread, deadline - System.nanoTime());
+    }
+  }
+
+  private static void close(AutoCloseable resource) {
+    try {
+      resource.close();
+    } catch (Exception e) {
+      LoggerFactory.getLogger(Resources.class).warn("failed to close something", e);
     }
   }
 }

@@ -12,6 +12,22 @@ final class Services implements CallHandler, FrameHandler {
   private final Map<Integer, CallHandler> callHandlers = new ConcurrentHashMap<>();
   private final Map<Integer, FrameHandler> frameHandlers = new ConcurrentHashMap<>();
 
+  private final CallHandler others;
+
+  Services() {
+    this(
+        request ->
+            CompletableFuture.failedFuture(
+                new RefusedException(StoreClient.BAD_REQUEST, "no such service")));
+  }
+
+  /**
+   * @param others gets the calls for any service that is not added here
+   */
+  Services(CallHandler others) {
+    this.others = others;
+  }
+
   <S extends CallHandler & FrameHandler> void add(int firstByte, S service) {
     callHandlers.put(firstByte, service);
     frameHandlers.put(firstByte, service);
@@ -23,11 +39,7 @@ final class Services implements CallHandler, FrameHandler {
 
   @Override
   public CompletableFuture<byte[]> handle(byte[] request) {
-    CallHandler service = callHandlers.get(firstByte(request));
-    return service != null
-        ? service.handle(request)
-        : CompletableFuture.failedFuture(
-            new RefusedException(StoreClient.BAD_REQUEST, "no such service"));
+    return callHandlers.getOrDefault(firstByte(request), others).handle(request);
   }
 
   @Override

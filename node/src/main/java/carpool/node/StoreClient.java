@@ -6,6 +6,7 @@ import carpool.link.Meter;
 import carpool.link.RefusedException;
 import carpool.link.WireReader;
 import carpool.link.WireWriter;
+import carpool.pool.DataFolder;
 import carpool.pool.StoredFile;
 import carpool.pool.UnavailableException;
 import carpool.pool.UserError;
@@ -66,8 +67,8 @@ public final class StoreClient {
   }
 
   /**
-   * Turns a file in the node's {@code scratch/} into a verified, synced blob. The file is consumed,
-   * even if it is refused.
+   * Turns a file in the {@link DataFolder#staging} folder of any of its disks into a verified,
+   * synced blob. The file is consumed, even if it is refused.
    */
   public CompletableFuture<Void> keep(int node, String scratchName, Digest digest, long bytes) {
     WireWriter request = StoreOp.KEEP.request().string(scratchName).digest(digest).varint(bytes);
@@ -109,6 +110,15 @@ public final class StoreClient {
   public CompletableFuture<Boolean> seesFolder(int node, Path stagingFolder) {
     WireWriter request = StoreOp.SEES_FOLDER.request().string(stagingFolder.toString());
     return ask(node, request, new Meter(), WireReader::bool);
+  }
+
+  /** The data folders that the node uses now. */
+  public CompletableFuture<List<DataFolder>> dataFolders(int node) {
+    return ask(
+        node,
+        StoreOp.DATA_FOLDERS.request(),
+        new Meter(),
+        in -> in.list(it -> new DataFolder(Path.of(it.string()))));
   }
 
   public CompletableFuture<StoreStats> stats(int node) {

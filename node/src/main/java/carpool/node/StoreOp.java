@@ -31,7 +31,9 @@ enum StoreOp {
   /** digests → the positions of those that the node lacks or knows to be damaged. It reads none. */
   LACKING,
   /** the path of a program's staging folder → whether the node sees it. */
-  SEES_FOLDER;
+  SEES_FOLDER,
+  /** nothing → the paths of the data folders that the node uses. */
+  DATA_FOLDERS;
 
   /** The first byte of the store's requests and frames. */
   static final int SERVICE = 1;

@@ -119,6 +119,7 @@ final class StoreService implements CallHandler, FrameHandler {
       case OFFER -> offer(in.list(Offer::read));
       case FILL -> fill(in, request);
       case STATS -> this::stats;
+      case DATA_FOLDERS -> this::dataFolders;
       case HASH_SO_FAR -> hashSoFar(in.string());
       case LACKING -> lacking(in.list(WireReader::digest));
       case SEES_FOLDER -> throw new IllegalArgumentException("it has a thread of its own");
@@ -197,6 +198,12 @@ final class StoreService implements CallHandler, FrameHandler {
       uploads.write(upload, firstFrame, message, offset, message.length - offset);
       return DONE;
     };
+  }
+
+  private byte[] dataFolders() {
+    return new WireWriter()
+        .list(store.folders(), (out, it) -> out.string(it.root().toString()))
+        .toBytes();
   }
 
   private byte[] stats() {

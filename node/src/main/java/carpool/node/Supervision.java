@@ -10,14 +10,13 @@ import carpool.pool.NodeSpec;
 import carpool.pool.Pool;
 import carpool.pool.SparkSite;
 import carpool.pool.UnavailableException;
-import carpool.shuffle.worker.Folders;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Function;
+import java.util.function.BiFunction;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,20 +28,24 @@ final class Supervision implements AutoCloseable {
   /** A longer tick means that this daemon was paused, and its children with it. */
   private static final long LONGEST_TICK_MILLIS = 1_000;
 
-  /** A task keeps its file as soon as it is written, so one this old was a dead executor's. */
-  private static final long ORPHAN_AGE_MILLIS = TimeUnit.MINUTES.toMillis(1);
-
   private final Resources resources = new Resources();
   private final SparkSite self;
   private final DriverSupervisor driver;
   private final ExecutorSupervisor executor;
+  private final Supplier<Optional<ExecutorFiles>> wantedFiles;
+  private Optional<ExecutorFiles> files = Optional.empty();
   private volatile Optional<DriverAddress> published = Optional.empty();
   private volatile HealthReport health = HealthReport.NONE;
   private long lastTickNanos = System.nanoTime();
 
   /** Where a crew serves its pod, the node only stands for election: a leader has other duties. */
   static AutoCloseable ofNode(
-      Pool pool, NodeSpec self, Candidacy candidacy, Path poolDir, Jvm jvm) {
+      Pool pool,
+      NodeSpec self,
+      Candidacy candidacy,
+      Supplier<Optional<ExecutorFiles>> files,
+      Path poolDir,
+      Jvm jvm) {
     if (Crew.serves(poolDir, self.pod())) {
       candidacy.stand();
       return candidacy::resign;
@@ -55,7 +58,8 @@ final class Supervision implements AutoCloseable {
         candidacy,
         delayMillis,
         jvm.driver(poolDir, self),
-        url -> jvm.executor(poolDir, self, url));
+        files,
+        (url, its) -> jvm.executor(poolDir, self, url, its));
   }
 
   static Supervision ofCrew(Pool pool, Crew crew, Path poolDir, Jvm jvm) {
@@ -66,7 +70,8 @@ final class Supervision implements AutoCloseable {
         Candidacy.UNOPPOSED,
         0,
         jvm.driver(poolDir, crew),
-        url -> jvm.executor(poolDir, crew, url));
+        () -> Optional.of(ExecutorFiles.inFolderOf(crew)),
+        (url, its) -> jvm.executor(poolDir, crew, url, its));
   }
 
   private Supervision(
@@ -76,7 +81,9 @@ final class Supervision implements AutoCloseable {
       Candidacy candidacy,
       long delayMillis,
       List<String> driverCommand,
-      Function<String, List<String>> executorCommand) {
+      Supplier<Optional<ExecutorFiles>> wantedFiles,
+      BiFunction<String, ExecutorFiles, List<String>> executorCommand) {
+    this.wantedFiles = wantedFiles;
     this.self = self;
     LogFile driverLog = resources.add(new LogFile(self.logs().resolve("driver.log")));
     LogFile executorLog = resources.add(new LogFile(self.logs().resolve("executor.log")));
@@ -91,8 +98,9 @@ final class Supervision implements AutoCloseable {
         new ExecutorSupervisor(
             url ->
                 () -> {
-                  deleteOrphans(self.scratch());
-                  return new Child(executorCommand.apply(url), Jvm.executorTemp(self), executorLog);
+                  ExecutorFiles its = files.orElseThrow();
+                  its.clean();
+                  return new Child(executorCommand.apply(url, its), its.temp(), executorLog);
                 });
     resources.add(driver::stop);
     resources.add(executor::stop);
@@ -116,7 +124,12 @@ final class Supervision implements AutoCloseable {
     if (self instanceof NodeSpec node) {
       executor.follow(health, node.id());
     }
-    executor.tick(elapsedMillis, published);
+    Optional<ExecutorFiles> wanted = wantedFiles.get();
+    if (!wanted.equals(files)) {
+      executor.stop();
+      files = wanted;
+    }
+    executor.tick(elapsedMillis, published.filter(driver -> files.isPresent()));
   }
 
   /** It is there long before the next driver has started, unless ZooKeeper is away. */
@@ -130,15 +143,5 @@ final class Supervision implements AutoCloseable {
             LOG.warn("the driver's death counts against no job: {}", e.getMessage());
           }
         });
-  }
-
-  private static void deleteOrphans(Path scratch) throws IOException {
-    for (Path entry : Folders.list(Files.createDirectories(scratch))) {
-      if (BlobStore.isScratchName(entry.getFileName().toString())
-          && Files.isRegularFile(entry)
-          && System.currentTimeMillis() - entry.toFile().lastModified() > ORPHAN_AGE_MILLIS) {
-        Files.deleteIfExists(entry);
-      }
-    }
   }
 }

@@ -105,12 +105,7 @@ final class Upkeep {
    * node's own network. What is still missing then is left to the background.
    */
   void catchUp(Pool pool) throws InterruptedException {
-    Inventory inventory =
-        awaitZooKeeper(
-            () -> {
-              guard.join(pool);
-              return pool.holdings().inventoryOf(self.id());
-            });
+    Inventory inventory = awaitZooKeeper(() -> pool.holdings().inventoryOf(self.id()));
     guard.holds(inventory.filesHeldBy(self.id()));
     long progressNanos = System.nanoTime();
     int fruitlessTries = 0;
@@ -152,16 +147,6 @@ final class Upkeep {
     resources.add(new Chore("stamp", STAMP_TICK_MILLIS, orRefuse(() -> stampIfDue(pool))));
     resources.add(new Chore("scrub", scrubRestMillis(pool.spec()), scrubber::scrub));
     resources.add(new Chore("glance", GLANCE_MILLIS, scrubber::glance));
-  }
-
-  /** Once the node has caught up. Returns whether a new stamp is on its disk. */
-  boolean stamp(Pool pool) {
-    try {
-      return guard.stamp(pool);
-    } catch (WrongCatalogException e) {
-      onRefusal.accept(e);
-      return false;
-    }
   }
 
   private Chore.Step orRefuse(Chore.Step step) {

@@ -2,9 +2,11 @@ package carpool.node;
 
 import carpool.link.Calls;
 import carpool.link.Digest;
+import carpool.pool.DataFolder;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Random;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
@@ -24,7 +26,7 @@ final class TestStore {
     scratch = dir.resolve("scratch");
     disk =
         new Disk(dir.getFileName().toString(), diskBytes, Long.MAX_VALUE, fileSystemFreeBytes::get);
-    store = new BlobStore(blobs, scratch, disk);
+    store = new BlobStore(List.of(new DataFolder(dir)), disk);
     uploads = new Uploads(store, clockNanos::get);
     disk.enforce();
   }
@@ -42,6 +44,10 @@ final class TestStore {
   }
 
   Digest put(byte[] bytes, BlobStore.Claimant claimant) throws IOException {
+    return put(store, bytes, claimant);
+  }
+
+  static Digest put(BlobStore store, byte[] bytes, BlobStore.Claimant claimant) throws IOException {
     Digest digest = Digest.of(bytes);
     try (BlobStore.Draft draft = store.draft(digest, bytes.length)) {
       Files.write(draft.path(), bytes);

@@ -127,6 +127,16 @@ public final class Lineup {
   }
 
   /**
+   * Changes a node's data folders or their size.
+   *
+   * @param changed gives the node anew, or refuses by throwing; may run repeatedly
+   */
+  public PoolSpec changeDisks(int node, Function<PoolSpec, NodeSpec> changed) {
+    return change(
+        (pool, draft) -> draft.nodes.replaceAll(it -> it.id() == node ? changed.apply(pool) : it));
+  }
+
+  /**
    * Marks a node as draining.
    *
    * @throws UserError if the pool cannot do without it

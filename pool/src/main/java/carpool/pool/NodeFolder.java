@@ -8,8 +8,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
-/** A node's folder, and the label in it that says whose it is. */
+/** A node's own folder or one of its data folders, and the label in it that says whose it is. */
 public final class NodeFolder {
   /**
    * @param pool the pool's id
@@ -27,8 +28,19 @@ public final class NodeFolder {
   private final Path dir;
 
   public NodeFolder(NodeSpec node) {
+    this(node, Path.of(node.dir()));
+  }
+
+  public NodeFolder(NodeSpec node, Path dir) {
     this.node = node;
-    dir = Path.of(node.dir());
+    this.dir = dir;
+  }
+
+  /** The node's own folder and its data folders. */
+  public static Stream<NodeFolder> allOf(NodeSpec node) {
+    return Stream.concat(Stream.of(node.dir()), node.dataDirs().stream())
+        .distinct()
+        .map(dir -> new NodeFolder(node, Path.of(dir)));
   }
 
   /** Empty if the folder is new, an earlier release made it, or the label is damaged. */
@@ -86,12 +98,14 @@ public final class NodeFolder {
   }
 
   public boolean hasBlobs() {
-    return hasFiles(node.blobs());
+    return hasFiles(new DataFolder(dir).blobs());
   }
 
   /** The folders whose contents a daemon takes for its own. */
   public List<Path> dataFolders() {
-    return List.of(node.blobs(), node.zooKeeper(), node.stages(), node.scratch());
+    DataFolder data = new DataFolder(dir);
+    return List.of(
+        data.blobs(), dir.resolve(node.zooKeeper().getFileName()), data.stages(), data.scratch());
   }
 
   public Path labelFile() {
@@ -122,7 +136,8 @@ public final class NodeFolder {
 
   private static boolean hasFiles(Path folder) {
     String[] names = folder.toFile().list();
-    return names != null && names.length > 0;
+    return names != null
+        && !List.of("lost+found", DataFolder.STAGING_IN_BLOBS).containsAll(List.of(names));
   }
 
   private static String checksumOf(String json) {

@@ -8,6 +8,7 @@ import java.io.Serializable;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.List;
 
 /**
  * One node of the pool, and where things are in its folder.
@@ -15,7 +16,10 @@ import java.nio.file.Path;
  * @param host the machine. To keep copies apart, use {@link PoolSpec#failureDomain} instead.
  * @param port for TCP calls and UDP unicast. The next five ports are ZooKeeper's, and the four
  *     after those are Spark's. The last two are the dashboard's.
+ * @param diskBytes the most that it may store, in all its data folders
+ * @param dir its own folder, with its logs, its identity and its ZooKeeper server's files
  * @param rack null in a pool that names no racks
+ * @param dataDirs empty if it keeps all data in {@code dir}. Use {@link #dataFolders}.
  */
 public record NodeSpec(
     int id,
@@ -29,7 +33,8 @@ public record NodeSpec(
     long memoryBytes,
     long diskBytes,
     String dir,
-    @JsonInclude(JsonInclude.Include.NON_NULL) String rack)
+    @JsonInclude(JsonInclude.Include.NON_NULL) String rack,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> dataDirs)
     implements SparkSite, Serializable {
 
   /** A node uses this many ports, from {@link #port} up. */
@@ -37,7 +42,42 @@ public record NodeSpec(
 
   private static final int MAX_SOCKET_PATH_BYTES = 100;
 
-  /** A node of a pool that names no racks. */
+  public NodeSpec {
+    dataDirs =
+        dataDirs == null || dataDirs.equals(List.of(dir)) ? List.of() : List.copyOf(dataDirs);
+  }
+
+  /** A node with one folder. */
+  public NodeSpec(
+      int id,
+      String name,
+      String nodeClass,
+      int pod,
+      String host,
+      String address,
+      int port,
+      int cores,
+      long memoryBytes,
+      long diskBytes,
+      String dir,
+      String rack) {
+    this(
+        id,
+        name,
+        nodeClass,
+        pod,
+        host,
+        address,
+        port,
+        cores,
+        memoryBytes,
+        diskBytes,
+        dir,
+        rack,
+        null);
+  }
+
+  /** A node with one folder, in a pool that names no racks. */
   public NodeSpec(
       int id,
       String name,
@@ -50,12 +90,42 @@ public record NodeSpec(
       long memoryBytes,
       long diskBytes,
       String dir) {
-    this(id, name, nodeClass, pod, host, address, port, cores, memoryBytes, diskBytes, dir, null);
+    this(
+        id,
+        name,
+        nodeClass,
+        pod,
+        host,
+        address,
+        port,
+        cores,
+        memoryBytes,
+        diskBytes,
+        dir,
+        null,
+        null);
   }
 
   public NodeSpec inRack(String newRack) {
     return new NodeSpec(
-        id, name, nodeClass, pod, host, address, port, cores, memoryBytes, diskBytes, dir, newRack);
+        id,
+        name,
+        nodeClass,
+        pod,
+        host,
+        address,
+        port,
+        cores,
+        memoryBytes,
+        diskBytes,
+        dir,
+        newRack,
+        dataDirs);
+  }
+
+  public NodeSpec withDisks(List<String> dirs, long bytes) {
+    return new NodeSpec(
+        id, name, nodeClass, pod, host, address, port, cores, memoryBytes, bytes, dir, rack, dirs);
   }
 
   public InetSocketAddress socketAddress() {
@@ -77,16 +147,28 @@ public record NodeSpec(
     return new Member(id, cores);
   }
 
+  /** All that the node lists, whether they work or not. */
+  public List<DataFolder> dataFolders() {
+    return dataDirs.isEmpty()
+        ? List.of(ownFolder())
+        : dataDirs.stream().map(Path::of).map(DataFolder::new).toList();
+  }
+
+  public DataFolder ownFolder() {
+    return new DataFolder(Path.of(dir));
+  }
+
+  /** Only for a node with one folder, like {@link #blob} and {@link #stages}. */
   public Path blobs() {
-    return Path.of(dir, "blobs");
+    return ownFolder().blobs();
   }
 
   public Path blob(Digest digest) {
-    return blobs().resolve(digest.hex());
+    return ownFolder().blob(digest);
   }
 
   public Path stages() {
-    return Path.of(dir, "stages");
+    return ownFolder().stages();
   }
 
   public Path zooKeeper() {
@@ -99,10 +181,19 @@ public record NodeSpec(
    * the daemon must make private.
    */
   public Path localSocket() {
-    Path inNodeFolder = Path.of(dir, "run", "daemon.sock").toAbsolutePath();
-    byte[] bytes = inNodeFolder.toString().getBytes(StandardCharsets.UTF_8);
-    return bytes.length <= MAX_SOCKET_PATH_BYTES
-        ? inNodeFolder
-        : Path.of("/tmp", "carpool-" + Digest.of(bytes).hex(), "daemon.sock");
+    return socketPathBytes().length <= MAX_SOCKET_PATH_BYTES ? socketInDir() : socketInTmp();
+  }
+
+  /** Also serves a node that goes on after the disk of its own folder has failed. */
+  public Path socketInTmp() {
+    return Path.of("/tmp", "carpool-" + Digest.of(socketPathBytes()).hex(), "daemon.sock");
+  }
+
+  private Path socketInDir() {
+    return Path.of(dir, "run", "daemon.sock").toAbsolutePath();
+  }
+
+  private byte[] socketPathBytes() {
+    return socketInDir().toString().getBytes(StandardCharsets.UTF_8);
   }
 }

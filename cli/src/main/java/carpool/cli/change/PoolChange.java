@@ -177,7 +177,7 @@ public final class PoolChange implements AutoCloseable {
   /** A node on another machine checks its folder when it starts. */
   private NodeSpec withUnusedFolder(PoolSpec spec, NodeSpec node) {
     if (local.isHere(node)) {
-      new NodeFolder(node).requireUnused(spec);
+      NodeFolder.allOf(node).forEach(folder -> folder.requireUnused(spec));
     }
     return node;
   }

@@ -19,12 +19,12 @@ import java.util.function.ToLongFunction;
  *
  * @param failures why the others gave none
  */
-record Answers<K, V>(Map<K, V> results, Map<K, String> failures) {
+public record Answers<K, V>(Map<K, V> results, Map<K, String> failures) {
   /** Hundreds of handshakes at once could keep this process so busy that nodes seemed silent. */
   private static final int MOST_AT_ONCE = 48;
 
   /** Runs them side by side. */
-  static <K, V> Answers<K, V> together(
+  public static <K, V> Answers<K, V> together(
       Collection<K> subjects, Function<K, CompletableFuture<V>> test) {
     Map<K, CompletableFuture<V>> pending = new LinkedHashMap<>();
     Semaphore room = new Semaphore(MOST_AT_ONCE);

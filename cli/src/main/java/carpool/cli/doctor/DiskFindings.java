@@ -3,10 +3,13 @@ package carpool.cli.doctor;
 import carpool.cli.text.Units;
 import carpool.node.StoreStats;
 import carpool.node.checkup.DiskSpeed;
+import carpool.node.checkup.DiskStatus;
 import carpool.node.checkup.Machine;
 import carpool.pool.NodeSpec;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 
@@ -15,6 +18,48 @@ record DiskFindings(Consumer<Finding> findings) {
   private static final double LEAST_FREE_SHARE = 0.1;
   private static final long LEAST_WRITE_BYTES_PER_SECOND = 30_000_000;
   private static final double MOST_SYNC_MILLIS = 100;
+
+  /** Names each data folder that is not in order. */
+  void judgeFolders(Answers<NodeSpec, List<DiskStatus>> folders) {
+    List<Finding> troubles = new ArrayList<>();
+    folders
+        .results()
+        .forEach(
+            (node, disks) -> disks.forEach(disk -> troubleOf(node, disk).ifPresent(troubles::add)));
+    if (!folders.failures().isEmpty()) {
+      troubles.add(
+          Finding.problem(
+              "folders",
+              "some nodes could not test their data folders: " + folders.firstFailure(),
+              folders.failures().keySet(),
+              "A disk may hang. Run this again in a minute."));
+    }
+    troubles.forEach(findings);
+    int count = folders.results().values().stream().mapToInt(List::size).sum();
+    if (troubles.isEmpty() && count > 0) {
+      findings.accept(Finding.ok("folders", "all %d data folders take writes".formatted(count)));
+    }
+  }
+
+  private static Optional<Finding> troubleOf(NodeSpec node, DiskStatus disk) {
+    String advice =
+        switch (disk.state()) {
+          case OK -> null;
+          case FULL -> "New files go to the node's other disks, if it has any. Free some room.";
+          case WAITING -> "Nothing needs doing, unless it fails again.";
+          case FAILED, HUNG ->
+              disk.inUse()
+                  ? "Work fails on that node for as long as it uses the folder. Repair the disk, or `carpool replace` the node."
+                  : "The node goes on without it. Repair or replace the disk, or use `carpool disks --remove`.";
+        };
+    boolean stopsWork = disk.inUse() && disk.problem() != null;
+    return Optional.ofNullable(advice)
+        .map(
+            it ->
+                stopsWork
+                    ? Finding.problem("folders", disk.describe(), List.of(node), it)
+                    : Finding.warning("folders", disk.describe(), List.of(node), it));
+  }
 
   void judgeSpace(Answers<NodeSpec, Machine> machines, Answers<NodeSpec, StoreStats> stores) {
     if (stores.results().isEmpty()) {
@@ -76,6 +121,10 @@ record DiskFindings(Consumer<Finding> findings) {
         Finding.ok("disks", found)
             .unless(
                 slow,
+                found
+                    + slow.stream()
+                        .map(node -> speeds.results().get(node).folder())
+                        .collect(Collectors.joining(", ", ". Slowest: ", "")),
                 "Loads, shuffles and commits wait for the slowest. Give them local disks that"
                     + " nothing else uses."));
   }

@@ -136,7 +136,7 @@ public final class LocalPool {
    * @throws UserError if the folder of one of this host's nodes is in use
    */
   public PoolSpec create(PoolSpec wanted) throws IOException {
-    nodesHere(wanted).forEach(node -> new NodeFolder(node).requireUnused(wanted));
+    nodesHere(wanted).stream().flatMap(NodeFolder::allOf).forEach(it -> it.requireUnused(wanted));
     Stream.of(PoolSpec.file(dir), Crew.file(dir), PoolSpec.secretDir(dir))
         .filter(Files::notExists)
         .forEach(created::add);
@@ -164,7 +164,7 @@ public final class LocalPool {
     PoolSpec spec = spec();
     List<NodeFolder> ours =
         nodesHere(spec).stream()
-            .map(NodeFolder::new)
+            .flatMap(NodeFolder::allOf)
             .filter(it -> it.label().filter(label -> label.pool().equals(spec.id())).isPresent())
             .toList();
     if (!created.contains(PoolSpec.file(dir)) || ours.stream().anyMatch(NodeFolder::hasBlobs)) {

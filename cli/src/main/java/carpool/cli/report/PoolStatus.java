@@ -6,6 +6,7 @@ import carpool.cli.host.Roll;
 import carpool.cli.text.TextTable;
 import carpool.cli.text.Units;
 import carpool.coding.Pair;
+import carpool.node.checkup.DiskStatus;
 import carpool.pool.DriverAddress;
 import carpool.pool.NodeSpec;
 import carpool.pool.PoolSpec;
@@ -21,6 +22,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * What {@code carpool status} shows.
@@ -60,6 +64,7 @@ public record PoolStatus(
    * @param pgid null unless it runs on this host
    * @param partner the name of the other node of its pair; null for a spare and for a node that
    *     drains
+   * @param disks null unless it lists data folders and answers
    */
   @JsonNaming(SnakeCaseStrategy.class)
   public record Node(
@@ -79,7 +84,8 @@ public record PoolStatus(
       long diskBytes,
       boolean draining,
       boolean keeper,
-      boolean driver) {}
+      boolean driver,
+      @JsonInclude(JsonInclude.Include.NON_NULL) List<DiskStatus> disks) {}
 
   /** A crew. Its {@code pgid} is null while it is down. */
   public record SharedProcesses(String name, List<Integer> pods, String dir, Long pgid) {}
@@ -95,6 +101,13 @@ public record PoolStatus(
                 at -> !at.belongsToNode() || state(spec.node(at.node()), host, roll).equals("up"))
             .toList();
     Map<Integer, String> partners = partnerNames(spec);
+    Map<NodeSpec, List<DiskStatus>> disks =
+        DiskReport.ask(
+            local.dir(),
+            spec.nodes().stream()
+                .filter(node -> !node.dataDirs().isEmpty())
+                .filter(node -> !Set.of("down", "paused").contains(state(node, host, roll)))
+                .toList());
     List<Node> nodes =
         spec.nodes().stream()
             .map(
@@ -116,7 +129,8 @@ public record PoolStatus(
                         node.diskBytes(),
                         !spec.takesWork(node.id()),
                         spec.keepers().contains(node.id()),
-                        drivers.stream().anyMatch(at -> at.node() == node.id())))
+                        drivers.stream().anyMatch(at -> at.node() == node.id()),
+                        disks.get(node)))
             .toList();
     return new PoolStatus(
         roll.isPresent(),
@@ -189,6 +203,7 @@ public record PoolStatus(
             "ADDRESS",
             ">CORES",
             ">MEMORY",
+            "DISKS",
             ">PGID",
             "ALSO RUNS");
     for (Node node : nodes) {
@@ -201,6 +216,10 @@ public record PoolStatus(
           node.address(),
           node.cores(),
           Units.bytes(node.memoryBytes()),
+          node.disks() == null
+              ? ""
+              : "%d of %d ok"
+                  .formatted(node.disks().size() - badDisks(node).count(), node.disks().size()),
           Objects.toString(node.pgid(), "-"),
           (node.keeper() ? "keeper " : "") + (node.driver() ? "driver" : ""));
     }
@@ -215,14 +234,18 @@ public record PoolStatus(
           "",
           "",
           "",
+          "",
           pgid,
           "driver and executor of pods " + crew.pods());
     }
     String meter = linkBytes == null ? "" : Units.bytes(linkBytes) + " have crossed the link.\n";
-    return (nodes.get(0).rack() == null ? table.without("RACK") : table)
+    TextTable shown =
+        nodes.stream().allMatch(node -> node.disks() == null) ? table.without("DISKS") : table;
+    return (nodes.get(0).rack() == null ? shown.without("RACK") : shown)
         + "\n"
         + verdict()
         + "\n"
+        + diskWarnings()
         + (rackWarning == null ? "" : rackWarning + "\n")
         + (keeperWarning == null ? "" : keeperWarning + "\n")
         + (multicast ? "" : NO_MULTICAST + "\n")
@@ -233,6 +256,19 @@ public record PoolStatus(
   /** Without the token, which does not belong in cron's mail. */
   public static String whereToLook(URI dashboard) {
     return "The dashboard is at " + dashboard + " (`carpool dashboard` signs you in).";
+  }
+
+  private static Stream<DiskStatus> badDisks(Node node) {
+    return Stream.ofNullable(node.disks())
+        .flatMap(List::stream)
+        .filter(disk -> disk.state() != DiskStatus.State.OK);
+  }
+
+  private String diskWarnings() {
+    return nodes.stream()
+        .flatMap(
+            node -> badDisks(node).map(disk -> "On " + node.name() + ", " + disk.describe() + "\n"))
+        .collect(Collectors.joining());
   }
 
   private String verdict() {

@@ -8,6 +8,7 @@ import carpool.pool.UserError;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -27,6 +28,7 @@ public record NewNode(
     String host,
     String rack,
     String dir,
+    List<String> dataDirs,
     Integer pod) {
 
   /**
@@ -55,10 +57,23 @@ public record NewNode(
                 requireNonNullElse(port, first.port()),
                 dir,
                 chosenPod,
-                rack)
+                rack,
+                dataDirs != null ? dataDirs : model.map(this::dataDirsLike).orElse(List.of()))
             .toSpec(pool.nextId(), chosenPod, spareLoopbackAddress(pool), poolDir);
     requireRoom(pool, node);
+    DataDirRules.check(Stream.concat(pool.nodes().stream(), Stream.of(node)).toList());
     return inItsRack(pool, node, replaced);
+  }
+
+  /** Only folders that are named after their node, as a class's are, say where another's go. */
+  private List<String> dataDirsLike(NodeSpec model) {
+    List<Path> folders = model.dataDirs().stream().map(Path::of).toList();
+    if (!folders.stream().allMatch(folder -> folder.endsWith(model.name()))) {
+      throw new UserError(
+          "%s would be like %s, which keeps its data in %s. Name each of its own folders with --data-dir."
+              .formatted(name, model.name(), String.join(", ", model.dataDirs())));
+    }
+    return folders.stream().map(folder -> folder.resolveSibling(name).toString()).toList();
   }
 
   /** For a command that is run again, and finds a node of this name. */

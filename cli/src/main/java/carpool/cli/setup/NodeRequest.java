@@ -17,6 +17,7 @@ import java.util.function.Function;
  * @param dir null for {@code nodes/NAME} in the pool's folder
  * @param pod null to leave it to the pool's {@link Division}
  * @param rack null in a pool that names no racks
+ * @param dataDirs empty if it keeps its data in {@code dir}
  */
 record NodeRequest(
     String name,
@@ -27,7 +28,8 @@ record NodeRequest(
     int port,
     String dir,
     Integer pod,
-    String rack) {
+    String rack,
+    List<String> dataDirs) {
   static final int DEFAULT_PORT = 7400;
 
   /** The host of a node that has neither a host nor an address. */
@@ -52,15 +54,27 @@ record NodeRequest(
 
   /** One of the like nodes on this host, counted from 1. */
   static NodeRequest local(String nodeClass, int number, NodeSize size, int port) {
-    return new NodeRequest(nodeClass + number, nodeClass, size, null, null, port, null, null, null);
+    return new NodeRequest(
+        nodeClass + number, nodeClass, size, null, null, port, null, null, null, List.of());
   }
 
   NodeRequest at(String otherAddress) {
-    return new NodeRequest(name, nodeClass, size, host, otherAddress, port, dir, pod, rack);
+    return new NodeRequest(
+        name, nodeClass, size, host, otherAddress, port, dir, pod, rack, dataDirs);
   }
 
   NodeRequest inRack(String otherRack) {
-    return new NodeRequest(name, nodeClass, size, host, address, port, dir, pod, otherRack);
+    return new NodeRequest(
+        name, nodeClass, size, host, address, port, dir, pod, otherRack, dataDirs);
+  }
+
+  /** With a folder of its name in each of its class's data folders, unless it lists its own. */
+  NodeRequest inFoldersOfClass(List<String> classDirs) {
+    List<String> dirs =
+        dataDirs.isEmpty()
+            ? classDirs.stream().map(it -> it.isBlank() ? it : it + "/" + name).toList()
+            : dataDirs;
+    return new NodeRequest(name, nodeClass, size, host, address, port, dir, pod, rack, dirs);
   }
 
   /** What {@link carpool.pool.PoolSpec#failureDomain} will say of each of a pool's nodes. */
@@ -91,6 +105,7 @@ record NodeRequest(
         size.memoryBytes(),
         size.diskBytes(),
         poolDir.resolve(requireNonNullElse(dir, "nodes/" + name)).normalize().toString(),
-        rack);
+        rack,
+        dataDirs.stream().map(it -> DataDirRules.resolve(poolDir, it)).toList());
   }
 }

@@ -6,7 +6,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** What a node's processes may use together. Disk is a ceiling, not a reservation. */
-record NodeSize(int cores, long memoryBytes, long diskBytes) {
+public record NodeSize(int cores, long memoryBytes, long diskBytes) {
   static final long MIB = 1L << 20;
   static final long GIB = 1L << 30;
 
@@ -15,7 +15,7 @@ record NodeSize(int cores, long memoryBytes, long diskBytes) {
 
   private static final Pattern BYTES = Pattern.compile("(\\d{1,7}(?:\\.\\d+)?) ?([kmgt])i?b?");
 
-  NodeSize {
+  public NodeSize {
     if (cores < 1 || memoryBytes < LEAST_MEMORY_BYTES) {
       throw new UserError("a node needs at least 1 core and 700m of memory.");
     }
@@ -34,7 +34,7 @@ record NodeSize(int cores, long memoryBytes, long diskBytes) {
    * Reads a number of bytes, or {@code 700m} or {@code 1.5g}, in powers of 1024 as the JVM and
    * Spark do.
    */
-  static long parseBytes(String text) {
+  public static long parseBytes(String text) {
     if (text.matches("\\d{1,18}")) {
       return Long.parseLong(text);
     }

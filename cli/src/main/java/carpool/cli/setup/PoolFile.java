@@ -92,7 +92,9 @@ public final class PoolFile {
               throw new UserError("a pool has at most " + PoolRequest.MOST_NODES + " nodes.");
             }
             for (int number = 1; number <= nodeClass.count(); number++) {
-              requests.add(NodeRequest.local(name, number, nodeClass.size(), port));
+              requests.add(
+                  NodeRequest.local(name, number, nodeClass.size(), port)
+                      .inFoldersOfClass(nodeClass.dataDirs()));
             }
           });
       nodes.forEach(node -> requests.add(toRequest(node)));
@@ -118,15 +120,17 @@ public final class PoolFile {
       }
       NodeSize size = classes.get(node.nodeClass()).size();
       return new NodeRequest(
-          node.name(),
-          node.nodeClass(),
-          size,
-          node.host(),
-          node.address(),
-          requireNonNullElse(node.port(), port),
-          node.dir(),
-          node.pod(),
-          node.rack());
+              node.name(),
+              node.nodeClass(),
+              size,
+              node.host(),
+              node.address(),
+              requireNonNullElse(node.port(), port),
+              node.dir(),
+              node.pod(),
+              node.rack(),
+              requireNonNullElse(node.dataDirs(), List.of()))
+          .inFoldersOfClass(classes.get(node.nodeClass()).dataDirs());
     }
   }
 
@@ -139,8 +143,13 @@ public final class PoolFile {
               "For all of a node's processes, such as \"8g\". Default: 1.5g a core.")
           String memory,
       @JsonPropertyDescription(
-              "The most that a node may store, such as \"2t\". Default: 16g a core.")
+              "The most that a node may store on all its disks, such as \"2t\". Default: 16g a core.")
           String disk,
+      @JsonPropertyDescription(
+              "A folder on each disk. A node spreads its data over the folders of its name in them."
+                  + " Default: all data is in the node's dir.")
+          @JsonProperty("data_dirs")
+          List<String> dataDirs,
       @JsonPropertyDescription(
               "For planning: the bytes that all of a node's disks read or write in a second, such as"
                   + " \"300m\". Default: no limit.")
@@ -155,6 +164,10 @@ public final class PoolFile {
               "For planning: the rate of a node's network card, such as \"10gbit\". Default: no"
                   + " limit.")
           String card) {
+    NodeClass {
+      dataDirs = requireNonNullElse(dataDirs, List.of());
+    }
+
     Speeds speeds() {
       Speeds speeds =
           new Speeds(
@@ -191,8 +204,13 @@ public final class PoolFile {
               "The address or name that the others reach it at. Default: a loopback address.")
           String address,
       @JsonPropertyDescription("Its first port. Default: the pool's.") Integer port,
-      @JsonPropertyDescription("Its data and logs. Default: nodes/NAME in the pool's folder.")
+      @JsonPropertyDescription(
+              "Its logs, and its data unless it has data_dirs. Default: nodes/NAME in the pool's folder.")
           String dir,
+      @JsonPropertyDescription(
+              "The folders that it spreads its data over, one on each disk. Default: its class's.")
+          @JsonProperty("data_dirs")
+          List<String> dataDirs,
       @JsonPropertyDescription("Its pod, from 0. Give it for every node or for none.")
           Integer pod) {}
 }

@@ -161,6 +161,16 @@ public final class PoolRequest {
         .equals(spec.nodes().stream().map(node -> node.name() + "/" + node.cores()).toList());
   }
 
+  /** The first node to which this gives other data folders than it has in the existing pool. */
+  public Optional<String> nodeWithOtherDataDirs(PoolSpec spec, Path poolDir) {
+    return nodeSpecs(poolDir, id -> 0, id -> loopbackAddress(0, 0, id)).stream()
+        .filter(
+            node ->
+                !Set.copyOf(spec.node(node.name()).dataDirs()).equals(Set.copyOf(node.dataDirs())))
+        .map(NodeSpec::name)
+        .findFirst();
+  }
+
   /**
    * Loopback addresses and the multicast group are drawn at random, so that pools on one host or
    * network stay apart without knowing of each other.
@@ -170,6 +180,7 @@ public final class PoolRequest {
     int firstSubnet = SUBNETS * random.nextInt(256 / SUBNETS);
     List<NodeSpec> specs =
         nodeSpecs(poolDir, id -> podOf[id], id -> loopbackAddress(network, firstSubnet, id));
+    DataDirRules.check(specs);
     // The port lies below the kernel's ephemeral range, where no other socket lands by chance.
     return new PoolSpec(
         UUID.randomUUID().toString(),

@@ -132,7 +132,7 @@ class RacksTest {
   void aReplacementMayNotJoinItsPartnersRack() throws IOException {
     PoolSpec pool = pool("h1 a", "h2 b");
     var wanted =
-        new NewNode("new", null, null, null, null, "192.0.2.99", null, null, "b", null, null);
+        new NewNode("new", null, null, null, null, "192.0.2.99", null, null, "b", null, null, null);
 
     assertThatThrownBy(() -> wanted.toSpec(pool, Optional.of(pool.node(0)), dir))
         .hasMessageContaining("would share rack b with its partner n1");
@@ -154,7 +154,8 @@ class RacksTest {
   }
 
   private NodeSpec join(PoolSpec pool, String host, String rack) {
-    return new NewNode("new", null, null, null, null, "192.0.2.99", null, host, rack, null, null)
+    return new NewNode(
+            "new", null, null, null, null, "192.0.2.99", null, host, rack, null, null, null)
         .toSpec(pool, Optional.empty(), dir);
   }
 

@@ -9,7 +9,9 @@ import carpool.link.PoolSecret;
 import carpool.link.RefusedException;
 import carpool.link.WireReader;
 import carpool.link.WireWriter;
+import carpool.node.FileSystems;
 import carpool.node.StoreClient;
+import carpool.node.Volume;
 import carpool.pool.Json;
 import carpool.pool.NodeSpec;
 import carpool.pool.PoolSpec;
@@ -17,7 +19,9 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
+import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -40,7 +44,10 @@ public final class Checkup implements CallHandler {
   /** A request is the service, an ordinal from this list and a node. Results are JSON. */
   enum Op {
     MACHINE,
+    /** The {@link DiskSpeed} of its slowest file system. */
     DISK,
+    /** The {@link DiskStatus} of each data folder. */
+    DISKS,
     /** The {@link FramePath} to the node. */
     FRAMES,
     /** The bytes a second that calls bring from the node. */
@@ -53,11 +60,16 @@ public final class Checkup implements CallHandler {
     }
   }
 
+  /** What the daemon knows of its data folders. */
+  public record Disks(
+      Supplier<Volume> volume, Supplier<CompletableFuture<List<DiskStatus>>> status) {}
+
   private final Supplier<PoolSpec> spec;
   private final NodeSpec self;
   private final PoolSecret secret;
   private final Calls calls;
   private final int mtu;
+  private final Disks disks;
   private final Executor threads;
 
   /**
@@ -69,12 +81,14 @@ public final class Checkup implements CallHandler {
       PoolSecret secret,
       Calls calls,
       int mtu,
+      Disks disks,
       Executor threads) {
     this.spec = spec;
     this.self = self;
     this.secret = secret;
     this.calls = calls;
     this.mtu = mtu;
+    this.disks = disks;
     this.threads = threads;
   }
 
@@ -90,8 +104,9 @@ public final class Checkup implements CallHandler {
         throw new MalformedException("no such test");
       }
       return switch (Op.values()[ordinal]) {
-        case MACHINE -> answer(() -> Machine.of(self, mtu));
-        case DISK -> answer(() -> DiskSpeed.measure(Path.of(self.dir())));
+        case MACHINE -> answer(() -> Machine.of(disks.volume.get(), mtu));
+        case DISK -> disks.status.get().thenCompose(all -> answer(() -> measureDisks(all)));
+        case DISKS -> disks.status.get().thenApply(Json::toBytes);
         case FRAMES -> answer(() -> probe(peer));
         case RATE -> answer(() -> rateFrom(peer));
         case BALLAST -> CompletableFuture.completedFuture(new byte[BALLAST_BYTES]);
@@ -99,6 +114,18 @@ public final class Checkup implements CallHandler {
     } catch (MalformedException e) {
       throw new RefusedException(StoreClient.BAD_REQUEST, e.getMessage());
     }
+  }
+
+  /** A folder that is known to be bad is reported as such, and is not measured. */
+  private DiskSpeed measureDisks(List<DiskStatus> all) throws IOException {
+    List<Path> folders = new ArrayList<>();
+    all.stream()
+        .filter(it -> it.state() == DiskStatus.State.OK)
+        .forEach(it -> folders.add(Path.of(it.path())));
+    if (folders.isEmpty() || all.stream().noneMatch(it -> it.path().equals(self.dir()))) {
+      folders.add(Path.of(self.dir()));
+    }
+    return DiskSpeed.ofSlowest(new FileSystems(folders).oneFolderEach());
   }
 
   private CompletableFuture<byte[]> answer(Callable<Object> test) {

@@ -3,12 +3,14 @@ package carpool.node.checkup;
 import carpool.link.Calls;
 import carpool.link.Meter;
 import carpool.pool.Json;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
 /** Has nodes test themselves. Results fail as those of {@link Calls} do, or after a minute. */
 public record CheckupClient(Calls calls) {
   private static final long TIMEOUT_SECONDS = 60;
+  private static final long DISKS_TIMEOUT_SECONDS = 10;
 
   public CompletableFuture<Machine> machine(int node) {
     return ask(node, Checkup.Op.MACHINE.request(node), Machine.class);
@@ -16,6 +18,12 @@ public record CheckupClient(Calls calls) {
 
   public CompletableFuture<DiskSpeed> disk(int node) {
     return ask(node, Checkup.Op.DISK.request(node), DiskSpeed.class);
+  }
+
+  public CompletableFuture<List<DiskStatus>> disks(int node) {
+    return ask(node, Checkup.Op.DISKS.request(node), DiskStatus[].class)
+        .thenApply(all -> List.of(all))
+        .orTimeout(DISKS_TIMEOUT_SECONDS, TimeUnit.SECONDS);
   }
 
   public CompletableFuture<FramePath> frames(int from, int to) {

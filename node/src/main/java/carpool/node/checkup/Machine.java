@@ -1,6 +1,6 @@
 package carpool.node.checkup;
 
-import carpool.pool.NodeSpec;
+import carpool.node.Volume;
 import com.sun.management.UnixOperatingSystemMXBean;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -29,9 +29,8 @@ public record Machine(
     long socketBufferBytes,
     long mostOpenFiles,
     long clockMillis) {
-  static Machine of(NodeSpec node, int mtu) throws IOException {
+  static Machine of(Volume volume, int mtu) throws IOException {
     var system = ManagementFactory.getPlatformMXBean(UnixOperatingSystemMXBean.class);
-    Path folder = Path.of(node.dir());
     try (var socket = new DatagramSocket(null)) {
       socket.setReceiveBufferSize(Integer.MAX_VALUE);
       return new Machine(
@@ -40,8 +39,8 @@ public record Machine(
           Files.exists(home().resolve("spark.jsa")),
           allowedCores(),
           system.getTotalMemorySize(),
-          Files.getAttribute(folder, "unix:dev").toString(),
-          folder.toFile().getUsableSpace(),
+          Long.toString(volume.device()),
+          volume.freeBytes(),
           mtu,
           socket.getReceiveBufferSize(),
           system.getMaxFileDescriptorCount(),

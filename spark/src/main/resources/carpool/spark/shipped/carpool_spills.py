@@ -8,6 +8,7 @@ spill when the records themselves weigh that much, by a rule that looks only at 
 import heapq
 import itertools
 import os
+import shutil
 import tempfile
 import zlib
 from typing import Any
@@ -75,7 +76,8 @@ class Runs:
 
     def add(self, records):
         if self.file is None:
-            folder = os.environ["SPARK_LOCAL_DIRS"].split(",")[0]
+            folders = os.environ["SPARK_LOCAL_DIRS"].split(",")
+            folder = max(folders, key=lambda each: shutil.disk_usage(each).free)
             self.file = tempfile.NamedTemporaryFile(dir=folder, prefix="python-spill-")
         self.runs.append([self._write(list(block)) for block in rounds(records, BLOCK_BYTES)])
         self.file.flush()

@@ -5,7 +5,6 @@ import java.nio.file.Files
 import java.util.UUID
 import java.util.concurrent.ConcurrentHashMap
 
-import carpool.node.Jvm
 import carpool.planner.BlockSizes
 import carpool.pool.NodeSpec
 import org.apache.spark.TaskContext
@@ -18,7 +17,12 @@ import org.apache.spark.sql.types.StructType
  * read. Dividing only saves work: where it fails or has no room, a reducer reads the whole share. A
  * divided share serves every job that reads the stage, and goes when the stage does. Thread-safe.
  */
-private final class DividedShares(node: NodeSpec, freeDiskBytes: () => Long) extends Logging {
+private final class DividedShares(
+    node: NodeSpec,
+    folders: () => NodeFolders,
+    lastKnownFolders: () => NodeFolders,
+    freeDiskBytes: () => Long
+) extends Logging {
   private val shares = new ConcurrentHashMap[AnyRef, (PartitionSource, DividedShare)]
 
   /** The partition's own blocks with these columns, or none if the task should read its whole share. */
@@ -42,14 +46,16 @@ private final class DividedShares(node: NodeSpec, freeDiskBytes: () => Long) ext
 
   /** Deletes what was divided of the stages that the daemon has deleted, or all if need be. */
   def sweep(isDiskFull: Boolean): Unit = shares.values.removeIf { case (source, share) =>
-    if (isDiskFull || Files.notExists(node.stages.resolve(source.share.stage.hex))) share.discard()
+    if (isDiskFull || Files.notExists(lastKnownFolders().stages.find(source.share.stage.hex)))
+      share.discard()
     share.isDiscarded
   }
 
   private def find(source: PartitionSource, schema: StructType): Option[DividedShare] = {
     def known = Option(shares.get(source.share)).map(_._2).filterNot(_.isDiscarded)
     def start() = {
-      val folder = Jvm.executorTemp(node).resolve(s"divided-${UUID.randomUUID()}")
+      val folder =
+        folders().spills.choose(source.shareBytes).resolve(s"divided-${UUID.randomUUID()}")
       val share = new DividedShare(folder, schema, source.sharePartitions, () => source.open())
       logInfo(
         s"${node.name} divides share ${source.share.partition} of stage ${source.share.stage}"

@@ -16,7 +16,7 @@ import scala.jdk.CollectionConverters._
 import scala.util.{DynamicVariable, Using}
 
 import carpool.link.{Digest, Meter, RefusedException, UnixCalls}
-import carpool.node.StoreClient
+import carpool.node.{Jvm, StoreClient}
 import carpool.planner.Limits
 import carpool.pool.{NodeSpec, StoredFile}
 import carpool.shuffle.coordinator.Part
@@ -27,13 +27,24 @@ import carpool.shuffle.worker.{LocalShuffle, PieceStream}
 
 /** The node that a task works as: its files, and its daemon behind a Unix socket. */
 final class LocalNode private (spec: NodeSpec) {
-  private val calls = new UnixCalls(spec.localSocket)
+  private val calls = new UnixCalls(
+    sys.props.get(Jvm.SOCKET_PROPERTY).fold(spec.localSocket)(Path.of(_))
+  )
   private val store = new StoreClient(calls)
 
   def name: String = spec.name
 
-  val exchange = new LocalShuffle(
-    spec.stages,
+  @volatile private var knownFolders = new NodeFolders(spec.dataFolders.asScala.toSeq)
+
+  /** Asks the daemon each time, since only it knows which disks have failed or been added. */
+  private def folders: NodeFolders = {
+    val inUse = await(store.dataFolders(spec.id)).asScala.toSeq
+    if (inUse != knownFolders.all) knownFolders = new NodeFolders(inUse)
+    knownFolders
+  }
+
+  def exchange: LocalShuffle = new LocalShuffle(
+    folders.stages,
     request => await(calls.call(spec.id, request, new Meter)),
     () => ThreadLocalRandom.current().nextLong(),
     // An executor that many nodes share has less heap than their memories add up to.
@@ -44,7 +55,12 @@ final class LocalNode private (spec: NodeSpec) {
   )
 
   private[task] val dividedShares =
-    new DividedShares(spec, () => await(store.stats(spec.id)).freeBytes)
+    new DividedShares(
+      spec,
+      () => folders,
+      () => knownFolders,
+      () => await(store.stats(spec.id)).freeBytes
+    )
 
   @volatile private var isFull = false
   private val tasks = new AtomicInteger
@@ -89,8 +105,10 @@ final class LocalNode private (spec: NodeSpec) {
       }
 
   private def intact(file: StoredFile): Option[InputStream] =
+    folders.blobs(file.digest).flatMap(intact(file, _)).nextOption()
+
+  private def intact(file: StoredFile, path: Path): Option[InputStream] =
     try {
-      val path = spec.blob(file.digest)
       if (file.bytes > LocalNode.MostBytesInMemory)
         Some(PieceStream.of(path, file.bytes, file.digest))
       else
@@ -112,7 +130,7 @@ final class LocalNode private (spec: NodeSpec) {
 
   /** Gives `body` a path that is free, and deletes whatever it leaves there. */
   def withScratchFile[T](body: Path => T): T = {
-    val file = spec.scratch.resolve(s"part-${java.util.UUID.randomUUID()}")
+    val file = folders.staging.choose(0).resolve(s"part-${java.util.UUID.randomUUID()}")
     try body(file)
     finally Files.deleteIfExists(file)
   }

@@ -37,7 +37,7 @@ record Bundle(List<Piece> pieces) {
   }
 
   /** Adds the bundle of these partitions to the end of a unit, unless it has no rows. */
-  static void appendTo(Unit unit, Path folder, MapOutput output, List<Integer> partitions) {
+  static void appendTo(Unit unit, StageFolder folder, MapOutput output, List<Integer> partitions) {
     List<Piece> pieces = partitions.stream().map(output::piece).toList();
     if (pieces.stream().allMatch(piece -> piece.length() == 0)) {
       return;

@@ -11,10 +11,10 @@ import java.util.stream.Stream;
 public final class Folders {
   private Folders() {}
 
-  /** In name order. */
+  /** In name order. The {@code lost+found} of a mount point is not ours, and is left out. */
   public static List<Path> list(Path folder) throws IOException {
     try (Stream<Path> entries = Files.list(folder)) {
-      return entries.sorted().toList();
+      return entries.filter(entry -> !entry.endsWith("lost+found")).sorted().toList();
     }
   }
 
@@ -28,9 +28,14 @@ public final class Folders {
     Files.deleteIfExists(path);
   }
 
+  /** Makes the folder and its parents, unless it is there or is a link to a folder. */
+  public static Path create(Path folder) throws IOException {
+    return Files.isDirectory(folder) ? folder : Files.createDirectories(folder);
+  }
+
   /** Leaves the folder present and empty. */
   public static void empty(Path folder) throws IOException {
-    for (Path entry : list(Files.createDirectories(folder))) {
+    for (Path entry : list(create(folder))) {
       delete(entry);
     }
   }

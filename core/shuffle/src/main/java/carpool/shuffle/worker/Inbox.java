@@ -15,7 +15,6 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
-import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -29,13 +28,15 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
- * The bundles that a node has received for one stage, in one file, with a log of them so that they
- * outlive the daemon. Each is filed under the map output checksum that it implies, and is read only
- * if that is the accepted one. Neither file is synced: a reader checks every piece again, and a
- * damaged one is fetched anew. Thread-safe.
+ * The bundles that a node has received for one stage, in {@link InboxFiles}, with a log of them so
+ * that they outlive the daemon. Each is filed under the map output checksum that it implies, and is
+ * read only if that is the accepted one. No file is synced: a reader checks every piece again, and
+ * a damaged one is fetched anew. Thread-safe.
  */
 final class Inbox implements Closeable {
   static final String NAME = "inbox";
@@ -55,26 +56,29 @@ final class Inbox implements Closeable {
     }
   }
 
-  private final Path file;
-  private final Path log;
+  private final InboxFiles files;
   private final PieceBudget.Account heap;
-  private volatile FileChannel channel;
 
-  /** By input, newest first. There is more than one only after damage, or if replicas differ. */
+  /**
+   * By input, newest first. There is more than one only after damage, or if replicas differ. The
+   * offsets of these pieces are addresses in {@link #files}.
+   */
   private final Map<Integer, List<Stored>> stored = new LinkedHashMap<>();
 
-  private long end;
-
-  Inbox(Path folder, PieceBudget.Account heap) throws IOException {
+  Inbox(InboxFiles files, PieceBudget.Account heap) {
+    this.files = files;
     this.heap = heap;
-    file = folder.resolve(NAME);
-    log = folder.resolve("verified");
-    channel = FileChannel.open(file, CREATE, WRITE);
-    end = channel.size();
   }
 
   /** Reads what an earlier daemon logged, an entry at a time, for the log may exceed the heap. */
   synchronized void recover() throws IOException {
+    for (int file = 0; file < files.count(); file++) {
+      recover(file);
+    }
+  }
+
+  private void recover(int file) throws IOException {
+    Path log = files.log(file);
     if (Files.notExists(log)) {
       return;
     }
@@ -91,7 +95,7 @@ final class Inbox implements Closeable {
           break;
         }
         WireReader fields = new WireReader(entry);
-        remember(fields.ints(), fields.list(Piece::read));
+        remember(fields.ints(), inFile(file, fields.list(Piece::read)));
         goodBytes += prefix.position() + length + Digest.BYTES;
       }
     } catch (MalformedException e) {
@@ -106,32 +110,24 @@ final class Inbox implements Closeable {
    * Bytes that went to a deleted file could never be read back, and their sources would be blamed.
    */
   synchronized void recreateIfDeleted() throws IOException {
-    if (channel.isOpen() && Files.notExists(file)) {
-      FileChannel deleted = channel;
-      pieces().forEach(pieces -> heap.add(-(long) pieces.size() * PieceCosts.RECEIVED_BYTES));
+    if (files.recreateDeleted()) {
+      storedPieces().forEach(pieces -> heap.add(-(long) pieces.size() * PieceCosts.RECEIVED_BYTES));
       stored.clear();
-      Files.deleteIfExists(log);
-      channel = FileChannel.open(file, CREATE, WRITE);
-      deleted.close();
+      recover();
     }
   }
 
-  Path file() {
-    return file;
+  /** Reads at the offsets of this inbox's regions. */
+  ByteSource source(FileReader reader) {
+    return files.source(reader);
   }
 
-  synchronized long bytes() {
-    return end;
+  long bytes() {
+    return files.bytes();
   }
 
   Region allocate(long length) {
-    return new Region(this, extend(length), length);
-  }
-
-  /** Returns where the new bytes start. */
-  private synchronized long extend(long length) {
-    end += length;
-    return end - length;
+    return new Region(this, files.allocate(length), length);
   }
 
   /**
@@ -145,7 +141,7 @@ final class Inbox implements Closeable {
             .<List<Piece>>map(bundle -> new ArrayList<>(bundle.pieces()))
             .toList();
     long bytes = moved.stream().flatMap(List::stream).mapToLong(Piece::length).sum();
-    long position = extend(bytes);
+    long position = files.allocate(bytes);
     byte[] pending = new byte[(int) Math.min(bytes, WRITE_BYTES)];
     int pendingBytes = 0;
     for (int index = 0; !moved.isEmpty() && index < moved.get(0).size(); index++) {
@@ -170,10 +166,7 @@ final class Inbox implements Closeable {
   }
 
   void write(long position, byte[] bytes, int from, int count) throws IOException {
-    ByteBuffer buffer = ByteBuffer.wrap(bytes, from, count);
-    while (buffer.hasRemaining()) {
-      channel.write(buffer, position + buffer.position() - from);
-    }
+    files.write(position, bytes, from, count);
   }
 
   /** Records bundles that are whole. */
@@ -184,16 +177,28 @@ final class Inbox implements Closeable {
 
   private synchronized void rememberAndLog(List<Integer> partitions, List<Bundle> bundles)
       throws IOException {
-    try (OutputStream entries =
-        new BufferedOutputStream(Files.newOutputStream(log, CREATE, APPEND), WRITE_BYTES)) {
-      for (Bundle bundle : bundles) {
-        List<Piece> pieces = bundle.pieces();
-        remember(partitions, pieces);
-        byte[] entry =
-            new WireWriter().ints(partitions).list(pieces, (out, p) -> p.write(out)).toBytes();
-        entries.write(new WireWriter().bytes(entry).digest(Digest.of(entry)).toBytes());
+    Map<Integer, List<Bundle>> byFile =
+        bundles.stream().collect(Collectors.groupingBy(bundle -> InboxFiles.fileOf(bundle.end())));
+    for (int file : byFile.keySet()) {
+      try (OutputStream entries =
+          new BufferedOutputStream(
+              Files.newOutputStream(files.log(file), CREATE, APPEND), WRITE_BYTES)) {
+        for (Bundle bundle : byFile.get(file)) {
+          remember(partitions, bundle.pieces());
+          byte[] entry =
+              new WireWriter()
+                  .ints(partitions)
+                  .list(bundle.pieces(), (out, p) -> p.write(out))
+                  .toBytes();
+          entries.write(new WireWriter().bytes(entry).digest(Digest.of(entry)).toBytes());
+        }
       }
     }
+  }
+
+  /** The daemon that logged these pieces may have numbered the files differently. */
+  private static List<Piece> inFile(int file, List<Piece> pieces) {
+    return pieces.stream().map(it -> it.movedTo(InboxFiles.address(file, it.offset()))).toList();
   }
 
   private void remember(List<Integer> partitions, List<Piece> pieces) {
@@ -229,7 +234,7 @@ final class Inbox implements Closeable {
   synchronized Optional<Piece> piece(int input, Digest checksum, int partition) {
     for (Stored version : stored.getOrDefault(input, List.of())) {
       if (version.checksum.equals(checksum)) {
-        return version.piece(partition);
+        return version.piece(partition).map(files::locate);
       }
     }
     return Optional.empty();
@@ -244,13 +249,16 @@ final class Inbox implements Closeable {
         .findFirst();
   }
 
-  /** By map output. */
-  synchronized List<Pieces> pieces() {
+  Stream<Piece> pieces() {
+    return storedPieces().stream().flatMap(List::stream).map(files::locate);
+  }
+
+  private synchronized List<Pieces> storedPieces() {
     return stored.values().stream().flatMap(List::stream).map(Stored::pieces).toList();
   }
 
   synchronized void forget(Piece piece) {
-    change(piece, known -> known.values().remove(piece));
+    change(piece, known -> known.values().removeIf(it -> files.locate(it).equals(piece)));
   }
 
   synchronized List<Received> received() {
@@ -270,6 +278,6 @@ final class Inbox implements Closeable {
 
   @Override
   public void close() throws IOException {
-    channel.close();
+    files.close();
   }
 }

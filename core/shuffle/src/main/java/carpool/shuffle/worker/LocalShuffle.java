@@ -25,27 +25,33 @@ import java.util.function.LongSupplier;
  * Nothing here crosses the link. Thread-safe.
  */
 public final class LocalShuffle {
-  private final Path folder;
+  private final FolderSet folders;
   private final Function<byte[], byte[]> daemon;
   private final LongSupplier tickets;
   private final long bufferBytes;
 
+  /** For a node with one folder. */
+  public LocalShuffle(
+      Path only, Function<byte[], byte[]> daemon, LongSupplier tickets, long bufferBytes) {
+    this(FolderSet.of(only), daemon, tickets, bufferBytes);
+  }
+
   /**
-   * @param folder the one that the node's {@link ShuffleWorker} was given
+   * @param folders those that the node's {@link ShuffleWorker} was given
    * @param tickets never the same twice on this node
    * @param bufferBytes how much a task may hold in memory to spare the disk, of a map output that
    *     it writes or of a partition that it reads
    */
   public LocalShuffle(
-      Path folder, Function<byte[], byte[]> daemon, LongSupplier tickets, long bufferBytes) {
+      FolderSet folders, Function<byte[], byte[]> daemon, LongSupplier tickets, long bufferBytes) {
     this.bufferBytes = bufferBytes;
-    this.folder = folder;
+    this.folders = folders;
     this.daemon = daemon;
     this.tickets = tickets;
   }
 
   public MapOutputWriter newOutput(int partitions) {
-    Path incoming = folder.resolve(ShuffleWorker.INCOMING);
+    Path incoming = folders.choose(0).resolve(ShuffleWorker.INCOMING);
     return new MapOutputWriter(incoming, tickets.getAsLong(), partitions, bufferBytes);
   }
 
@@ -82,7 +88,7 @@ public final class LocalShuffle {
       throw new MissingPieceException(handle, "is incomplete on this node");
     }
     return new PieceStream(
-        folder.resolve(handle.stage().hex()),
+        new StageFolder(folders, handle.stage().hex()),
         pieces,
         bufferBytes,
         piece -> {

@@ -84,7 +84,7 @@ record MapOutput(
   }
 
   /** Empty if its accumulator updates are lost, or too long to be listed. */
-  public Optional<MapReport> report(Path folder) {
+  public Optional<MapReport> report(StageFolder folder) {
     return updates.read(folder.resolve(fileName())).map(this::reportWith);
   }
 

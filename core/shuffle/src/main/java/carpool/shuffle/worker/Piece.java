@@ -7,7 +7,6 @@ import carpool.link.WireWriter;
 import carpool.shuffle.protocol.Messages;
 import carpool.shuffle.protocol.PieceLocation;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.regex.Pattern;
 
 /**
@@ -69,10 +68,14 @@ record Piece(int input, Digest checksum, String file, long offset, long length, 
   }
 
   Piece movedTo(long position) {
-    return new Piece(input, checksum, file, position, length, digest);
+    return movedTo(file, position);
   }
 
-  boolean isIntact(Path folder, OpenFiles files) {
+  Piece movedTo(String otherFile, long position) {
+    return new Piece(input, checksum, otherFile, position, length, digest);
+  }
+
+  boolean isIntact(StageFolder folder, OpenFiles files) {
     try {
       return length == 0 || files.in(folder.resolve(file)).digest(offset, length).equals(digest);
     } catch (IOException e) {

@@ -27,7 +27,7 @@ public final class PieceStream extends InputStream {
 
   private record Window(long offset, int length, Digest digest) {}
 
-  private final Path folder;
+  private final StageFolder folder;
   private final Queue<Piece> pieces;
   private final Function<Piece, IOException> onDamage;
   private final OpenFiles files = new OpenFiles();
@@ -45,7 +45,10 @@ public final class PieceStream extends InputStream {
   private int limit;
 
   PieceStream(
-      Path folder, List<Piece> pieces, long bufferBytes, Function<Piece, IOException> onDamage) {
+      StageFolder folder,
+      List<Piece> pieces,
+      long bufferBytes,
+      Function<Piece, IOException> onDamage) {
     this.folder = folder;
     this.pieces = new ArrayDeque<>(pieces);
     this.onDamage = onDamage;
@@ -63,7 +66,10 @@ public final class PieceStream extends InputStream {
     Piece whole = new Piece(0, digest, file.getFileName().toString(), 0, bytes, digest);
     PieceStream in =
         new PieceStream(
-            file.getParent(), List.of(whole), 0, any -> new IOException(file + " is damaged"));
+            StageFolder.of(file.getParent()),
+            List.of(whole),
+            0,
+            any -> new IOException(file + " is damaged"));
     try {
       in.fill();
       return in;

@@ -29,7 +29,7 @@ final class Prefetch implements FileReader {
   private final Map<Path, TreeMap<Long, Run>> runs = new HashMap<>();
 
   /** Blocks until the pieces, which lie in this folder, are read. */
-  Prefetch(Path folder, Collection<Piece> pieces, PageBuffer buffer, FileReader disk) {
+  Prefetch(StageFolder folder, Collection<Piece> pieces, PageBuffer buffer, FileReader disk) {
     this.buffer = buffer;
     this.disk = disk;
     List<Piece> sorted = new ArrayList<>(pieces);

@@ -51,7 +51,7 @@ final class Region {
 
   /** What its offset is an offset in. */
   ByteSource source(FileReader files) {
-    return buffer != null ? buffer : files.in(inbox.file());
+    return buffer != null ? buffer : inbox.source(files);
   }
 
   long offset() {

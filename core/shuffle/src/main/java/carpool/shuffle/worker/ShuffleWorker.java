@@ -51,7 +51,6 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -85,7 +84,7 @@ public final class ShuffleWorker implements CallHandler, FrameHandler, Closeable
 
   private final Traffic traffic = new Traffic(new Meter(), new Meter(), new Meter());
   private final int self;
-  private final Path folder;
+  private final FolderSet folders;
   private final Calls calls;
   private final Frames frames;
   private final PieceBudget pieceBudget;
@@ -99,9 +98,7 @@ public final class ShuffleWorker implements CallHandler, FrameHandler, Closeable
   private final AtomicLong latestEpoch = new AtomicLong();
   private volatile List<Integer> excluded = List.of();
 
-  /**
-   * @param bufferBytes how much of the heap large rounds may use. With 0 they work on the files.
-   */
+  /** For a node with one folder. */
   public ShuffleWorker(
       int self,
       Path folder,
@@ -110,9 +107,23 @@ public final class ShuffleWorker implements CallHandler, FrameHandler, Closeable
       DiskBudget budget,
       long bufferBytes,
       Executor diskThreads) {
+    this(self, FolderSet.of(folder), calls, frames, budget, bufferBytes, diskThreads);
+  }
+
+  /**
+   * @param bufferBytes how much of the heap large rounds may use. With 0 they work on the files.
+   */
+  public ShuffleWorker(
+      int self,
+      FolderSet folders,
+      Calls calls,
+      Frames frames,
+      DiskBudget budget,
+      long bufferBytes,
+      Executor diskThreads) {
     this(
         self,
-        folder,
+        folders,
         calls,
         frames,
         budget,
@@ -133,7 +144,7 @@ public final class ShuffleWorker implements CallHandler, FrameHandler, Closeable
    */
   public ShuffleWorker(
       int self,
-      Path folder,
+      FolderSet folders,
       Calls calls,
       Frames frames,
       DiskBudget budget,
@@ -144,7 +155,7 @@ public final class ShuffleWorker implements CallHandler, FrameHandler, Closeable
       LongSupplier clockMillis) {
     this.clockMillis = clockMillis;
     this.self = self;
-    this.folder = folder;
+    this.folders = folders;
     this.calls = calls;
     this.frames = frames;
     this.pieceBudget = new PieceBudget(pieceBudgetBytes);
@@ -153,7 +164,7 @@ public final class ShuffleWorker implements CallHandler, FrameHandler, Closeable
     this.shortlyAfter = shortlyAfter;
     this.stages =
         new StageCache(
-            folder,
+            folders,
             budget,
             pieceBudget,
             evicted -> diskThreads.execute(() -> closeRounds(evicted)));
@@ -162,10 +173,14 @@ public final class ShuffleWorker implements CallHandler, FrameHandler, Closeable
             (node, pull, meter) -> calls.call(node, pull, new Meter(meter, traffic.pulls)),
             diskThreads);
     try {
-      for (Path entry : Folders.list(Files.createDirectories(folder))) {
-        recover(entry);
+      for (Path folder : folders.all()) {
+        for (Path entry : Folders.list(Folders.create(folder))) {
+          if (!entry.endsWith(INCOMING)) {
+            recover(entry);
+          }
+        }
+        Folders.empty(folder.resolve(INCOMING));
       }
-      Files.createDirectories(folder.resolve(INCOMING));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -346,7 +361,7 @@ public final class ShuffleWorker implements CallHandler, FrameHandler, Closeable
 
   /** Reads as this node's own tasks do, so every byte is verified. */
   private byte[] read(ReadPartition request) throws IOException {
-    var local = new LocalShuffle(folder, call -> handle(call).join(), () -> 0, 0);
+    var local = new LocalShuffle(folders, call -> handle(call).join(), () -> 0, 0);
     PartitionHandle partition =
         new PartitionHandle(
             Messages.digest(request.getStage()),
@@ -373,7 +388,7 @@ public final class ShuffleWorker implements CallHandler, FrameHandler, Closeable
   }
 
   private void adopt(AdoptOutput request) throws IOException {
-    Path file = folder.resolve(INCOMING).resolve(Long.toHexString(request.getTicket()));
+    Path file = folders.find(INCOMING + "/" + Long.toHexString(request.getTicket()));
     stage(request.getStage()).adopt(file, Messages.unsigned(request.getInput()));
   }
 

@@ -8,9 +8,7 @@ import carpool.shuffle.protocol.Messages;
 import carpool.shuffle.protocol.SweepStages;
 import carpool.shuffle.retention.StageRetention;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.FileTime;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -33,7 +31,7 @@ final class StageCache implements DiskCache {
 
   private static final int MAX_REMEMBERED_STAGES = 4096;
 
-  private final Path folder;
+  private final FolderSet folders;
   private final DiskBudget budget;
   private final PieceBudget pieceBudget;
   private final Consumer<StageStore> onEvicted;
@@ -53,12 +51,16 @@ final class StageCache implements DiskCache {
    * @param onEvicted is called under this object's lock, so it must not wait for another
    */
   StageCache(
-      Path folder, DiskBudget budget, PieceBudget pieceBudget, Consumer<StageStore> onEvicted) {
-    this.folder = folder;
+      FolderSet folders,
+      DiskBudget budget,
+      PieceBudget pieceBudget,
+      Consumer<StageStore> onEvicted) {
+    this.folders = folders;
     this.budget = budget;
     this.pieceBudget = pieceBudget;
     this.onEvicted = onEvicted;
-    this.evictions = new EvictionLog(folder.resolveSibling(folder.getFileName() + ".evicted"));
+    Path first = folders.all().get(0);
+    this.evictions = new EvictionLog(first.resolveSibling(first.getFileName() + ".evicted"));
     pieceBudget.evictWith(() -> evictOldest(Eviction.Reason.MEMORY));
   }
 
@@ -66,7 +68,7 @@ final class StageCache implements DiskCache {
    * Opens what an earlier daemon left. It is unused until it is written to, or a driver names it.
    */
   synchronized void recover(Digest stage) throws IOException {
-    long usedAtMillis = Files.getLastModifiedTime(folder.resolve(stage.hex())).toMillis();
+    long usedAtMillis = new StageFolder(folders, stage.hex()).lastUsedMillis();
     findOrCreate(stage);
     unusedSinceMillis.put(stage, usedAtMillis);
   }
@@ -80,7 +82,7 @@ final class StageCache implements DiskCache {
       unusedSinceMillis.remove(stage); // A job that outlived the earlier daemon is using it.
     }
     if (!stores.containsKey(stage)) {
-      stores.put(stage, new StageStore(folder.resolve(stage.hex()), budget, pieceBudget));
+      stores.put(stage, new StageStore(new StageFolder(folders, stage.hex()), budget, pieceBudget));
     }
     return stores.get(stage);
   }
@@ -181,7 +183,7 @@ final class StageCache implements DiskCache {
 
   private void touch(Digest stage, long nowMillis) {
     try {
-      Files.setLastModifiedTime(stores.get(stage).folder(), FileTime.fromMillis(nowMillis));
+      stores.get(stage).folder().touch(nowMillis);
     } catch (IOException e) {
       LOG.debug("The next daemon may evict stage {} early: {}", stage, e.toString());
     }

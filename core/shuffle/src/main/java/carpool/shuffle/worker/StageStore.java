@@ -26,11 +26,11 @@ import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** All that a node holds of one stage, in one folder: map outputs and the inbox. Thread-safe. */
+/** All that a node holds of one stage: map outputs and the inbox. Thread-safe. */
 final class StageStore implements Closeable {
   private static final Pattern OUTPUT_NAME = Pattern.compile(MapOutput.PREFIX + "(\\d{1,9})-.*");
 
-  private final Path folder;
+  private final StageFolder folder;
   private final DiskBudget budget;
   private final PieceBudget.Account heap;
   private final Inbox inbox;
@@ -45,15 +45,16 @@ final class StageStore implements Closeable {
   private boolean deleted;
 
   /** Opens the folder with whatever an earlier daemon left in it. */
-  StageStore(Path folder, DiskBudget budget, PieceBudget pieceBudget) throws IOException {
-    this.folder = Files.createDirectories(folder);
+  StageStore(StageFolder folder, DiskBudget budget, PieceBudget pieceBudget) throws IOException {
+    this.folder = folder;
     this.budget = budget;
     this.heap = pieceBudget.new Account();
-    this.inbox = new Inbox(folder, heap);
+    List<Path> found = folder.recover();
+    this.inbox = new Inbox(new InboxFiles(folder, found), heap);
     try {
       inbox.recover();
       reserve(inbox.bytes());
-      for (Path file : Folders.list(folder)) {
+      for (Path file : found) {
         Matcher name = OUTPUT_NAME.matcher(file.getFileName().toString());
         if (name.matches() && !recover(file, Integer.parseInt(name.group(1)))) {
           Files.delete(file);
@@ -79,7 +80,7 @@ final class StageStore implements Closeable {
     }
   }
 
-  Path folder() {
+  StageFolder folder() {
     return folder;
   }
 
@@ -91,12 +92,14 @@ final class StageStore implements Closeable {
     return inbox;
   }
 
+  /** Takes over a file from the incoming folder of one disk. It stays on that disk. */
   void adopt(Path file, int input) throws IOException {
     MapOutput output = MapOutput.read(file, input);
     heap.makeRoomFor(heapBytes(output));
     reserve(output);
     synchronized (this) {
-      Files.move(file, folder.resolve(output.fileName()), ATOMIC_MOVE, REPLACE_EXISTING);
+      Path disk = file.getParent().getParent();
+      Files.move(file, folder.place(disk, output.fileName()), ATOMIC_MOVE, REPLACE_EXISTING);
       output(input, output.checksum()).ifPresent(this::remove);
       add(output);
     }
@@ -222,9 +225,7 @@ final class StageStore implements Closeable {
           discard(output);
         }
       }
-      for (Pieces pieces : inbox.pieces()) {
-        pieces.stream().filter(piece -> !piece.isIntact(folder, files)).forEach(this::discard);
-      }
+      inbox.pieces().filter(piece -> !piece.isIntact(folder, files)).forEach(this::discard);
     }
   }
 
@@ -249,7 +250,7 @@ final class StageStore implements Closeable {
     budget.release(reservedBytes);
     reservedBytes = 0;
     close();
-    Folders.delete(folder);
+    folder.delete();
   }
 
   @Override

@@ -8,6 +8,7 @@ import carpool.shuffle.protocol.DropStages;
 import carpool.shuffle.protocol.Messages;
 import carpool.shuffle.protocol.ShuffleRequest;
 import carpool.shuffle.tasks.Task;
+import carpool.shuffle.worker.FolderSet;
 import carpool.shuffle.worker.LocalShuffle;
 import carpool.shuffle.worker.ShuffleWorker;
 import java.io.IOException;
@@ -95,7 +96,7 @@ final class Machine {
     exchange =
         new ShuffleWorker(
             id(),
-            disk.stages,
+            FolderSet.of(disk.stages),
             world.network.callsOf(life),
             world.network.framesOf(life),
             disk,

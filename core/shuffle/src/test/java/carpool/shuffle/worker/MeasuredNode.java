@@ -80,7 +80,7 @@ public final class MeasuredNode {
     this.worker =
         new ShuffleWorker(
             NODE,
-            folder,
+            FolderSet.of(folder),
             (node, call, meter) ->
                 CompletableFuture.failedFuture(
                     new UnreachableException("nothing should be pulled")),

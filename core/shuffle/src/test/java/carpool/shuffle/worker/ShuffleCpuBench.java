@@ -76,7 +76,7 @@ final class ShuffleCpuBench {
     ShuffleWorker worker =
         new ShuffleWorker(
             node,
-            folder,
+            FolderSet.of(folder),
             (peer, request, meter) -> worker(peer).handle(request),
             links.get(node),
             new Unlimited(),

@@ -176,6 +176,6 @@ class StageCacheTest {
             usedBytes -= bytes;
           }
         };
-    return new StageCache(folder, budget, pieceBudget, evicted -> {});
+    return new StageCache(FolderSet.of(folder), budget, pieceBudget, evicted -> {});
   }
 }

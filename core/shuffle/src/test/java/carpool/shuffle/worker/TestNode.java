@@ -65,7 +65,7 @@ final class TestNode implements Closeable {
     this.exchange =
         new ShuffleWorker(
             self,
-            folder,
+            FolderSet.of(folder),
             calls,
             new Recorder(),
             new Budget(),

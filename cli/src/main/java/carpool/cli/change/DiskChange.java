@@ -1,0 +1,112 @@
+package carpool.cli.change;
+
+import carpool.cli.host.Deadline;
+import carpool.cli.report.DiskReport;
+import carpool.cli.setup.DataDirRules;
+import carpool.cli.text.Progress;
+import carpool.node.checkup.DiskStatus;
+import carpool.node.checkup.DiskStatus.State;
+import carpool.pool.NodeSpec;
+import carpool.pool.Pool;
+import carpool.pool.UserError;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+
+/** Adds data folders to a node of the running pool, and removes those that have failed. */
+public record DiskChange(Pool pool, Path poolDir, Progress progress) {
+  private static final long POLL_MILLIS = 500;
+  private static final Duration TIMEOUT = Duration.ofMinutes(1);
+
+  /**
+   * Returns when the node uses the added folders, or at once if it is down.
+   *
+   * @param diskBytes the most that the node may store in all its folders
+   * @throws UserError if the node cannot use an added folder. The change is then undone.
+   */
+  public void apply(NodeSpec node, List<String> added, List<String> removed, long diskBytes)
+      throws IOException, InterruptedException {
+    Optional<List<DiskStatus>> disks = disksOf(node);
+    removed.forEach(dir -> requireRemovable(node, dir, disks));
+    change(node, added, removed, diskBytes);
+    if (disks.isEmpty()) {
+      progress.print(node.name() + " does not answer. It will test its folders when it starts.");
+      return;
+    }
+    Optional<String> problem = awaitUse(node, added);
+    if (problem.isPresent()) {
+      List<String> wereNew = added.stream().filter(dir -> !dirsOf(node).contains(dir)).toList();
+      change(node, removed, wereNew, node.diskBytes());
+      throw new UserError(
+          "nothing was changed, because on %s %s".formatted(node.name(), problem.get()));
+    }
+  }
+
+  private void change(NodeSpec node, List<String> added, List<String> removed, long diskBytes) {
+    pool.lineup()
+        .changeDisks(
+            node.id(),
+            spec -> {
+              Set<String> dirs = new LinkedHashSet<>(dirsOf(spec.node(node.id())));
+              removed.forEach(dirs::remove);
+              dirs.addAll(added);
+              NodeSpec changed = spec.node(node.id()).withDisks(List.copyOf(dirs), diskBytes);
+              DataDirRules.check(
+                  spec.nodes().stream().map(it -> it.id() == node.id() ? changed : it).toList());
+              return changed;
+            });
+  }
+
+  /** A folder that works may have the last copy of a file. */
+  private static void requireRemovable(
+      NodeSpec node, String dir, Optional<List<DiskStatus>> disks) {
+    if (!dirsOf(node).contains(dir)) {
+      throw new UserError(
+          "%s has no data folder %s. It has %s.".formatted(node.name(), dir, dirsOf(node)));
+    }
+    if (disks.isEmpty()) {
+      throw new UserError(
+          node.name() + " does not answer, so its folders may be in use. Start it first.");
+    }
+    if (disks.get().stream().anyMatch(disk -> disk.path().equals(dir) && disk.inUse())) {
+      throw new UserError(
+          "%s still uses %s, and only a folder that has failed can be removed. To move the node's data, use `carpool replace`."
+              .formatted(node.name(), dir));
+    }
+  }
+
+  /** Returns why the node does not use one of the folders, or nothing once it uses them all. */
+  private Optional<String> awaitUse(NodeSpec node, List<String> dirs)
+      throws IOException, InterruptedException {
+    var deadline = Deadline.after(TIMEOUT);
+    while (true) {
+      List<DiskStatus> found =
+          disksOf(node).orElse(List.of()).stream().filter(it -> dirs.contains(it.path())).toList();
+      List<DiskStatus> unused = found.stream().filter(disk -> !disk.inUse()).toList();
+      if (found.size() == Set.copyOf(dirs).size() && unused.isEmpty()) {
+        return Optional.empty();
+      }
+      Optional<DiskStatus> failed =
+          unused.stream()
+              .filter(it -> it.state() == State.FAILED || deadline.hasPassed())
+              .findFirst();
+      if (failed.isPresent() || deadline.hasPassed()) {
+        return Optional.of(failed.map(DiskStatus::describe).orElse("the daemon does not answer."));
+      }
+      progress.update("waiting for " + node.name() + " to test its folders");
+      Thread.sleep(POLL_MILLIS);
+    }
+  }
+
+  private Optional<List<DiskStatus>> disksOf(NodeSpec node) throws IOException {
+    return Optional.ofNullable(DiskReport.ask(poolDir, List.of(node)).get(node));
+  }
+
+  private static List<String> dirsOf(NodeSpec node) {
+    return node.dataFolders().stream().map(folder -> folder.root().toString()).toList();
+  }
+}

@@ -1,0 +1,265 @@
+package carpool.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import carpool.system.harness.FileTree;
+import carpool.system.harness.Meanwhile;
+import carpool.system.harness.Outcome;
+import carpool.system.harness.Parcels;
+import carpool.system.harness.TestNode;
+import carpool.system.harness.TestPool;
+import com.fasterxml.jackson.databind.JsonNode;
+import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
+
+/**
+ * Three nodes have three data folders each, of which one fails, one hangs and one fills. A fourth
+ * has one folder, with {@code stages/} mounted and {@code scratch/} linked on other file systems.
+ */
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+class SeveralDisksTest {
+  private static final String MOUNTS =
+      """
+      cd "$0"
+      for point in d{1,2,3}/big{1,2,3} pool/nodes/plain1/stages elsewhere; do
+        mkdir -p $point && mount -t tmpfs -o size=300m disk $point || exit
+      done
+      ln -s "$0/elsewhere" pool/nodes/plain1/scratch && exec "$@"
+      """;
+  private static final String POOL_FILE =
+      """
+      classes.big = { count = 3, cores = 1, data_dirs = ["../d1", "../d2", "../d3"] }
+      classes.plain = { count = 1, cores = 2 }
+      """;
+  private static final List<String> DISKS = List.of("d1", "d2", "d3");
+  private static final String QUERY =
+      "SELECT id, max(seal) OVER (PARTITION BY parcel) AS top FROM parcels";
+
+  private final TestPool pool = new TestPool("several-disks");
+  private List<Long> daemons;
+  private long mapsWithoutFault;
+
+  @BeforeAll
+  void start() {
+    assumeTrue(Outcome.ofShell("unshare --map-root-user --mount true").status() == 0);
+    pool.carpoolUnder(
+            List.of(
+                "unshare",
+                "--map-root-user",
+                "--mount",
+                "bash",
+                "-c",
+                MOUNTS,
+                "" + pool.folder().root()),
+            "up",
+            "--pool",
+            pool.folder().write("pool.toml", POOL_FILE))
+        .succeeds();
+    daemons = pool.nodes().stream().map(TestNode::pgid).toList();
+    load(Parcels.table(pool.oracle(), "parcels", 1_600_000, 10));
+    // Each copy of a chunk is mapped.
+    mapsWithoutFault =
+        folder(".").files().stream().filter(it -> it.getParent().endsWith("blobs")).count();
+  }
+
+  @AfterEach
+  void noDaemonHasEnded() {
+    assertThat(pool.nodes()).map(TestNode::pgid).isEqualTo(daemons);
+  }
+
+  @AfterAll
+  void stop() {
+    pool.close();
+  }
+
+  @Test
+  @Order(1)
+  void chunksMapOutputsAndOutputsAreSpreadOverAllFolders() {
+    List<Integer> chunks = DISKS.stream().map(disk -> blobsIn(disk + "/big1").size()).toList();
+    Set<String> withMapOutputs = new HashSet<>();
+
+    Meanwhile.during(
+        () -> runJob("spread"),
+        () ->
+            Stream.of("d1/big1", "d2/big1", "d3/big1", "pool/nodes/plain1")
+                .filter(this::hasMapOutput)
+                .forEach(withMapOutputs::add));
+
+    assertThat(withMapOutputs).hasSize(4);
+    for (int disk = 0; disk < DISKS.size(); disk++) {
+      assertThat(chunks.get(disk))
+          .isPositive()
+          .isLessThan(blobsIn(DISKS.get(disk) + "/big1").size());
+    }
+    assertThat(pool.carpool("disks", "plain1").succeeds().out())
+        .contains("plain1/stages", "plain1/scratch");
+  }
+
+  @Test
+  @Order(2)
+  void aDiskThatFailsDuringAJobIsDroppedAndIsUsedAgainOnceItIsBack() {
+    List<Path> lost = blobsIn("d1/big1");
+    var job = CompletableFuture.supplyAsync(() -> runJob("failed"), SeveralDisksTest::inBackground);
+    Meanwhile.await("a map output on the disk", () -> hasMapOutput("d1/big1"));
+    amongNodes("mkdir away && mount --bind d1/big1 away && umount --lazy d1/big1");
+
+    assertFewMapsWereRepeated(job.join());
+    awaitDropped("d1/big1", "failed");
+    awaitBlobs(lost, "d2/big1", "d3/big1");
+    assertThat(pool.carpool("status").succeeds().out()).contains("2 of 3 ok", "d1/big1 has failed");
+    assertThat(pool.carpool("doctor", "big1").out())
+        .contains("d1/big1 has failed: no disk is mounted");
+
+    amongNodes("mount --bind away d1/big1");
+  }
+
+  @Test
+  @Order(3)
+  void aDiskThatHangsDuringALoadAndAJobIsDropped() {
+    List<Path> lost = blobsIn("d2/big2");
+    Path more = Parcels.table(pool.oracle(), "more", 800_000, 0);
+    var load = CompletableFuture.runAsync(() -> load(more), SeveralDisksTest::inBackground);
+    Meanwhile.await("a new chunk on the disk", () -> !lost.containsAll(blobsIn("d2/big2")));
+    // Whoever opens a named pipe blocks for good.
+    String hang =
+        "cd \"$0\"; for f in identity blobs/*; do mkfifo pipe && mv pipe $f || exit; done";
+    Outcome.of(List.of("sh", "-c", hang, "" + folder("d2/big2").root()), Map.of()).succeeds();
+
+    assertFewMapsWereRepeated(runJob("hung"));
+    load.join();
+
+    awaitDropped("d2/big2", "hung");
+    awaitBlobs(lost, "d1/big2", "d3/big2");
+    assertLoaded("more");
+  }
+
+  @Test
+  @Order(4)
+  void aFullDiskGetsNoNewFiles() {
+    Outcome filling =
+        Outcome.ofShell("LC_ALL=C cat /dev/zero >" + folder("d3/big3/ballast").root());
+    assertThat(filling.err()).contains("No space left");
+    List<Path> before = blobsIn("d3/big3");
+    int elsewhereBefore = blobsIn("d1/big3").size();
+    Meanwhile.await("the disk that came back", () -> status("d1/big1").get("in_use").asBoolean());
+
+    load(Parcels.table(pool.oracle(), "last", 500_000, 5));
+    assertLoaded("last");
+
+    assertFewMapsWereRepeated(runJob("full"));
+    assertThat(status("d3/big3").get("state").asText()).isEqualTo("full");
+    assertThat(blobsIn("d3/big3")).isSubsetOf(before);
+    assertThat(blobsIn("d1/big3")).hasSizeGreaterThan(elsewhereBefore);
+    assertThat(folder("pool/nodes/big3/logs/executor.log").root())
+        .content()
+        .doesNotContain("No space");
+  }
+
+  @Test
+  @Order(5)
+  void foldersAreAddedAndRemovedWhileThePoolRuns() {
+    Path foreign = pool.folder().write("used/scratch/notes.txt", "someone's");
+    pool.carpool("disks", "plain1", "--add", "../used")
+        .failsSaying("nothing was changed", "has files");
+    assertThat(foreign).hasContent("someone's");
+    pool.carpool("disks", "big2", "--remove", "../d1/big2").failsSaying("still uses");
+
+    pool.carpool("disks", "big2", "--remove", "../d2/big2").succeeds();
+    pool.carpool("disks", "plain1", "--add", "../added").succeeds();
+    runJob("added");
+
+    assertThat(blobsIn("added")).isNotEmpty();
+    assertThat(pool.carpool("disks").succeeds().out()).doesNotContain("d2/big2", "used");
+    pool.oracle().assertAnswers(pool.get("spread"), QUERY);
+  }
+
+  private void load(Path table) {
+    pool.carpool("load", "--coding", 2, "--chunk-size", "1m", table.getFileName(), table)
+        .succeeds();
+  }
+
+  private void assertLoaded(String table) {
+    pool.run(2, pool.job(table + "_sums", Parcels.job(table)));
+    pool.oracle().assertAnswers(pool.get(table + "_sums"), Parcels.job(table));
+  }
+
+  /** Checks the job's output, and returns how many maps it ran. */
+  private long runJob(String name) {
+    pool.carpool(
+            "run",
+            "--coding",
+            2,
+            "--conf",
+            "spark.sql.shuffle.partitions=40",
+            pool.job(name, QUERY))
+        .succeeds();
+    pool.oracle().assertAnswers(pool.get(name), QUERY);
+    return pool.report().job(name).figure("maps_run");
+  }
+
+  /** The struck node has a fifth of the maps. The rest of the allowance is for speculation. */
+  private void assertFewMapsWereRepeated(long maps) {
+    assertThat(maps).isLessThanOrEqualTo(mapsWithoutFault * 3 / 2);
+  }
+
+  private void awaitDropped(String folder, String state) {
+    Meanwhile.await(folder + " to be dropped", () -> !status(folder).get("in_use").asBoolean());
+    assertThat(status(folder).get("state").asText()).isEqualTo(state);
+  }
+
+  private void awaitBlobs(List<Path> blobs, String... folders) {
+    assertThat(blobs).isNotEmpty();
+    Meanwhile.await(
+        "the lost copies",
+        () -> Stream.of(folders).flatMap(it -> blobsIn(it).stream()).toList().containsAll(blobs));
+  }
+
+  /** A node does not answer for a moment while its folders change. */
+  private JsonNode status(String folder) {
+    String node = Path.of(folder).getFileName().toString();
+    return Stream.generate(() -> pool.carpool("disks", node, "--json").json().at("/nodes/0/disks"))
+        .limit(20)
+        .flatMap(JsonNode::valueStream)
+        .filter(disk -> disk.get("path").asText().endsWith(folder))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private boolean hasMapOutput(String folder) {
+    return folder(folder + "/stages").files().stream()
+        .anyMatch(file -> file.getFileName().toString().startsWith("map-"));
+  }
+
+  private List<Path> blobsIn(String folder) {
+    return folder(folder + "/blobs").files().stream().map(Path::getFileName).toList();
+  }
+
+  private void amongNodes(String script) {
+    Outcome.ofShell(
+            "nsenter --target %d --user --mount --preserve-credentials sh -c 'cd %s && %s'"
+                .formatted(daemons.get(0), pool.folder().root(), script))
+        .succeeds();
+  }
+
+  /** As the nodes see it, with their mounts. */
+  private FileTree folder(String name) {
+    return new FileTree(Path.of("/proc/" + daemons.get(0) + "/root" + pool.folder().root(), name));
+  }
+
+  private static void inBackground(Runnable work) {
+    new Thread(work).start();
+  }
+}
