@@ -73,6 +73,7 @@ mostly taken once, on a busy machine; [BENCHMARKS.md](../BENCHMARKS.md) has the 
 - [A stable sort](stable-sort.md)
 - [The store and the daemon](store.md)
 - [A node with several disks](several-disks.md)
+- [A rolling restart](rolling-restart.md)
 - [Streaming jobs](streaming.md)
 - [Queries that nobody here wrote: TPC-H and TPC-DS](tpc.md)
 - [The output's second copy](twins.md)

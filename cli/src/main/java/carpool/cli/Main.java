@@ -62,6 +62,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       ReplaceCommand.class,
       RacksCommand.class,
       DisksCommand.class,
+      RestartCommand.class,
       InitCommand.class,
       RotateSecretCommand.class,
       DoctorCommand.class,

@@ -1,7 +1,9 @@
 package carpool.dashboard;
 
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /**
  * What only a pod's driver knows.
@@ -11,13 +13,16 @@ import java.util.Map;
  * @param progress by unfinished job, the part of its work that is done
  * @param stagesDone by unfinished program or recursive query, with a fraction for those that are
  *     under way
+ * @param drained the nodes that get no new tasks, and have none left
  */
 public record DriverView(
     Map<Integer, String> troubles,
     Map<String, Double> efforts,
     Map<String, Double> progress,
-    Map<String, Double> stagesDone) {
-  static final DriverView UNKNOWN = new DriverView(Map.of(), Map.of(), Map.of(), Map.of());
+    Map<String, Double> stagesDone,
+    List<Integer> drained) {
+  static final DriverView UNKNOWN =
+      new DriverView(Map.of(), Map.of(), Map.of(), Map.of(), List.of());
 
   /** Of two pods together. */
   DriverView plus(DriverView other) {
@@ -25,7 +30,8 @@ public record DriverView(
         union(troubles, other.troubles),
         union(efforts, other.efforts),
         union(progress, other.progress),
-        union(stagesDone, other.stagesDone));
+        union(stagesDone, other.stagesDone),
+        Stream.concat(drained.stream(), other.drained.stream()).toList());
   }
 
   private static <K, V> Map<K, V> union(Map<K, V> some, Map<K, V> others) {

@@ -37,7 +37,7 @@ public final class Drivers implements Closeable {
   private final Map<Integer, InetSocketAddress> addresses = new ConcurrentHashMap<>();
   private final TcpCalls calls;
 
-  Drivers(PoolSecret secret, InetAddress bindOrNull) {
+  public Drivers(PoolSecret secret, InetAddress bindOrNull) {
     calls = new TcpCalls(secret, bindOrNull, addresses::get);
   }
 
@@ -51,7 +51,7 @@ public final class Drivers implements Closeable {
     return "/spark/" + pod;
   }
 
-  CompletableFuture<DriverView> view(int pod, DriverAddress driver) {
+  public CompletableFuture<DriverView> view(int pod, DriverAddress driver) {
     return ask(pod, driver, "").thenApply(json -> Json.fromBytes(json, DriverView.class));
   }
 

@@ -75,10 +75,30 @@ public final class Membership {
 
   /** The nodes that ZooKeeper heard from within the session timeout. */
   public Set<Integer> live() {
+    return nodesIn(Paths.LIVE);
+  }
+
+  /**
+   * Keeps new tasks and programs off a node until the result is closed, or this process ends.
+   * Unlike a node that drains, it keeps its copies and gets new ones.
+   */
+  public Subscription cordon(int node) {
+    return Presence.establish(session, documents, watches, Paths.of(Paths.CORDONED, node));
+  }
+
+  public Set<Integer> cordoned() {
+    return nodesIn(Paths.CORDONED);
+  }
+
+  public Subscription watchCordoned(Runnable listener) {
+    return watches.on(Paths.CORDONED).subscribe(listener);
+  }
+
+  private Set<Integer> nodesIn(String folder) {
     session.sync();
-    Set<Integer> live = new TreeSet<>();
-    session.children(Paths.LIVE).forEach(path -> live.add(Integer.valueOf(Paths.nameOf(path))));
-    return live;
+    Set<Integer> nodes = new TreeSet<>();
+    session.children(folder).forEach(path -> nodes.add(Integer.valueOf(Paths.nameOf(path))));
+    return nodes;
   }
 
   /** The id of the ZooKeeper session by which the node is live, if it is. */

@@ -62,6 +62,9 @@ final class Paths {
   /** By node: ephemeral. */
   static final String LIVE = "/live";
 
+  /** By node: ephemeral, while a command is about to restart it. */
+  static final String CORDONED = "/cordoned";
+
   /** By pod and epoch: ephemeral, while that attempt's driver takes jobs. */
   static final String DRIVING = "/driving";
 
@@ -121,6 +124,7 @@ final class Paths {
           TERMS,
           LEADERS,
           LIVE,
+          CORDONED,
           DRIVING,
           PARTS,
           STAGED,

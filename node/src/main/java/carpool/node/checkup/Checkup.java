@@ -16,6 +16,7 @@ import carpool.pool.Json;
 import carpool.pool.NodeSpec;
 import carpool.pool.PoolSpec;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -44,6 +45,8 @@ public final class Checkup implements CallHandler {
   /** A request is the service, an ordinal from this list and a node. Results are JSON. */
   enum Op {
     MACHINE,
+    /** When the daemon started. */
+    STARTED,
     /** The {@link DiskSpeed} of its slowest file system. */
     DISK,
     /** The {@link DiskStatus} of each data folder. */
@@ -107,6 +110,7 @@ public final class Checkup implements CallHandler {
         case MACHINE -> answer(() -> Machine.of(disks.volume.get(), mtu));
         case DISK -> disks.status.get().thenCompose(all -> answer(() -> measureDisks(all)));
         case DISKS -> disks.status.get().thenApply(Json::toBytes);
+        case STARTED -> answer(() -> ManagementFactory.getRuntimeMXBean().getStartTime());
         case FRAMES -> answer(() -> probe(peer));
         case RATE -> answer(() -> rateFrom(peer));
         case BALLAST -> CompletableFuture.completedFuture(new byte[BALLAST_BYTES]);

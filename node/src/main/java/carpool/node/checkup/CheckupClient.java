@@ -16,6 +16,11 @@ public record CheckupClient(Calls calls) {
     return ask(node, Checkup.Op.MACHINE.request(node), Machine.class);
   }
 
+  /** By the node's own clock. It tells one life of the daemon from the next. */
+  public CompletableFuture<Long> startedAtMillis(int node) {
+    return ask(node, Checkup.Op.STARTED.request(node), Long.class);
+  }
+
   public CompletableFuture<DiskSpeed> disk(int node) {
     return ask(node, Checkup.Op.DISK.request(node), DiskSpeed.class);
   }

@@ -76,6 +76,9 @@ final class Cluster(val driver: Driver, val podId: Int, val attempt: Attempt) ex
   private def seen(node: NodeSpec) =
     new Pod.Node(node.member, node.name, followed.failureDomain(node.id))
 
+  /** The nodes that are about to be restarted. Only the loop uses it. */
+  private var cordoned = java.util.Set.of[Integer]()
+
   private def follow(spec: PoolSpec): Unit = {
     // Nodes that change their racks change their partners too. No job is running then.
     if (followed.nodes.asScala.exists(old => spec.node(old.id).rack != old.rack)) {
@@ -86,7 +89,8 @@ final class Cluster(val driver: Driver, val podId: Int, val attempt: Attempt) ex
     now.foreach(node => pod.admit(seen(node)))
     Neighbours.of(spec, podId).foreach(node => pod.befriend(seen(node)))
     pod.membersAndNeighbours.forEach { node =>
-      if (spec.has(node)) pod.setDraining(node, !spec.takesWork(node)) else pod.retire(node)
+      if (spec.has(node)) pod.setDraining(node, !spec.takesWork(node) || cordoned.contains(node))
+      else pod.retire(node)
     }
     pod.setFailureDomains(spec.failureDomain(_), spec.changes.awaited)
     members = now
@@ -110,6 +114,13 @@ final class Cluster(val driver: Driver, val podId: Int, val attempt: Attempt) ex
 
   loop.execute(() => noteHeaps())
   pool.lineup.follow(spec => loop.execute(() => follow(spec)))
+  pool.membership.watchCordoned { () =>
+    val latest = pool.membership.cordoned
+    loop.execute { () =>
+      cordoned = latest
+      follow(followed)
+    }
+  }
   loop.execute(() => driver.home.fold(pod.shareAnExecutor())(node => pod.setHome(node.id)))
 
   every(Cluster.ExecutorPollMillis)(loop.execute(() => pod.setMulticast(multicast.works)))

@@ -31,7 +31,8 @@ private final class Lookout(driver: Driver, pods: Seq[(Cluster, NightRunner)])
           cluster.pod.troubles,
           boxed(runner.efforts),
           boxed(runner.workDone),
-          boxed(runner.stagesDone)
+          boxed(runner.stagesDone),
+          cluster.pod.cores.drained
         ),
       cluster.loop
     )

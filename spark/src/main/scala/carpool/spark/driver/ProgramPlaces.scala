@@ -55,7 +55,7 @@ private final class ProgramPlaces(pool: Pool, home: Option[NodeSpec], giveUpSeat
     def tryToAdmit() = synchronized {
       // A notebooks' server starts again by itself, so it may run on a draining node.
       val mayStart = misfit.isEmpty &&
-        (isServer || home.forall(node => pool.lineup.fresh.takesWork(node.id)))
+        (isServer || home.forall(takesPrograms))
       if (mayStart && isServer) servers = ended :: running(servers)
       else if (mayStart) programs = ended :: running(programs)
       else if (running(programs).isEmpty && !queriesAreRunning)
@@ -77,6 +77,9 @@ private final class ProgramPlaces(pool: Pool, home: Option[NodeSpec], giveUpSeat
       Thread.sleep(ProgramPlaces.PollMillis)
     }
   }
+
+  private def takesPrograms(node: NodeSpec) =
+    pool.lineup.fresh.takesWork(node.id) && !pool.membership.cordoned.contains(node.id)
 
   private def running(all: List[Future[Unit]]) = all.filterNot(_.isCompleted)
 

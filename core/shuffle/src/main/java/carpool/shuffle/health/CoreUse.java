@@ -1,6 +1,8 @@
 package carpool.shuffle.health;
 
+import carpool.coding.Member;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /** How the tasks of all stages use each node's cores. Stages report on theirs at every tick. */
@@ -33,6 +35,14 @@ public final class CoreUse {
 
   public void release(int node) {
     of(node).tasks--;
+  }
+
+  /** The members that are draining, and have no task left. */
+  public List<Integer> drained() {
+    return pod.members().stream()
+        .map(Member::node)
+        .filter(node -> pod.isDraining(node) && of(node).tasks == 0)
+        .toList();
   }
 
   /** Is the node available, with fewer tasks than cores? Tasks that have not started count too. */

@@ -1,0 +1,229 @@
+package carpool.cli.change;
+
+import carpool.cli.host.Deadline;
+import carpool.cli.text.Progress;
+import carpool.dashboard.DriverView;
+import carpool.dashboard.Drivers;
+import carpool.link.TcpCalls;
+import carpool.node.StoreClient;
+import carpool.node.StoreStats;
+import carpool.node.checkup.CheckupClient;
+import carpool.pool.ApplicationSpec;
+import carpool.pool.DriverAddress;
+import carpool.pool.JobRecord;
+import carpool.pool.NodeSpec;
+import carpool.pool.Pool;
+import carpool.pool.PoolSpec;
+import carpool.pool.ServerCheck;
+import carpool.pool.Subscription;
+import carpool.pool.UserError;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+
+/**
+ * Restarts nodes one at a time while jobs run. Nodes that run a driver go last, so each driver
+ * moves once, to a node that is done. See journal/rolling-restart.md.
+ */
+public final class RollingRestart implements AutoCloseable {
+  private static final long POLL_MILLIS = 250;
+  private static final long ANSWER_TIMEOUT_SECONDS = 10;
+  private static final Duration SAFETY_TIMEOUT = Duration.ofSeconds(30);
+  private static final Duration RETURN_TIMEOUT = Duration.ofMinutes(20);
+
+  /** Ends a node's daemon, and sees that it is started again. */
+  public interface Restarter {
+    void restart(NodeSpec node) throws IOException, InterruptedException;
+  }
+
+  private final Pool pool;
+  private final Restarter restarter;
+  private final Duration drainTimeout;
+  private final Progress progress;
+  private final TcpCalls calls;
+  private final Drivers drivers;
+
+  /**
+   * @param drainTimeout how long to wait for a node's running tasks
+   */
+  public RollingRestart(Pool pool, Restarter restarter, Duration drainTimeout, Progress progress) {
+    this.pool = pool;
+    this.restarter = restarter;
+    this.drainTimeout = drainTimeout;
+    this.progress = progress;
+    calls = pool.newCalls(null);
+    drivers = new Drivers(pool.secret(), null);
+  }
+
+  /**
+   * @throws UserError that names the nodes which are left, if one cannot be spared or stays away
+   */
+  public void run(List<NodeSpec> nodes) throws IOException, InterruptedException {
+    List<NodeSpec> left = new ArrayList<>(nodes);
+    while (!left.isEmpty()) {
+      Set<Integer> withDrivers = nodesWithDrivers();
+      // The first pod's driver also leads the pool, so it goes last of all.
+      NodeSpec node =
+          Collections.min(
+              left,
+              Comparator.comparing((NodeSpec it) -> withDrivers.contains(it.id()))
+                  .thenComparing(it -> -it.pod()));
+      try {
+        restart(node);
+      } catch (UserError e) {
+        String names = left.stream().map(NodeSpec::name).collect(Collectors.joining(" "));
+        throw new UserError(e.getMessage() + " These nodes are still to be restarted: " + names, e);
+      }
+      left.remove(node);
+    }
+  }
+
+  @Override
+  public void close() {
+    drivers.close();
+    calls.close();
+  }
+
+  private void restart(NodeSpec node) throws IOException, InterruptedException {
+    Optional<Long> started = startTimeOf(node);
+    if (started.isEmpty()) {
+      progress.print(node.name() + " does not answer, and is left as it is.");
+      return;
+    }
+    require(() -> whyNeeded(node), SAFETY_TIMEOUT);
+    try (Subscription cordon = pool.membership().cordon(node.id())) {
+      // A program ends with its driver, and may not be restartable.
+      await(() -> runningProgram(node), Optional.empty());
+      await(() -> runningTasks(node), Optional.of(drainTimeout))
+          .ifPresent(busy -> progress.print(busy + ". They will run again."));
+      require(() -> whyNeeded(node), SAFETY_TIMEOUT);
+      restarter.restart(node);
+      require(() -> whyNotBack(node, started), RETURN_TIMEOUT);
+    }
+    require(() -> whyNotWorking(node), RETURN_TIMEOUT);
+    progress.print(node.name() + " has been restarted.");
+  }
+
+  /** Why the pool cannot do without the node just now. */
+  private Optional<String> whyNeeded(NodeSpec node) {
+    PoolSpec spec = pool.lineup().fresh();
+    List<Integer> servers = spec.keepers();
+    // A pool of two nodes always pauses without either.
+    if (servers.contains(node.id()) && servers.size() > 2) {
+      long others = servers.stream().filter(id -> id != node.id() && serves(spec.node(id))).count();
+      if (2 * others <= servers.size()) {
+        return Optional.of("ZooKeeper would have no majority without " + node.name());
+      }
+    }
+    Set<Integer> others = new HashSet<>(pool.membership().live());
+    others.remove(node.id());
+    if (others.size() == spec.nodes().size() - 1) {
+      return Optional.empty();
+    }
+    return pool.holdings().all().stream()
+        .filter(it -> it.file().holders().contains(node.id()))
+        .filter(it -> Collections.disjoint(it.file().holders(), others))
+        .findAny()
+        .map(
+            it ->
+                "only %s is up of the nodes that hold a file of %s"
+                    .formatted(node.name(), it.owner()));
+  }
+
+  private Optional<String> runningProgram(NodeSpec node) {
+    if (!nodesWithDrivers().contains(node.id())) {
+      return Optional.empty();
+    }
+    return pool.journal().jobs().stream()
+        .filter(it -> it.runState() == JobRecord.State.RUNNING && it.posting().pod() == node.pod())
+        .map(JobRecord::job)
+        .filter(job -> job.isProgram() && !ApplicationSpec.isServer(job))
+        .findAny()
+        .map(job -> "the program " + job.name() + " runs on " + node.name());
+  }
+
+  private Optional<String> runningTasks(NodeSpec node) {
+    return viewOf(node).filter(view -> view.drained().contains(node.id())).isPresent()
+        ? Optional.empty()
+        : Optional.of(node.name() + " still runs tasks");
+  }
+
+  private Optional<String> whyNotBack(NodeSpec node, Optional<Long> startedBefore) {
+    Optional<Long> started = startTimeOf(node);
+    if (started.isEmpty() || started.equals(startedBefore)) {
+      return Optional.of(node.name() + " has not started again");
+    }
+    if (answerOf(new StoreClient(calls).stats(node.id())).filter(StoreStats::caughtUp).isEmpty()
+        || pool.spec().keepers().contains(node.id()) && !serves(node)) {
+      return Optional.of(node.name() + " has not caught up");
+    }
+    return Optional.empty();
+  }
+
+  private Optional<String> whyNotWorking(NodeSpec node) {
+    Optional<DriverView> view = viewOf(node);
+    return view.isEmpty()
+        ? Optional.of("pod " + node.pod() + " has no driver")
+        : view.map(it -> it.troubles().get(node.id()))
+            .map(it -> node.name() + " takes no work: " + it);
+  }
+
+  private void require(Supplier<Optional<String>> obstacle, Duration timeout)
+      throws InterruptedException {
+    Optional<String> remaining = await(obstacle, Optional.of(timeout));
+    if (remaining.isPresent()) {
+      throw new UserError("stopped, because " + remaining.get() + ". See `carpool status`.");
+    }
+  }
+
+  /** Returns the obstacle if it is still there after the timeout. */
+  private Optional<String> await(Supplier<Optional<String>> obstacle, Optional<Duration> timeout)
+      throws InterruptedException {
+    Optional<Deadline> deadline = timeout.map(Deadline::after);
+    Optional<String> found = obstacle.get();
+    while (found.isPresent() && deadline.filter(Deadline::hasPassed).isEmpty()) {
+      progress.update("waiting, because " + found.get());
+      Thread.sleep(POLL_MILLIS);
+      found = obstacle.get();
+    }
+    return found;
+  }
+
+  private Set<Integer> nodesWithDrivers() {
+    return pool.membership().drivers().values().stream()
+        .map(DriverAddress::node)
+        .collect(Collectors.toSet());
+  }
+
+  private boolean serves(NodeSpec server) {
+    return ServerCheck.ofKeeper(server, pool.secret()).serves();
+  }
+
+  private Optional<Long> startTimeOf(NodeSpec node) {
+    return answerOf(new CheckupClient(calls).startedAtMillis(node.id()));
+  }
+
+  private Optional<DriverView> viewOf(NodeSpec node) {
+    return pool.membership()
+        .driver(node.pod())
+        .filter(DriverAddress::ready)
+        .flatMap(driver -> answerOf(drivers.view(node.pod(), driver)));
+  }
+
+  private static <T> Optional<T> answerOf(CompletableFuture<T> call) {
+    return call.thenApply(Optional::of)
+        .orTimeout(ANSWER_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+        .exceptionally(noAnswer -> Optional.empty())
+        .join();
+  }
+}

@@ -1,0 +1,78 @@
+package carpool.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import carpool.system.harness.Meanwhile;
+import carpool.system.harness.Parcels;
+import carpool.system.harness.TestNode;
+import carpool.system.harness.TestPool;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
+
+/** {@code carpool restart} under load fails no job and no load, and moves the driver once. */
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+class RollingRestartTest {
+  private final TestPool pool = new TestPool("rolling-restart");
+
+  @AfterAll
+  void stop() {
+    pool.close();
+  }
+
+  @Test
+  @Order(1)
+  void everyNodeRestartsWhileLoadsAndJobsGoOn() throws IOException {
+    pool.up("--nodes", "3,1,0");
+    Path table = Parcels.table(pool.oracle(), "parcels", 400_000, 10);
+    long mapsWithoutRestart = loadAndRun(table);
+    List<Long> before = pool.nodes().stream().map(TestNode::pgid).toList();
+    long driversBefore = driversStarted();
+    List<Long> maps = new ArrayList<>();
+
+    Meanwhile.during(() -> pool.carpool("restart").succeeds(), () -> maps.add(loadAndRun(table)));
+
+    assertThat(pool.nodes())
+        .allMatch(node -> node.state().equals("up") && !before.contains(node.pgid()));
+    assertThat(driversStarted()).isEqualTo(driversBefore + 1);
+    assertThat(maps).isNotEmpty().allMatch(count -> count < 2 * mapsWithoutRestart);
+  }
+
+  @Test
+  @Order(2)
+  void aNodeThatZooKeeperNeedsIsNotRestarted() {
+    List<TestNode> servers = pool.nodes().stream().filter(TestNode::isKeeper).toList();
+    servers.get(0).kill();
+
+    pool.carpool("restart", servers.get(1).name())
+        .failsSaying("no majority", "still to be restarted");
+
+    assertThat(servers.get(1).hasProcesses()).isTrue();
+  }
+
+  /** Checks the job's output, and returns how many maps it ran. */
+  private long loadAndRun(Path table) {
+    pool.load(table, 2);
+    pool.carpool("run", "--again", "--coding", 2, pool.job("scans", Parcels.job("parcels")))
+        .succeeds();
+    pool.oracle().assertAnswers(pool.get("scans"), Parcels.job("parcels"));
+    return pool.report().job("scans").figure("maps_run");
+  }
+
+  private long driversStarted() throws IOException {
+    long count = 0;
+    for (TestNode node : pool.nodes()) {
+      Path log = node.folder().root().resolve("logs/daemon.log");
+      count +=
+          Files.readAllLines(log).stream().filter(it -> it.contains("starting the driver")).count();
+    }
+    return count;
+  }
+}
