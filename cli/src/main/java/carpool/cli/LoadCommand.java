@@ -15,9 +15,13 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
 
 @Command(
     name = "load",
@@ -33,6 +37,7 @@ import picocli.CommandLine.Parameters;
       "  carpool load --pods 0,1 audits data/audits",
       "  carpool load --append scans data/scans/day=2026-03-08",
       "  carpool load --sync scans data/scans",
+      "  carpool load --all --sync data",
       "  carpool load --append --chunk-size 256m scans data/scans/day=2026-03-09",
       "  carpool load --shard 17/200 --load-id 2026-03-09 scans /data/scans",
       "  carpool load scans hdfs://namenode:8020/logs/scans"
@@ -45,8 +50,12 @@ import picocli.CommandLine.Parameters;
       "3:The pool is down or silent. It is safe to try again."
     })
 final class LoadCommand extends PoolCommand {
+  /** The loader takes this name for each folder in its path. */
+  private static final String ALL_TABLES = "*";
+
   private enum Format {
     parquet,
+    orc,
     csv,
     json,
     text
@@ -170,11 +179,20 @@ final class LoadCommand extends PoolCommand {
       description = "With --shard: the same for all shards of one load, and new for the next load.")
   private String loadId;
 
+  @Option(
+      names = "--all",
+      description =
+          "Take one folder in place of TABLE and PATH, and load each folder in it as a table.")
+  private boolean all;
+
+  @Spec private CommandSpec command;
+
   @Parameters(index = "0", paramLabel = "TABLE", description = "The name that jobs know it by.")
   private String table;
 
   @Parameters(
       index = "1",
+      arity = "0..1",
       paramLabel = "PATH",
       description =
           "A file, a folder or a glob, here or in a Hadoop file system. See docs/tables.md.")
@@ -182,16 +200,29 @@ final class LoadCommand extends PoolCommand {
 
   @Override
   int run(LocalPool local) throws IOException, InterruptedException {
-    String name = Names.table(table);
-    if ((shard == null) != (loadId == null) || "".equals(loadId)) {
-      throw new UserError(
-          "give --shard and --load-id together: the id keeps the shards of two loads apart.");
-    }
-    requireOneMode();
+    requireConsistentOptions();
+    String name = all ? ALL_TABLES : Names.table(table);
     requireRunning(local);
-    String source = Location.toHadoop(path);
-    var arguments = new ArrayList<>(List.of(local.dir().toString(), name, source));
-    Optional<Storage> planned = PlannedTables.of(local.dir(), name);
+    String source = Location.toHadoop(all ? table : path);
+    Map<String, Storage> plan = PlannedTables.of(local.dir());
+    // Only the loader can list the folder, so it is also told what to do for each planned table.
+    List<String> names = new ArrayList<>(List.of(name));
+    names.addAll(all ? plan.keySet() : List.of());
+    List<String> arguments = new ArrayList<>();
+    long extraHeapBytes = 0;
+    for (String each : names) {
+      Optional<Storage> planned = Optional.ofNullable(plan.get(each));
+      arguments.addAll(arguments.isEmpty() ? List.of() : List.of("--and"));
+      arguments.addAll(List.of(local.dir().toString(), each, source));
+      arguments.addAll(loaderOptions(planned));
+      extraHeapBytes =
+          Math.max(extraHeapBytes, chunkSizeOf(planned).map(ChunkSize::loaderHeapBytes).orElse(0L));
+    }
+    return Child.runWithHadoop("carpool.spark.load.LoadMain", extraHeapBytes, arguments);
+  }
+
+  private List<String> loaderOptions(Optional<Storage> planned) {
+    List<String> arguments = new ArrayList<>();
     boolean followsPlan = coding.r() == 0 && code != Code.mirrored;
     int copies = followsPlan ? planned.map(Storage::copies).orElse(0) : coding.r();
     // More rows go where the rest of the table is.
@@ -213,20 +244,9 @@ final class LoadCommand extends PoolCommand {
     if (schema != null) {
       arguments.addAll(List.of("--schema", schema));
     }
-    Map.of(
-            "--append",
-            append,
-            "--confirm-new",
-            confirmNew,
-            "--again",
-            again,
-            "--sync",
-            sync,
-            "--delete",
-            delete,
-            "--follow-links",
-            followLinks)
-        .forEach((flag, isGiven) -> arguments.addAll(isGiven ? List.of(flag) : List.of()));
+    Stream.of("--append", "--confirm-new", "--again", "--sync", "--delete", "--follow-links")
+        .filter(flag -> command.findOption(flag).<Boolean>getValue())
+        .forEach(arguments::add);
     if (shard != null) {
       arguments.addAll(List.of("--shard", shard.toString(), loadId));
     }
@@ -234,15 +254,28 @@ final class LoadCommand extends PoolCommand {
       arguments.add("--pods");
       arguments.add(where.stream().map(String::valueOf).collect(Collectors.joining(",")));
     }
-    Optional<ChunkSize> size =
-        Optional.ofNullable(chunkSize)
-            .or(() -> planned.map(Storage::chunkBytes).map(ChunkSize::new));
-    size.ifPresent(s -> arguments.addAll(List.of("--chunk-bytes", Long.toString(s.bytes()))));
-    long extraHeapBytes = size.map(ChunkSize::loaderHeapBytes).orElse(0L);
-    return Child.runWithHadoop("carpool.spark.load.LoadMain", extraHeapBytes, arguments);
+    chunkSizeOf(planned)
+        .ifPresent(it -> arguments.addAll(List.of("--chunk-bytes", Long.toString(it.bytes()))));
+    return arguments;
   }
 
-  private void requireOneMode() {
+  private Optional<ChunkSize> chunkSizeOf(Optional<Storage> planned) {
+    return Optional.ofNullable(chunkSize)
+        .or(() -> planned.map(Storage::chunkBytes).map(ChunkSize::new));
+  }
+
+  private void requireConsistentOptions() {
+    if (all != (path == null)) {
+      throw new ParameterException(
+          command.commandLine(), "Give TABLE and PATH, or --all and a folder.");
+    }
+    if (all && (schema != null || shard != null)) {
+      throw new UserError("--all cannot be combined with --schema or --shard.");
+    }
+    if ((shard == null) != (loadId == null) || "".equals(loadId)) {
+      throw new UserError(
+          "give --shard and --load-id together: the id keeps the shards of two loads apart.");
+    }
     if (sync && (append || shard != null)) {
       throw new UserError("--sync cannot be combined with --append or --shard.");
     }
@@ -252,8 +285,8 @@ final class LoadCommand extends PoolCommand {
     if ((confirmNew || again) && !append) {
       throw new UserError("--confirm-new and --again need --append.");
     }
-    if (again && shard != null) {
-      throw new UserError("--again cannot be combined with --shard.");
+    if (again && (shard != null || all)) {
+      throw new UserError("--again cannot be combined with --shard or --all.");
     }
   }
 }

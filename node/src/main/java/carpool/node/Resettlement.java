@@ -103,6 +103,37 @@ public final class Resettlement {
     if (heir.isPresent() && !(willing.contains(heir.get()) && takeBack(leaver.id(), heir.get()))) {
       return false;
     }
+    boolean reshaped =
+        reshape(leaver.pod(), planWithout(leaver, spec, willing).andThen(Optional::of));
+    boolean done =
+        reshaped
+            && moveTheRest(leaver.id(), heir, willing, new Placement(spec))
+            && (heir.isEmpty()
+                || mover.carryOut(new SurplusCopies(pool, heir.get(), standIns).moves()));
+    MirroredHolders.recordStandIns(pool, leaver.pod());
+    return done;
+  }
+
+  /**
+   * Where chunks that are not stored yet belong, now that some members of their layout have been
+   * drained or replaced. It follows the rules by which {@link #vacate} moves stored chunks.
+   *
+   * @param live the nodes that are up
+   */
+  public static Reshaping withoutLeavers(Reshaping planned, PoolSpec spec, Set<Integer> live) {
+    Set<Integer> willing = live.stream().filter(spec::takesWork).collect(Collectors.toSet());
+    Reshaping placed = planned;
+    for (Member member : planned.layout().members()) {
+      if (!spec.takesWork(member.node())) {
+        placed = planWithout(spec.node(member.node()), spec, willing).apply(placed);
+      }
+    }
+    return placed;
+  }
+
+  private static UnaryOperator<Reshaping> planWithout(
+      NodeSpec leaver, PoolSpec spec, Set<Integer> willing) {
+    Optional<Integer> heir = spec.changes().replacementOf(leaver.id());
     List<NodeSpec> takers =
         spec.nodesOf(leaver.pod()).stream()
             .filter(node -> willing.contains(node.id()))
@@ -117,25 +148,12 @@ public final class Resettlement {
           return withoutRetired(segment.without(leaver.id(), fit, domains), spec, fit, domains);
         };
     var planner = new MirroredPlanner(spec, leaver.pod(), willing, domains);
-    boolean reshaped =
-        reshape(
-            leaver.pod(),
-            before ->
-                isMirrored(before)
-                    ? planner
-                        .withoutLeavers(before)
-                        .or(
-                            () ->
-                                Optional.of(
-                                    withoutLeaver.apply(planner.unmirrored(before, leaver.id()))))
-                    : Optional.of(withoutLeaver.apply(before)));
-    boolean done =
-        reshaped
-            && moveTheRest(leaver.id(), heir, willing, new Placement(spec))
-            && (heir.isEmpty()
-                || mover.carryOut(new SurplusCopies(pool, heir.get(), standIns).moves()));
-    MirroredHolders.recordStandIns(pool, leaver.pod());
-    return done;
+    return before ->
+        isMirrored(before)
+            ? planner
+                .withoutLeavers(before)
+                .orElseGet(() -> withoutLeaver.apply(planner.unmirrored(before, leaver.id())))
+            : withoutLeaver.apply(before);
   }
 
   /**

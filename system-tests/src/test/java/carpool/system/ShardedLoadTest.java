@@ -51,12 +51,16 @@ class ShardedLoadTest {
     pool.carpool("down").succeeds();
     pool.carpool("up").succeeds();
     assertThat(load("2/3", shards.get(2)).succeeds().out()).contains("lacks 1 shard");
+    // It also outlives a node that holds some of its chunks.
+    pool.carpool("replace", pool.nodes().get(4).name(), "heir").succeeds();
     assertThat(load("0/3", shards.get(0)).succeeds().out()).contains("complete: 300,000 rows");
     assertThat(load("1/3", shards.get(1)).succeeds().out()).contains("nothing to load");
     load("1/3", shards.get(2)).failsSaying("is complete", "new --load-id");
 
     JsonNode segments = pool.carpool("tables", "scans", "--json").succeeds().json().get("segments");
     assertThat(segments).hasSize(1);
+    assertThat(segments.at("/0/held_bytes").valueStream().mapToLong(JsonNode::asLong).sum())
+        .isEqualTo(3 * segments.at("/0/bytes").asLong());
     String lagged = "SELECT id, lag(note) OVER (PARTITION BY parcel ORDER BY id) AS earlier FROM ";
     Report report = pool.run(3, pool.job("lagged", lagged + "scans"));
     assertThat(report.ratio("uncoded_shuffle_bytes", "shuffle_bytes")).isGreaterThan(2);

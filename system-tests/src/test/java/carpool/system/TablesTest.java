@@ -113,6 +113,28 @@ class TablesTest {
   }
 
   @Test
+  void allFoldersAreLoadedAppendedAndSyncedEachByItself() {
+    FileTree lake = pool.folder().resolve("lake");
+    lake.write("fees/day=2025-03-01/a.json", "{\"amount\": 10}");
+    lake.write("fees/day=2025-03-02/a.json", "{\"amount\": 20}");
+    lake.write("Bays/1.csv", "hub\n1\n");
+    lake.write("_temporary/1.csv", "hub\n1\n");
+    pool.carpool("load", "--coding", 2, "--all", lake.root()).succeeds();
+
+    lake.write("fees/day=2025-03-02/a.json", "{\"amount\": 21}");
+    lake.write("Bays/2.csv", "hub\n2\n");
+    pool.carpool("load", "--append", "--all", lake.root())
+        .failsSaying("--sync", "not loaded: fees");
+    assertThat(describe("bays").required("segments")).hasSize(2);
+    pool.carpool("load", "--sync", "--all", lake.root()).succeeds();
+
+    pool.carpool("drop", "fees", "--before", "2025-03-02").failsSaying("--before day=VALUE");
+    pool.carpool("drop", "fees", "--before", "day=2025-03-02").succeeds();
+    pool.run(2, pool.job("paid", "SELECT amount, hub FROM fees, bays"));
+    pool.oracle().assertAnswers(pool.get("paid"), "VALUES (21, 1), (21, 2)");
+  }
+
+  @Test
   void aFileThatIsStillOpenInHdfsIsRefused() throws IOException {
     var file = new org.apache.hadoop.fs.Path("/open/lines.txt");
     try (var out = hdfs.files().create(file)) {

@@ -9,7 +9,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -39,15 +38,16 @@ public record PlannedTables(Map<String, Storage> tables) {
     Files.writeString(file(poolDir), Json.pretty(new PlannedTables(tables)) + "\n");
   }
 
-  public static Optional<Storage> of(Path poolDir, String table) throws IOException {
+  /** By the table's name. Empty if the pool was made without a plan. */
+  public static Map<String, Storage> of(Path poolDir) throws IOException {
     Path file = file(poolDir);
     if (!Files.exists(file)) {
-      return Optional.empty();
+      return Map.of();
     }
     try {
       return Optional.ofNullable(
               Json.fromBytes(Files.readAllBytes(file), PlannedTables.class).tables())
-          .map(tables -> tables.get(table.toLowerCase(Locale.ROOT)));
+          .orElse(Map.of());
     } catch (MalformedException e) {
       throw new UserError("cannot read " + file + ": mend or delete it.", e);
     }

@@ -42,9 +42,9 @@ class AdviceTest {
     assertThat(roomy.toSpec(dir, new Random(1)).pods()).hasSize(4);
     assertThat(tight.toSpec(dir, new Random(1)).pods()).hasSize(1);
     assertThat(roomy.inPods(2).plan().orElseThrow().pods()).hasSize(2);
-    assertThat(PlannedTables.of(dir, "LOGS").orElseThrow().copies()).isEqualTo(4);
-    assertThat(PlannedTables.of(dir, "old").orElseThrow().pods()).hasSize(1);
-    assertThat(PlannedTables.of(dir, "other")).isEmpty();
+    assertThat(PlannedTables.of(dir).get("logs").copies()).isEqualTo(4);
+    assertThat(PlannedTables.of(dir).get("old").pods()).hasSize(1);
+    assertThat(PlannedTables.of(dir)).doesNotContainKey("other");
   }
 
   @Test
@@ -72,7 +72,7 @@ class AdviceTest {
     assertThat(read(large).inPods(1).plan().orElseThrow().tables().get(0).code())
         .isEqualTo(Family.MIRRORED);
     PlannedTables.keep(dir, read(small).inPods(1).plan());
-    assertThat(PlannedTables.of(dir, "logs").orElseThrow().code()).isEqualTo(Family.GRID);
+    assertThat(PlannedTables.of(dir).get("logs").code()).isEqualTo(Family.GRID);
   }
 
   @Test
@@ -93,8 +93,8 @@ class AdviceTest {
     Files.writeString(
         dir.resolve("plan.json"), "{\"tables\": {\"logs\": {\"copies\": 3, \"pods\": [0]}}}");
 
-    assertThat(PlannedTables.of(dir, "logs"))
-        .contains(new PlannedTables.Storage(3, null, List.of(0), null));
+    assertThat(PlannedTables.of(dir).get("logs"))
+        .isEqualTo(new PlannedTables.Storage(3, null, List.of(0), null));
   }
 
   @Test

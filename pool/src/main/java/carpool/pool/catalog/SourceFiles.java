@@ -7,7 +7,7 @@ import java.util.Map;
  * The files that one {@code carpool load} read, and how it read them. Nothing is left to infer, so
  * the same rows can be read again from the same files. This is part of a recorded plan's format.
  *
- * @param format parquet, csv, json or text
+ * @param format parquet, orc, csv, json or text
  * @param options of Spark's reader, those that the loader chose included, and without credentials
  * @param mode Spark's name for what became of a malformed record, or null if it was refused
  * @param schemaJson the columns that were loaded

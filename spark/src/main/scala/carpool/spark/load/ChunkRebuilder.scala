@@ -11,7 +11,6 @@ import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.catalyst.types.DataTypeUtils
 import org.apache.spark.sql.catalyst.util.CaseInsensitiveMap
 import org.apache.spark.sql.execution.datasources._
-import org.apache.spark.sql.execution.datasources.text.TextFileFormat
 import org.apache.spark.sql.types.{DataType, StructType}
 
 import carpool.link.Digest
@@ -96,13 +95,7 @@ final class ChunkRebuilder(
   }
 
   private def source: Source = {
-    val format = recorded.format match {
-      case "parquet" => new AdaptingParquetFormat
-      case "csv" => new OneColumnCsvFormat
-      case "json" => new MarkedJsonFormat
-      case "text" => new TextFileFormat
-      case other => throw new UserError(s"table $table has the unknown format '$other'")
-    }
+    val format = SourceFormat.called(recorded.format).reader
     val noFiles = new InMemoryFileIndex(session, Nil, Map.empty, Some(schema))
     val unrecorded = Map(LimitedCodec.SkipsDamageKey -> "true")
     val options = CaseInsensitiveMap(unrecorded ++ recorded.options.asScala)

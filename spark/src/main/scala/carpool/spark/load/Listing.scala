@@ -232,8 +232,9 @@ private final class Listing(name: String, fileGlob: Option[String], conf: Config
 private object Listing {
   private val Descriptor = "/dev/stdin|/dev/fd/[0-9]+|/proc/self/fd/[0-9]+".r
 
-  private val FormatsByEnding = Map("parquet" -> "parquet", "csv" -> "csv", "tsv" -> "csv") ++
-    Seq("json", "jsonl", "ndjson").map(_ -> "json") ++ Seq("txt", "log").map(_ -> "text")
+  private val FormatsByEnding =
+    Map("parquet" -> "parquet", "orc" -> "orc", "csv" -> "csv", "tsv" -> "csv") ++
+      Seq("json", "jsonl", "ndjson").map(_ -> "json") ++ Seq("txt", "log").map(_ -> "text")
 
   def isHidden(name: String): Boolean =
     name.startsWith(".") || name.startsWith("_") && !name.contains("=")

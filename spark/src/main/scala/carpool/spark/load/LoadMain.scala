@@ -42,32 +42,40 @@ object LoadMain {
     setUpLogging()
     CommandMain.run {
       SandboxedFunctions.restrictProcess()
-      val request = LoadRequest.parse(args.toList)
-      // A record that was read may still be too large to encode.
-      try println(load(request))
-      catch { case ReadErrors.OutOfMemory(e) => throw ReadErrors.unreadable(request.path, e) }
+      load(LoadRequest.parseAll(args.toList))
     }
   }
 
-  private def load(request: LoadRequest): String = Committing { use =>
+  /** @param requests one, or those that [[AllTables]] takes */
+  private def load(requests: Seq[LoadRequest]): Unit = Committing { use =>
     val runtime = Runtime.getRuntime
-    val large = request.fullChunkBytes.getOrElse(0).toLong
+    val large = requests.flatMap(_.fullChunkBytes).maxOption.getOrElse(0).toLong
     val heapBytes = runtime.maxMemory - LargeChunksOnTheirWay * large
     val threads =
       (heapBytes / (HeapBytesPerThread + LargeChunksPerThread * large)).toInt
         .min(runtime.availableProcessors)
         .min(MaxThreads)
     val workers = use(new Workers(threads.max(1)))
-    val progress = use(Progress.onTerminal())
-    progress.show(s"${request.table}: reading ${ReadErrors.shown(request.path)}")
 
     // Spark takes seconds to start, and the pool can answer meanwhile.
     val spark = CompletableFuture.supplyAsync(() => localSpark(workers.threads))
-    val pool = use(Pool.connect(request.poolDir))
-    val load = new TableLoad(request, pool, pool.catalog, workers, progress)
-    if (!request.followLinks)
-      SourceLinks.confineTo(request.path, spark.join().sparkContext.hadoopConfiguration)
-    load.runOn(new SourceFinder(spark.join(), request.origin))
+    val pool = use(Pool.connect(requests.head.poolDir))
+    def conf = spark.join().sparkContext.hadoopConfiguration
+    lazy val confined: Unit =
+      if (!requests.head.followLinks) SourceLinks.confineTo(requests.head.path, conf)
+
+    def loadTable(request: LoadRequest): Unit = println(Committing { use =>
+      val progress = use(Progress.onTerminal())
+      progress.show(s"${request.table}: reading ${ReadErrors.shown(request.path)}")
+      val load = new TableLoad(request, pool, pool.catalog, workers, progress)
+      confined
+      // A record that was read may still be too large to encode.
+      try load.runOn(new SourceFinder(spark.join(), request.origin))
+      catch { case ReadErrors.OutOfMemory(e) => throw ReadErrors.unreadable(request.path, e) }
+    })
+
+    if (requests.head.table == AllTables.AnyName) AllTables.load(requests, conf)(loadTable)
+    else loadTable(requests.head)
   }
 
   private[load] def localSpark(threads: Int): SparkSession = SparkSession

@@ -71,6 +71,12 @@ object LoadRequest {
       "[--schema DDL] [--append [--confirm-new] [--again]] [--sync [--delete]] [--follow-links] " +
       "[--pods K,L] [--chunk-bytes N] [--shard I/N ID]"
 
+  /** Requests that are separated by `--and`. */
+  def parseAll(args: List[String]): List[LoadRequest] = {
+    val (first, rest) = args.span(_ != "--and")
+    parse(first) :: (if (rest.isEmpty) Nil else parseAll(rest.tail))
+  }
+
   /** `--coding 0` means auto. */
   def parse(args: List[String]): LoadRequest = args match {
     case poolDir :: table :: path :: options =>

@@ -75,7 +75,8 @@ private object ParquetSource extends SourceFormat {
     val (repeated, own) =
       columns.partition(column => named(files.folderColumns, column.name).nonEmpty)
     for ((found, paths) <- kinds) {
-      new Comparison(paths.head, wanted, isMerged).requireFit(found, own, files.folderColumns)
+      val comparison = new ColumnComparison(paths.head, wanted, isMerged, widens, NanosecondsHint)
+      requireFit(found, own, files.folderColumns, comparison)
       val inBoth = StructType(files.folderColumns.flatMap(column => found.column(column.name)))
       FolderValues.requireRepeated(
         files.only(paths.toSet),
@@ -217,72 +218,28 @@ private object ParquetSource extends SourceFormat {
     }
   }
 
-  /** @param isMerged whether the user has allowed the file to lack columns */
-  private final class Comparison(file: Path, wanted: Wanted, isMerged: Boolean) {
-    def requireFit(found: ParquetColumns, columns: Seq[StructField], folders: StructType): Unit = {
-      val names = found.names.filter(named(folders, _).isEmpty)
-      def typeOf(name: String) =
-        named(columns, name)
-          .filter(found.conversionTo(_).nonEmpty)
-          .fold(found.typeOfValues(name))(_.dataType)
-      fields("", names, typeOf, columns)
-    }
-
-    private def fields(
-        prefix: String,
-        names: Seq[String],
-        typeOf: String => DataType,
-        columns: Seq[StructField]
-    ): Unit = {
-      // `--schema` may leave columns out.
-      for (name <- names if !wanted.isChosen && named(columns, name).isEmpty) {
-        val advice =
-          if (wanted.table.isEmpty)
-            "give --option mergeSchema=true to take the columns of all files"
-          else "give --schema to leave it out, or replace the table with --option mergeSchema=true"
-        refuse(s"has the column $prefix$name, which ${wanted.owner} lacks; $advice")
-      }
-      for (column <- columns) names.find(_.equalsIgnoreCase(column.name)) match {
-        case Some(name) => compare(prefix + name, typeOf(name), column.dataType)
-        case None if isMerged =>
-        case None =>
-          refuse(
-            s"lacks the column $prefix${column.name} of ${wanted.owner}, and has " +
-              s"${ReadErrors.brief(names.mkString(", "))}; check the name, or give " +
-              "--option mergeSchema=true to fill it with NULL"
-          )
-      }
-    }
-
-    private def compare(path: String, found: DataType, column: DataType): Unit =
-      (found, column) match {
-        case (_, _: VariantType) =>
-        case (_, custom: UserDefinedType[_]) => compare(path, found, custom.sqlType)
-        case (own: StructType, other: StructType) =>
-          fields(s"$path.", own.names.toSeq, own(_).dataType, other)
-        case (own: ArrayType, other: ArrayType) => compare(path, own.elementType, other.elementType)
-        case (own: MapType, other: MapType) =>
-          compare(path, own.keyType, other.keyType)
-          compare(path, own.valueType, other.valueType)
-        case _ if widens(found, column) =>
-        case _ =>
-          refuse(
-            s"has $path as ${found.sql}, which would be changed by its type in ${wanted.owner}, " +
-              s"${column.sql}; load all of the files with a --schema whose type holds every " +
-              "value, or write them with one type. A time in nanoseconds is a BIGINT, unless " +
-              "--schema makes its column a timestamp"
-          )
-      }
-
-    private def refuse(problem: String): Unit =
-      throw new UserError(s"${ReadErrors.shown(file.toString)} $problem")
+  private def requireFit(
+      found: ParquetColumns,
+      columns: Seq[StructField],
+      folders: StructType,
+      comparison: ColumnComparison
+  ): Unit = {
+    val names = found.names.filter(named(folders, _).isEmpty)
+    def typeOf(name: String) =
+      named(columns, name)
+        .filter(found.conversionTo(_).nonEmpty)
+        .fold(found.typeOfValues(name))(_.dataType)
+    comparison.requireFields("", names, typeOf, columns)
   }
+
+  private val NanosecondsHint =
+    ". A time in nanoseconds is a BIGINT, unless --schema makes its column a timestamp"
 
   private val Integers = Seq[DataType](ByteType, ShortType, IntegerType, LongType)
   private val IntegerDigits = Seq(3, 5, 10, 19)
 
   /** Whether Spark's reader gives every value of one type unchanged as the other. */
-  private def widens(from: DataType, to: DataType): Boolean = (from, to) match {
+  def widens(from: DataType, to: DataType): Boolean = (from, to) match {
     case _ if from == to || from == NullType => true
     case (_: StringType | BinaryType, _: StringType | BinaryType) => true
     // Times without a zone are UTC.

@@ -8,8 +8,8 @@ import scala.util.Using
 
 import org.apache.spark.sql.types.{DataType, StructType}
 
-import carpool.coding.{Layout, Shards}
-import carpool.node.{ParentCommand, Uploader}
+import carpool.coding.{Cut, Layout, Reshaping, Shards}
+import carpool.node.{ParentCommand, Resettlement, Uploader}
 import carpool.pool.{Pool, Segment, UserError}
 import carpool.pool.catalog.{LoadRecord, Shard, ShardFiles, ShardMerger, ShardedLoad}
 import carpool.pool.catalog.ShardedLoad.Cutting
@@ -43,7 +43,6 @@ final class ShardLoad(request: LoadRequest, shard: Shard, id: String, pool: Pool
           val cutting = Option(agreed.cutting).getOrElse(ownCutting)
           if (cutting.proposer != shard.index && cutting.proposerStamp == stamp && survey.rows > 0)
             throw ShardMerger.sameFile(agreed, shard.index, cutting.proposer)
-          requireSameNodes(agreed, cutting.layouts.asScala.toSeq)
           val draft = upload(source, survey, cutting, uploader)
           val added = survey.slices.map(slice => contents(slice.file.toPath)).distinct
           val own = Map(Int.box(0) -> new ShardFiles.Contents(stamp, added.asJava))
@@ -108,7 +107,24 @@ final class ShardLoad(request: LoadRequest, shard: Shard, id: String, pool: Pool
     val whole = load.cut(layouts.head, cutting.rows, cutting.bytes, Array.empty, cutting.seed, id)
     val placed = load.inAll(layouts, whole, cutting.seed).asJava
     val cuts = Shards.stretch(placed, shard.index, shard.count, survey.rows).asScala.toIndexedSeq
-    load.draft(source, survey, layouts, cutting.later.asScala.toSeq, cuts, uploader)
+    val byPod = layouts.map(onPresentNodes(_, cuts))
+    val moved = cuts.indices.map { index =>
+      new Cut(cuts(index).rows, byPod.flatMap(_.chunks.get(index).holders.asScala).asJava)
+    }
+    val later = cutting.later.asScala.toSeq.map(onPresentNodes(_, Nil).layout)
+    load.draft(source, survey, byPod.map(_.layout), later, moved, uploader)
+  }
+
+  /** A node may have been drained or replaced since the load began. That has moved the stored shards. */
+  private def onPresentNodes(layout: Layout, cuts: Seq[Cut]): Reshaping = {
+    val members = layout.members.asScala.map(member => Int.box(member.node)).toSet
+    val chunks =
+      cuts.map(cut => new Reshaping.Chunk(cut.holders.asScala.filter(members).asJava, cut.rows))
+    Resettlement.withoutLeavers(
+      new Reshaping(layout, chunks.asJava),
+      pool.spec,
+      pool.membership.live
+    )
   }
 
   /** An earlier shard may have waited for days, and its loss must not replace a good table. */
@@ -189,14 +205,6 @@ final class ShardLoad(request: LoadRequest, shard: Shard, id: String, pool: Pool
           "all files alike, or give every shard --schema if the plain numbers are such times"
       )
   }
-
-  private def requireSameNodes(agreed: ShardedLoad, layouts: Seq[Layout]): Unit =
-    layouts.flatMap(_.members.asScala).map(_.node).find(!pool.spec.takesWork(_)).foreach { node =>
-      throw new UserError(
-        s"node ${pool.spec.node(node).name} was drained or replaced after load $id was begun. " +
-          s"Load all shards again after ${agreed.dropCommand}"
-      )
-    }
 
   private def dropped = new UserError(s"load $id of ${request.table} was dropped meanwhile")
 }

@@ -69,9 +69,11 @@ private object SourceFormat {
   private val Modes = Seq(SliceReader.Refuse, "DROPMALFORMED", "PERMISSIVE")
 
   def called(name: String): SourceFormat =
-    Seq(ParquetSource, CsvSource, JsonSource, TextSource).find(_.name == name).getOrElse {
-      throw new UserError(s"unknown format '$name'; use parquet, csv, json or text")
-    }
+    Seq(ParquetSource, OrcSource, CsvSource, JsonSource, TextSource)
+      .find(_.name == name)
+      .getOrElse {
+        throw new UserError(s"unknown format '$name'; use parquet, orc, csv, json or text")
+      }
 
   /** Whether a malformed record stops the load. */
   def isStrict(options: Map[String, String]): Boolean =

@@ -1,0 +1,56 @@
+package carpool.spark.load
+
+import org.apache.hadoop.conf.Configuration
+import org.apache.hadoop.fs.Path
+
+import carpool.pool.{Names, UnavailableException, UserError}
+import carpool.spark.Failures
+import carpool.spark.hadoop.FileSystems
+
+/** `carpool load --all FOLDER`, which loads each folder in it as the table of its name. */
+private object AllTables {
+  val AnyName = "*"
+
+  /**
+   * A table that is refused does not stop the others. The error at the end names all that were.
+   *
+   * @param requests one for [[AnyName]], and then one for each table that has options of its own.
+   *   Their path is the folder.
+   */
+  def load(requests: Seq[LoadRequest], conf: Configuration)(
+      loadTable: LoadRequest => Unit
+  ): Unit = {
+    val refused = tablesIn(requests.head.path, conf).flatMap { case (name, folder) =>
+      val request = requests.find(_.table == name).getOrElse(requests.head)
+      try {
+        loadTable(request.copy(table = name, path = folder.toString))
+        None
+      } catch {
+        case e: UserError if !e.isInstanceOf[UnavailableException] =>
+          System.err.println(s"carpool: $name: ${Failures.explain(e)}")
+          Some(name)
+      }
+    }
+    if (refused.nonEmpty)
+      throw new UserError(s"these tables were not loaded: ${refused.mkString(", ")}")
+  }
+
+  private def tablesIn(folder: String, conf: Configuration): Seq[(String, Path)] = {
+    val entries = FileSystems.explaining("open", folder) {
+      val path = new Path(folder)
+      path.getFileSystem(conf).listStatus(path).toSeq
+    }
+    val (folders, files) =
+      entries.filterNot(it => Listing.isHidden(it.getPath.getName)).partition(_.isDirectory)
+    if (folders.isEmpty)
+      throw new UserError(
+        s"${ReadErrors.shown(folder)} has no folder to load as a table; check the path"
+      )
+    val tables = folders.map(_.getPath).groupBy(path => Names.table(path.getName))
+    for ((name, paths) <- tables if paths.size > 1)
+      throw new UserError(s"${Units.listedPaths(paths)} would both be the table $name; rename one")
+    if (files.nonEmpty)
+      println(s"passed over ${Units.listedPaths(files.map(_.getPath))}: --all loads only folders")
+    tables.view.mapValues(_.head).toSeq.sortBy(_._1)
+  }
+}
