@@ -124,7 +124,7 @@ class TablesTest {
     lake.write("fees/day=2025-03-02/a.json", "{\"amount\": 21}");
     lake.write("Bays/2.csv", "hub\n2\n");
     pool.carpool("load", "--append", "--all", lake.root())
-        .failsSaying("--sync", "not loaded: fees");
+        .failsSaying("--sync", "not loaded:\n  fees");
     assertThat(describe("bays").required("segments")).hasSize(2);
     pool.carpool("load", "--sync", "--all", lake.root()).succeeds();
 

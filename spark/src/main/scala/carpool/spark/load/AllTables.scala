@@ -27,12 +27,11 @@ private object AllTables {
         None
       } catch {
         case e: UserError if !e.isInstanceOf[UnavailableException] =>
-          System.err.println(s"carpool: $name: ${Failures.explain(e)}")
-          Some(name)
+          Some(s"\n  $name: ${Failures.explain(e)}")
       }
     }
     if (refused.nonEmpty)
-      throw new UserError(s"these tables were not loaded: ${refused.mkString(", ")}")
+      throw new UserError(s"these tables were not loaded:${refused.mkString}")
   }
 
   private def tablesIn(folder: String, conf: Configuration): Seq[(String, Path)] = {

@@ -34,7 +34,7 @@ private final class AppendRules(
       val wanted =
         source.files.filter(file => namesOneFolder || !loaded.isDropped(source.folderOf(file)))
       val files = loaded.identify(source, wanted, trustsTimes = true)
-      refuseDropped(files.filter(it => it.isNew && loaded.isDropped(it.partition)))
+      refuseDropped(files.filter(it => it.isNew && loaded.isDropped(it.partition)), loaded.table)
       refuseChanged(source, files.filter(it => it.isChanged && !it.place.isPlain))
       source.identified(files)
     }
@@ -72,9 +72,11 @@ private final class AppendRules(
       }
     }
 
-  /** Applies the rules again at the commit, if the table has gained files since it was read. */
+  /** Applies the rules again at the commit, if the table has changed since it was read. */
   def requireStillNew(all: Source, fresh: Source, latest: Option[Table]): Unit = {
     val now = loaded.withTable(latest)
+    val added = fresh.paths.map(fresh.identities)
+    if (!addsAgain) refuseDropped(added.filter(file => now.isDropped(file.partition)), latest)
     if (!addsAgain && !now.stamps.subsetOf(loaded.stamps)) {
       val rules = new AppendRules(now, isConfirmed)
       val stillNew = rules.newIn(all)
@@ -150,9 +152,11 @@ private final class AppendRules(
     }
   }
 
-  private def refuseDropped(files: Seq[FileIdentity]): Unit = if (files.nonEmpty)
+  private def refuseDropped(files: Seq[FileIdentity], table: Option[Table]): Unit = if (
+    files.nonEmpty
+  )
     throw new UserError(
-      s"${Units.listed(files.map(_.partition).distinct)} was dropped from $name, so " +
+      s"${Units.listed(files.map(_.partition).distinct)} was dropped from ${table.get.name}, so " +
         s"${Units.listedPaths(files.map(_.path))} was not appended. Give --again to bring that " +
         "partition back"
     )

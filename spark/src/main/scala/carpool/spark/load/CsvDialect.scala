@@ -55,6 +55,9 @@ private final class CsvDialect(files: NewFiles, chosen: Map[String, String]) {
   def firstRecords: Seq[(Path, Seq[String])] =
     files.map(file => firstRecord(textOf(file), options).map(file -> _)).flatten
 
+  def leadingRecordsOf(file: Path, count: Int): Seq[Seq[String]] =
+    ReadErrors.blaming(file.toString)(leadingRecords(textOf(file), options, count))
+
   /** For files of one column, in which an empty line may be a row with a null. Spark drops it. */
   def requireNoEmptyLines(hasHeader: Boolean): Unit =
     if (isStrict && !chosen.contains(OneColumnCsvFormat.Key))
@@ -166,7 +169,14 @@ private object CsvDialect {
   private val Backslash = "\\"
 
   /** @param options all of the reader's, with keys in lower case */
-  def firstRecord(file: TextFile, options: Map[String, String]): Option[Seq[String]] = {
+  def firstRecord(file: TextFile, options: Map[String, String]): Option[Seq[String]] =
+    leadingRecords(file, options, 1).headOption
+
+  private def leadingRecords(
+      file: TextFile,
+      options: Map[String, String],
+      count: Int
+  ): Seq[Seq[String]] = {
     val settings = new CSVOptions(options + ("multiline" -> "true"), false, "UTC")
     val isMultiLine = new CSVOptions(options, false, "UTC").multiLine
     val parser = new CsvParser(settings.asParserSettings)
@@ -174,7 +184,13 @@ private object CsvDialect {
       isMultiLine || fields.length > 1 || fields.exists(f => f != null && f.trim.nonEmpty)
     val first = file.read { text =>
       parser.beginParsing(text)
-      try Iterator.continually(parser.parseNext()).takeWhile(_ != null).find(isRecord)
+      try
+        Iterator
+          .continually(parser.parseNext())
+          .takeWhile(_ != null)
+          .filter(isRecord)
+          .take(count)
+          .toList
       finally parser.stopParsing()
     }
     first.map(_.toSeq.map(Option(_).getOrElse("")))

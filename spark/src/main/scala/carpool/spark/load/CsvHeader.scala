@@ -88,6 +88,8 @@ private object CsvHeader {
 
   private val SparkFile = """part-\d{5,}-[-0-9a-f]{36}[-.]c\d{3,}\..*""".r
 
+  private val MaxTitleLines = 10
+
   private def hasDigit(field: String) = field.exists(_.isDigit)
 
   /**
@@ -106,6 +108,33 @@ private object CsvHeader {
     val isHeader = firsts.exists { case (_, fields) => 2 * names(fields) >= fields.size }
     for (first <- firsts if !isHeader && mayBeHeader(first._2)) throw headerOrRow(first)
     isHeader
+  }
+
+  /** Spreadsheets often have a title above the header. Neither value of `header` would read that right. */
+  def requireNoTitle(file: Path, dialect: CsvDialect): Unit = {
+    val records = dialect.leadingRecordsOf(file, MaxTitleLines + 1).map(_.filter(_.trim.nonEmpty))
+    val widest = records.maxBy(_.size)
+    if (widest.size > 2 * records.head.size && !widest.exists(LikeNoName.matches))
+      throw new UserError(
+        s"${ReadErrors.shown(file.toString)} seems to have a title, " +
+          s"'${CsvSource.listed(records.head)}', above its header '${CsvSource.listed(widest)}'; " +
+          "delete the lines above the header, or give --option header=false if they are rows"
+      )
+  }
+
+  /** Spark keeps the spaces of `id, city` in the columns' names and in the values. */
+  def requireNoPadding(header: (Path, Seq[String]), chosen: Map[String, String]): Unit = {
+    val (file, fields) = header
+    val needed = Seq(
+      "ignoreLeadingWhiteSpace" -> fields.find(it => it.startsWith(" ") && !it.isBlank),
+      "ignoreTrailingWhiteSpace" -> fields.find(it => it.endsWith(" ") && !it.isBlank)
+    )
+    for ((option, Some(field)) <- needed if !chosen.contains(Columns.lower(option)))
+      throw new UserError(
+        s"${ReadErrors.shown(file.toString)} has spaces around its heading " +
+          s"'${ReadErrors.brief(field)}'; give --option $option=true to remove them from all " +
+          "headings and values, or =false to keep them"
+      )
   }
 
   def headerOrRow(first: (Path, Seq[String])): UserError = new UserError(

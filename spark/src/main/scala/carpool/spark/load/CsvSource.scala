@@ -72,10 +72,12 @@ private object CsvSource extends SourceFormat {
         // Above a column of another type, a heading is refused as malformed.
         else !hasHeader && columns.forall(_.dataType == StringType) && !firstLine.isClearlyRow
       if (isInDoubt) {
+        CsvHeader.requireNoTitle(firsts.head._1, dialect)
         // A malformed row shows no types, and is the more useful thing to name.
         values.requireWellFormed()
         throw CsvHeader.headerOrRow(firsts.head)
       }
+      if (wanted.columns.isEmpty) header.foreach(CsvHeader.requireNoPadding(_, chosen))
       Reading(options, if (wanted.columns.isEmpty) values.inferred else values.checked(wanted), own)
     }
   }

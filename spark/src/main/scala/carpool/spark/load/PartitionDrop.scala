@@ -25,9 +25,11 @@ private final class PartitionDrop(
       val remover = new PartitionRemover(table, pool, uploader, workers)
       val trims = table.segments.asScala.toSeq.flatMap(remover.trim(_, isDropped))
       val partitions = trims.flatMap(_.partitions.asScala).distinct.sorted
-      requireEachFound(partitions)
+      // One whose rows were dropped by age is now dropped by its value too.
+      val withExpired = partitions ++ table.history.expiredFolders.asScala.map(_.path)
+      requireEachFound(withExpired ++ table.history.droppedPartitions.asScala)
       val folders =
-        filters.flatMap(filter => partitions.filter(filter.matches).map(filter.folderOf))
+        filters.flatMap(filter => withExpired.filter(filter.matches).map(filter.folderOf))
       def dropped(latest: Table) = {
         PartitionRemover.requireUnchanged(table, latest, isDropped)
         val loaded = latest.segments.asScala.flatMap(_.loadedFolders.asScala)
@@ -35,7 +37,7 @@ private final class PartitionDrop(
         val expired = next.history.withExpired(loaded.filter(it => isDropped(it.path)).asJava)
         next.withHistory(expired.withDropped(folders.asJava))
       }
-      if (trims.nonEmpty) uploader.commitWith { lease =>
+      if (folders.nonEmpty) uploader.commitWith { lease =>
         ParentCommand.haltIfGone()
         pool.catalog.edit(table, dropped(_), lease)
       }
@@ -46,10 +48,7 @@ private final class PartitionDrop(
   }
 
   /** A mistyped value must not pass for a drop, but a drop may be repeated. */
-  private def requireEachFound(partitions: Seq[String]): Unit = {
-    val history = table.history
-    val known =
-      partitions ++ history.droppedPartitions.asScala ++ history.expiredFolders.asScala.map(_.path)
+  private def requireEachFound(known: Seq[String]): Unit = {
     for (filter <- filters if !filter.isUpperBound && !known.exists(filter.matches))
       throw new UserError(
         s"${table.name} has no partition ${filter.text}, so nothing was dropped. " +

@@ -54,7 +54,7 @@ private[spark] object ReadErrors {
     val advice =
       if (record.trim.matches("[\\[{]"))
         "give --option multiLine=true if records span lines"
-      else if (line == 1) "check --format, --schema and --option header=true"
+      else if (line == 1) "check --format, --schema and, for CSV, --option header=true"
       else "check --format and --schema, or give --option mode=DROPMALFORMED"
     new UserError(
       s"${shown(file)}, line $line: malformed record '${brief(record)}'; correct the line, or $advice"

@@ -11,6 +11,8 @@ import org.apache.spark.sql.catalyst.expressions.{
 }
 import org.apache.spark.sql.types.StructType
 
+import carpool.pool.catalog.SourceFiles
+
 /**
  * Hashes the first, middle and last row of each file outside partition folders, as the [[Cutter]]
  * passes them. A file that later replaces it is taken to repeat its rows if it has one of the three.
@@ -19,6 +21,8 @@ import org.apache.spark.sql.types.StructType
 private final class RowSampler(source: Source, survey: Survey) {
   private val fileOfRow: Map[Long, Path] = for {
     (path, slices) <- survey.slices.groupBy(_.file.toPath)
+    // Every daemon holds the catalog in memory.
+    if source.fileCount <= SourceFiles.MAX_FILES
     if source.identities.get(path).exists(_.place.isPlain)
     (first, last) = (slices.head.firstRow, slices.last.endRow - 1)
     row <- Seq(first, (first + last) / 2, last)

@@ -62,14 +62,17 @@ final class TableLoad(
     val inDropped =
       Option.when(dropped > 0)(s"left out ${Units.counted(dropped, "file")} of dropped partitions")
     val confirms = request.confirmsNew && !loaded.history.isComplete
-    val lines = if (fresh.fileCount == 0 && all.fileCount > 0 && !confirms) {
+    val survey = surveyOf(fresh)
+    // A file without rows is never remembered, so it seems new each time.
+    val lines = if (survey.rows == 0 && extended.nonEmpty && !confirms) {
       if (fresh.seenFiles.nonEmpty) catalog.rememberFiles(request.table, fresh.seenFiles.asJava)
-      Seq(
-        s"nothing to append: ${request.table} has had the ${Units.counted(known, "file")} already"
-      )
+      val reason =
+        if (known == 0) "there are no new rows"
+        else s"${request.table} has had the ${Units.counted(known, "file")} already"
+      Seq(s"nothing to append: $reason")
     } else {
       val done = store(schemaOf(fresh), definitionOf(fresh), commitFiles(all, fresh, retired)) {
-        uploader => Seq(draft(fresh, surveyOf(fresh), uploader))
+        uploader => Seq(draft(fresh, survey, uploader))
       }
       done +: Option
         .when(known > 0)(s"passed over ${Units.counted(known, "file")} that it has had already")

@@ -589,6 +589,15 @@ class ExactLoadTest {
       folder("a.csv" -> s"$header\n18,y\n19,z").gives("18|y", "19|z")
   }
 
+  @Test def aTitleOrPaddedHeadingsAreNamedAsTheCause(): Unit = {
+    for (title <- Seq("Weekly report,,\n,,", "Weekly report\nby Ada"))
+      folder("a.csv" -> s"$title\nid,city,kg\n1,Oslo,2")
+        .isRefused("a title, 'Weekly report', above its header 'id, city, kg'")
+    val padded = folder("a.csv" -> "id, due\n1, 2026-03-01")
+    padded.isRefused("spaces around its heading 'due'", "ignoreLeadingWhiteSpace=true")
+    padded.option("ignoreLeadingWhiteSpace=true").gives("1|2026-03-01")
+  }
+
   @Test def aHeaderIsNotTakenForARowOfStrings(): Unit = {
     def renamed(text: String) = folder("a.csv" -> text).schema("a STRING, b STRING")
     for (text <- Seq("bay,who\n18,ann", "from,to\nann,bob", "from,to", "who,2026\nann,5"))

@@ -42,6 +42,16 @@ class PartitionDropTest extends SourceChanges {
     assertIds(0, 2, 10)
   }
 
+  @Test def anAppendThatBeganBeforeTheDropDoesNotBringItsDayBack(): Unit = {
+    write("logs/day=1/a.csv", 1)
+    append("logs")
+    write("logs/day=1/late.csv", 2)
+    val slow = commands.begin("t", s"$dir/logs", "--append")
+    commands.pool.catalog.expireSegments("t", table.segmentIds)
+    commands.drop("t", "day=1")
+    assertRefused(slow(), "day=1 was dropped")
+  }
+
   @Test def theRowsThatAProgramWroteAreDroppedToo(): Unit = {
     write("logs/day=1/a.csv", 10)
     append("logs")

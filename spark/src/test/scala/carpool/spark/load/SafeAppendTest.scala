@@ -60,6 +60,7 @@ class SafeAppendTest extends SourceChanges {
     append("inbox")
     write("inbox/tuesday.csv", 3)
     assertThat(append("inbox")).contains("passed over 1 file")
+    write("inbox/holiday.csv")
     move("inbox", "moved")
     assertThat(append("moved")).contains("nothing to append")
     assertIds(1, 2, 3)
