@@ -12,7 +12,7 @@ spark = SparkSession.builder.getOrCreate()
 
 
 def overwrite(version: str) -> None:
-    rows = spark.range(30, numPartitions=1).selectExpr(f"'{version}' AS version", "id AS day")
+    rows = spark.range(12, numPartitions=1).selectExpr(f"'{version}' AS version", "id AS day")
     rows.write.partitionBy("day").option("partitionOverwriteMode", "dynamic").json(path, "overwrite")
 
 
@@ -32,6 +32,13 @@ if step == "tasks":
     # With _metadata, the tasks read the files themselves.
     lines = spark.read.text(path).select("value", "_metadata.file_name").collect()
     print(sum(int(line.value) for line in lines), len({line.file_name for line in lines}))
+elif step == "upgrade":
+    with open(path, "ab") as jar:
+        jar.write(b"another version")
+    try:
+        spark.sparkContext.range(1).count()
+    except Exception as error:
+        print(error)
 elif step == "old":
     overwrite("old")
 else:

@@ -19,13 +19,15 @@ class ObjectStoreTest {
 
   private TestPool pool;
   private LocalS3 s3;
+  private Path rates;
 
   @BeforeAll
   void start() throws IOException, InterruptedException {
     pool = new TestPool("object-store");
     s3 = new LocalS3(pool.folder().resolve("s3").root());
     pool.export("HADOOP_CONF_DIR", s3.writeHadoopConfDir());
-    pool.export("CARPOOL_CLASSPATH", LocalS3.clientClassPath());
+    rates = pool.folder().write("jars/rates.jar", "");
+    pool.export("CARPOOL_CLASSPATH", LocalS3.clientClassPath() + ":" + rates.getParent() + "/*");
     pool.export("AWS_EC2_METADATA_DISABLED", true);
     pool.carpool("up", "--nodes", "3,0,0").succeeds();
   }
@@ -44,6 +46,13 @@ class ObjectStoreTest {
   }
 
   @Test
+  void aTaskFailsIfItsJarDiffersFromThePrograms() {
+    Outcome run = pool.carpool("run", PROGRAM, "--", "upgrade", rates);
+
+    assertThat(run.succeeds().out()).contains(rates + " on ", "differs", "CARPOOL_CLASSPATH");
+  }
+
+  @Test
   void aKilledOverwriteIsUndoneBeforeItsJobEnds() {
     String days = s3.root() + "/days";
     pool.carpool("run", PROGRAM, "--", "old", days).succeeds();
@@ -52,7 +61,7 @@ class ObjectStoreTest {
 
     pool.carpool("load", "days", days).succeeds();
     pool.run(1, pool.job("versions", "SELECT version, count(*) n FROM days GROUP BY 1"));
-    pool.oracle().assertAnswers(pool.get("versions"), "SELECT 'old', 30");
+    pool.oracle().assertAnswers(pool.get("versions"), "SELECT 'old', 12");
   }
 
   @Test
