@@ -36,6 +36,9 @@ has had from the other. The price is a refusal when a folder has copies of only 
 
 A file in which all three rows have changed cannot be told from a new delivery. For the same reason a plain folder that has lost files and gained others is refused even if no sampled row recurs.
 
+Two first guesses were wrong. Looking for lost files only in the partitions that gain files missed a day's folder that was renamed, so a new file is also tried against the stamps of listed files of its size.
+And passing over a plain file by its name and content lost a day whose export equalled the day before's. That is now refused while the original is still there.
+
 ## Syncs
 
 A sync works on slices, the rows that one load added to one partition. A slice stays if the source still has all its files. So a late file costs only itself, and a restated day only that day.
@@ -64,6 +67,8 @@ Two mistakes that the tests caught:
 ## Drops
 
 The table remembers the paths of dropped partitions, and not the bound. With a remembered bound, `--before day=2999-01-01` would have made every later append skip its files. Remembering only the files would bring a day back once it was compacted.
+
+`--append --again` must make the table forget the drop. At first it did not, and a sync removed a restored day whose source had been rolled back to the dropped version.
 
 A bare `--before TIME` could have been made to mean the partition. But a script that relied on the time of loading would then have silently dropped other rows, so it is refused where both readings are possible.
 

@@ -156,6 +156,39 @@ public record LoadHistory(
     return new LoadHistory(roots, expiredFolders, finishedLoads, conventions, all, isComplete);
   }
 
+  /**
+   * Forgets that these files were dropped, because the user has loaded them again. Where their
+   * partition was dropped by value, it forgets all that partition's earlier files.
+   */
+  public LoadHistory withRestored(List<PartitionFolder> restored) {
+    Set<String> paths = restored.stream().map(PartitionFolder::path).collect(Collectors.toSet());
+    Set<Long> stamps =
+        restored.stream().flatMap(it -> it.fileStamps().stream()).collect(Collectors.toSet());
+    List<String> lifted =
+        droppedPartitions.stream()
+            .filter(folder -> paths.stream().anyMatch(path -> isInside(path, folder)))
+            .toList();
+    List<String> dropped = new ArrayList<>(droppedPartitions);
+    dropped.removeAll(lifted);
+    List<PartitionFolder> expired = new ArrayList<>();
+    for (PartitionFolder folder : expiredFolders) {
+      if (lifted.stream().anyMatch(it -> isInside(folder.path(), it))) {
+        if (paths.contains(folder.path())) {
+          continue;
+        }
+        // The other hours of a dropped day stay dropped.
+        dropped.add(folder.path());
+      }
+      List<Long> left = folder.fileStamps().stream().filter(it -> !stamps.contains(it)).toList();
+      expired.add(new PartitionFolder(folder.path(), folder.rows(), left));
+    }
+    return new LoadHistory(roots, expired, finishedLoads, conventions, dropped, isComplete);
+  }
+
+  private static boolean isInside(String partition, String folder) {
+    return (partition + "/").startsWith(folder + "/");
+  }
+
   /** See {@link FileConventions#with}. */
   public LoadHistory withConventionsOf(LoadHistory load) {
     FileConventions all = conventions.with(load.conventions, "this load");

@@ -55,20 +55,24 @@ private final class AppendRules(
         .toSeq
       val replaced =
         absent.filter(file => !file.seen.isRetired && mayBeReplaced(file, missing, fresh))
+      val moved = missing.movedTo(added)
       if (!isConfirmed) {
         requireCompleteHistory(fresh)
         loaded.earlier.requireNoneUnknown(fresh.identities.values.toSeq)
         requireNoneUnstamped(fresh, added.filter(_.place.isPlain))
         if (replaced.nonEmpty) throw restated(fresh, added, replaced, missing)
+        refuseMoved(moved, missing)
+        requireNoDoubtfulCopy(fresh, missing)
         requireNoSampledRow(
           fresh,
           absent.filter(it => it.state == Deleted || it.state == Rewritten),
           missing
         )
       }
-      replaced.groupMap(_.rootIndex)(_.seen.retired).toSeq.map { case (index, files) =>
-        val root = loaded.history.roots.get(index)
-        new LoadHistory.Root(root.names, files.asJava, root.path)
+      (replaced ++ moved.map(_._1)).groupMap(_.rootIndex)(_.seen.retired).toSeq.map {
+        case (index, files) =>
+          val root = loaded.history.roots.get(index)
+          new LoadHistory.Root(root.names, files.asJava, root.path)
       }
     }
 
@@ -151,6 +155,26 @@ private final class AppendRules(
         )
     }
   }
+
+  private def refuseMoved(moves: Seq[(MissingFile, FileIdentity)], missing: MissingFiles): Unit =
+    if (moves.nonEmpty)
+      throw new UserError(
+        s"nothing was appended, because $name has had ${Units.listedPaths(moves.map(_._2.path))} " +
+          s"in another partition, as ${missing.describe(moves.map(_._1))}. Run " +
+          s"${syncCommand(moves.head._2.root.path)} to move the rows, with --delete if that " +
+          "partition is gone. If they are to count in both, give --confirm-new"
+      )
+
+  /** Without partition folders, a copy of yesterday's export looks like an equal export of today. */
+  private def requireNoDoubtfulCopy(fresh: Source, missing: MissingFiles): Unit = for {
+    file <- fresh.identities.values if file.place.isPlain && !file.isNew && !file.isKnownHere
+    folder <- missing.folderOfOriginal(file)
+  } throw new UserError(
+    s"nothing was appended, because ${ReadErrors.shown(file.path.toString)} has the name and " +
+      s"content of a file that $name has had from ${ReadErrors.shown(folder.toString)}. If its " +
+      "rows are to count too, name it with --append --again. If it is a copy, give --confirm-new " +
+      "to add only the other files"
+  )
 
   private def refuseDropped(files: Seq[FileIdentity], table: Option[Table]): Unit = if (
     files.nonEmpty

@@ -200,7 +200,7 @@ private final class LoadedFiles(
     }
   }
 
-  private def digestOf(source: Source, file: PartitionedFile): Digest = {
+  def digestOf(source: Source, file: PartitionedFile): Digest = {
     val path = file.toPath
     digests.getOrElseUpdate(
       (path, source.versions.of(file)),

@@ -9,6 +9,7 @@ import org.apache.hadoop.fs.{FileStatus, Path}
 
 import carpool.pool.{PartitionFolder, Segment}
 import carpool.pool.catalog.LoadHistory.SeenFile
+import carpool.pool.catalog.SourceFiles
 import carpool.spark.hadoop.{FileSystems, FileVersion}
 
 /**
@@ -98,6 +99,31 @@ private final class MissingFiles(loaded: LoadedFiles, source: Source) {
       all.minByOption(it => (it.state.rank, !it.seen.isRetired))
     }
 
+  /** The files that are gone from their partitions, and whose very content one of these has. */
+  def movedTo(added: Seq[FileIdentity]): Seq[(MissingFile, FileIdentity)] = {
+    val bySize = added.groupBy(_.file.fileSize)
+    val byOldStamp = (for {
+      segment <- loaded.table.toSeq.flatMap(_.segments.asScala)
+      entry <- MissingFiles.entriesIn(segment)
+      if entry.folder.nonEmpty && bySize.contains(entry.bytes)
+      below = FilePlace.of(new Path(entry.path), source.folderColumns).below
+      file <- bySize(entry.bytes)
+      stamp = LoadedFiles.stampOf(below, loaded.digestOf(source, file.file)) if loaded.stamps(stamp)
+    } yield stamp -> file).toMap
+    for {
+      folder <- loaded.liveFolders if LoadedFiles.stampsIn(Seq(folder)).exists(byOldStamp.contains)
+      old <- in(folder) if Seq(Deleted, DeletedElsewhere).contains(old.state) && !old.seen.isRetired
+      file <- byOldStamp.get(old.seen.stamp)
+    } yield old -> file
+  }
+
+  /** Another folder that still has the plain file which the table has had with this name and content. */
+  def folderOfOriginal(file: FileIdentity): Option[Path] =
+    loaded.sightings
+      .getOrElse(file.stamp, Nil)
+      .flatMap { case (index, _) => reachable(index) }
+      .find(listingOf(_, "").contains(file.seen.path))
+
   /** The history has only hashes of paths, but most segments list their files for recorded plans. */
   def pathOf(file: MissingFile): Option[Path] = for {
     below <- listedNames.get(file.seen.path)
@@ -159,8 +185,8 @@ private final class MissingFiles(loaded: LoadedFiles, source: Source) {
 private object MissingFiles {
 
   /** The files that a segment's rows were read from, if it lists them. */
-  def listedIn(segment: Segment): Seq[Path] = for {
-    source <- Option(segment.load).flatMap(load => Option(load.source)).toSeq
-    file <- source.files.asScala
-  } yield new Path(file.path)
+  def listedIn(segment: Segment): Seq[Path] = entriesIn(segment).map(file => new Path(file.path))
+
+  private def entriesIn(segment: Segment): Seq[SourceFiles.Entry] =
+    Option(segment.load).flatMap(load => Option(load.source)).toSeq.flatMap(_.files.asScala)
 }

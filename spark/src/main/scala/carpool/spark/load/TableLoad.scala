@@ -88,7 +88,10 @@ final class TableLoad(
     val addition = rows.withHistory(TableLoad.withRoots(rows.history, retired))
     def overruled(latest: Table) = {
       rules.requireStillNew(all, fresh, Some(latest))
-      val next = latest.followedBy(addition)
+      val history =
+        if (request.addsAgain) latest.history.withRestored(addition.loadedFolders.toList)
+        else latest.history
+      val next = latest.withHistory(history).followedBy(addition)
       if (request.confirmsNew) next.withHistory(next.history.withComplete(true)) else next
     }
     val isStillNew: AppendCondition = latest => rules.requireStillNew(all, fresh, latest.toScala)

@@ -42,6 +42,17 @@ class PartitionDropTest extends SourceChanges {
     assertIds(0, 2, 10)
   }
 
+  @Test def aDayThatWasBroughtBackFollowsItsSourceAgain(): Unit = {
+    for (day <- 1 to 2) write(s"logs/day=$day/a.csv", day)
+    append("logs")
+    commands.drop("t", "day=2")
+    write("logs/day=2/a.csv", 99)
+    append("logs/day=2", "--again")
+    write("logs/day=2/a.csv", 2)
+    sync("logs")
+    assertIds(1, 2)
+  }
+
   @Test def anAppendThatBeganBeforeTheDropDoesNotBringItsDayBack(): Unit = {
     write("logs/day=1/a.csv", 1)
     append("logs")

@@ -43,6 +43,27 @@ class SafeAppendTest extends SourceChanges {
     assertRefused(append("copy/day=2"), "day=2", "--sync")
   }
 
+  @Test def aFileThatMovedToAnotherPartitionIsRefused(): Unit = {
+    write("logs/day=20/a.csv", 1)
+    append("logs")
+    move("logs/day=20", "logs/day=2")
+    assertRefused(append("logs/day=2"), "day=20/a.csv", "--sync")
+    sync("logs", "--delete")
+    write("logs/day=3/a.csv", 1)
+    append("logs/day=3")
+    assertIds(1, 1)
+  }
+
+  @Test def anEqualFileInAnotherPlainFolderIsNeitherSkippedNorAddedUnasked(): Unit = {
+    Seq("monday", "tuesday", "copy").foreach(folder => write(s"$folder/fees.csv", 1))
+    append("monday")
+    assertRefused(append("tuesday"), "--again", "--confirm-new")
+    append("tuesday", "--again")
+    append("copy", "--confirm-new")
+    append("copy")
+    assertIds(1, 1)
+  }
+
   @Test def aConfirmedLossIsNotAskedAboutAgain(): Unit = {
     write("logs/hub=north/1.csv", 1)
     append("logs")
