@@ -2,11 +2,17 @@ package carpool.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import carpool.system.harness.Host;
+import carpool.system.harness.Meanwhile;
+import carpool.system.harness.TestNode;
 import carpool.system.harness.TestPool;
 import carpool.system.lake.Iceberg;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 
 class LocalMetastoreTest {
@@ -33,6 +39,7 @@ class LocalMetastoreTest {
               "FROM dw.two",
               "FROM ice.default.three");
       pool.carpool("run", Iceberg.options("hive"), writers).succeeds();
+      assertAWriteSurvivesTheLossOfANode(pool);
 
       Path dir = pool.folder().root().resolve("pool");
       assertThat(dir.resolve("metastore/warehouse/days/day=mon")).isNotEmptyDirectory();
@@ -72,6 +79,20 @@ class LocalMetastoreTest {
       pool.carpool("up", "--nodes", "0,3,0", "--metastore", "thrift://hms:9083")
           .failsSaying("only", "hive.metastore.uris");
     }
+  }
+
+  private static void assertAWriteSurvivesTheLossOfANode(TestPool pool) throws IOException {
+    Path program = Host.ROOT.resolve("system-tests/src/test/resources/programs/lake/held_write.py");
+    Path signals = Files.createDirectory(pool.folder().root().resolve("signals"));
+    List<TestNode> workers = pool.nodes().stream().filter(node -> !node.runsDriver()).toList();
+    Predicate<TestNode> isWriting = node -> Files.exists(signals.resolve("" + node.pgid()));
+    var run = CompletableFuture.supplyAsync(() -> pool.carpool("run", program, "--", signals));
+
+    Meanwhile.await("a task to be halfway", () -> workers.stream().anyMatch(isWriting));
+    workers.stream().filter(isWriting).findFirst().orElseThrow().kill();
+    Files.createFile(signals.resolve("go"));
+
+    assertThat(run.join().succeeds().out()).isEqualTo("6000 6000\n");
   }
 
   private static Path program(TestPool pool, String name, String... statements) {

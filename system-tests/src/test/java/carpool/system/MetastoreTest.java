@@ -137,18 +137,22 @@ class MetastoreTest {
 
   @Test
   void aMetastoreThatIsNamedTooLateIsRefused() {
-    Path program =
-        program(
-            "late",
-            "",
-            "spark.conf.set('hive.metastore.uris', '%s')\nprint(spark.table('rates').count())"
-                .formatted(metastore.uri()));
+    String body =
+        """
+        spark.conf.set("hive.metastore.uris", "%1$s")
+        try:
+            raise SystemExit(f"it read {spark.table('rates').count()} of the pool's rows")
+        except Exception as refusal:
+            assert "has chosen its catalog already" in str(refusal)
+        settings = spark.sparkContext.getConf().set("spark.hadoop.hive.metastore.uris", "%1$s")
+        spark.stop()
+        print(SparkSession.builder.config(conf=settings).getOrCreate().table("rates").count())
+        """;
 
-    Outcome run = pool.carpool("run", program);
+    Outcome run = pool.carpool("run", program("late", "", body.formatted(metastore.uri())));
 
     assertThat(run.status()).isEqualTo(1);
-    assertThat(run.out()).isEmpty();
-    assertThat(run.err()).contains("has chosen its catalog already");
+    assertThat(run.err()).contains("must name the same Hive metastore");
   }
 
   @Test

@@ -22,6 +22,7 @@ final class CatalogChoice(ofPool: LocalMetastore, isReference: Boolean) {
 
   /** The settings that the choice was made from, unless the program has declined any metastore. */
   @volatile private var chosenFrom = Option.empty[Configuration]
+  private var hasChosen = false
 
   /** Call it before the program starts, so that a metastore that is down leaves nothing half done. */
   def checkSubmitted(spark: SparkConf): Unit =
@@ -32,15 +33,16 @@ final class CatalogChoice(ofPool: LocalMetastore, isReference: Boolean) {
   def applyTo(spark: SparkConf): Unit = synchronized {
     val settings = hiveSettingsOf(spark)
     val chosen = settings.flatMap(metastoreOf)
-    for (earlier <- Metastore.current if !chosen.contains(earlier)) {
+    // A program may build its next context from the last one's settings, which hold the last choice.
+    if (hasChosen && chosen != Metastore.current) {
       throw new UserError(
-        s"this program has used the Hive metastore at ${earlier.address}, so its next Spark " +
-          "context must name the same one"
+        "all Spark contexts of a program must name the same Hive metastore. Name it with --conf"
       )
     }
     chosen.fold(usePool(spark))(useMetastore(_, settings.get, spark))
     Metastore.current = chosen
     chosenFrom = settings
+    hasChosen = true
   }
 
   /** Refuses a session that has asked for Hive, or for another metastore, after the choice. */
@@ -111,9 +113,8 @@ final class CatalogChoice(ofPool: LocalMetastore, isReference: Boolean) {
   private def usePool(spark: SparkConf): Unit = {
     for ((key, value) <- Seq(CATALOG -> NO_METASTORE, DefaultCatalogKey -> "carpool")) {
       if (!spark.get(key, value).equalsIgnoreCase(value)) throw noMetastore(key)
-      spark.set(key, value)
     }
-    spark.setIfMissing(WarehouseKey, temporaryWarehouse)
+    spark.set(DefaultCatalogKey, "carpool").setIfMissing(WarehouseKey, temporaryWarehouse)
   }
 
   private lazy val temporaryWarehouse = Files.createTempDirectory("warehouse").toUri.toString

@@ -3,6 +3,7 @@ package carpool.spark.lake
 import scala.util.control.NonFatal
 
 import carpool.pool.UserError
+import carpool.pool.security.Redactor
 import carpool.spark.plan.SqlText
 import carpool.spark.plan.SqlText.Statement
 import carpool.spark.programs.WriteRecorder
@@ -70,7 +71,8 @@ final class ScriptRunner(session: SparkSession, file: String, text: String) {
 
   private def placeOf(index: Int): String = {
     val Statement(sql, line) = statements(index)
-    val start = StringUtils.abbreviate(StringUtils.normalizeSpace(sql), MaxShownChars)
+    val withoutPasswords = Redactor.ofCommand(sql, java.util.Map.of()).redact(sql)
+    val start = StringUtils.abbreviate(StringUtils.normalizeSpace(withoutPasswords), MaxShownChars)
     s"$file, line $line, statement ${index + 1} of ${statements.size}: $start"
   }
 }

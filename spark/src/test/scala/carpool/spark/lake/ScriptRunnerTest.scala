@@ -44,6 +44,9 @@ class ScriptRunnerTest {
     assertEquals(Seq("1", "2"), printed.toSeq)
   }
 
+  @Test def aStatementIsShownWithoutItsPassword(): Unit =
+    assertFails("SELECT 'password=hunter22' FROM nowhere", "password=*********(redacted)")
+
   @Test def mistakesInTheTextAreFoundBeforeAnyStatementRuns(): Unit = {
     for (
       (mistake, reason) <- Seq(
