@@ -144,9 +144,8 @@ class MetastoreTest {
             raise SystemExit(f"it read {spark.table('rates').count()} of the pool's rows")
         except Exception as refusal:
             assert "has chosen its catalog already" in str(refusal)
-        settings = spark.sparkContext.getConf().set("spark.hadoop.hive.metastore.uris", "%1$s")
         spark.stop()
-        print(SparkSession.builder.config(conf=settings).getOrCreate().table("rates").count())
+        print(SparkSession.builder.config("hive.metastore.uris", "%1$s").getOrCreate().table("rates").count())
         """;
 
     Outcome run = pool.carpool("run", program("late", "", body.formatted(metastore.uri())));
