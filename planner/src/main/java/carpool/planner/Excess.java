@@ -18,7 +18,9 @@ public record Excess(Limit limit, String subject, long needed, long allowed) {
     /** In bytes, on the class of node that runs the driver. */
     DRIVER_HEAP,
     /** In bytes, on a class of node. A daemon knows every chunk, and each piece that it has. */
-    DAEMON_HEAP;
+    DAEMON_HEAP,
+    /** In bytes: a hot key makes one partition of a job larger than the smallest disk. */
+    PARTITION;
 
     /** Whether it is the machines' or the codes' own. The others are this implementation's. */
     public boolean isFundamental() {

@@ -147,6 +147,8 @@ public final class Forecast {
       }
     }
     BusyTimes busy = new BusyTimes(hardware, pods, jobsAtOnce);
+    double evenSeconds = calibration.makespanSeconds(busy.seconds(), running);
+    List<Plan.LongestTask> tasks = longestTasks();
     return new Plan.Night(
         Math.round(total.linkBytes()),
         Math.round(total.linkBytes() - total.repeatedBytes()),
@@ -155,7 +157,36 @@ public final class Forecast {
         total.cpuSeconds(),
         busy.disk().byUse(),
         busy.seconds(),
-        calibration.makespanSeconds(busy.seconds(), running));
+        tasks,
+        evenSeconds,
+        tasks.stream().mapToDouble(Plan.LongestTask::seconds).reduce(evenSeconds, Math::max));
+  }
+
+  private List<Plan.LongestTask> longestTasks() {
+    return workload.jobs().stream()
+        .map(
+            job ->
+                new Plan.LongestTask(
+                    job.name(), job.longestTaskCpuSeconds() / hardware.coreSpeed()))
+        .filter(task -> task.seconds() > 0)
+        .sorted(comparingDouble(Plan.LongestTask::seconds).reversed())
+        .toList();
+  }
+
+  /** A partition lies whole on one node, which may be any node of the pod. */
+  private static List<Excess> partitionDemands(PodNight night, List<ClassUse> classes) {
+    long roomBytes = classes.stream().mapToLong(ClassUse::diskBytes).min().orElseThrow();
+    List<Excess> demands = new ArrayList<>();
+    for (Job job : night.jobs) {
+      for (StageModel stage : night.stagesOf(List.of(job))) {
+        Workload.Measured measured = stage.stage().measured();
+        if (measured != null) {
+          long bytes = Math.round(stage.bytes() * measured.largestPartitionShare());
+          demands.add(new Excess(Limit.PARTITION, job.name(), bytes, roomBytes));
+        }
+      }
+    }
+    return demands;
   }
 
   private List<Excess> excesses(
@@ -167,6 +198,7 @@ public final class Forecast {
     }
     demands.add(new Excess(Limit.JOBS_AT_ONCE, "pod", wantedAtOnce, jobsAtOnce));
     pods.forEach(night -> demands.addAll(new Heaps(night, tables, jobsAtOnce).demands()));
+    pods.forEach(night -> demands.addAll(partitionDemands(night, classes)));
     return Stream.of(Limit.values())
         .map(
             limit ->

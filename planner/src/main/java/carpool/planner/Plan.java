@@ -79,7 +79,9 @@ public record Plan(
    * @param uncodedBytesByR the bytes that would change node at r=1, by the r that they run at
    * @param disk what all nodes together read from their files and write to them
    * @param busySeconds how long the night would take if that resource alone were the limit
-   * @param seconds the makespan
+   * @param longestTasks of each job for which that is known, the longest first
+   * @param secondsWithoutSkew the makespan, if all work could be spread evenly
+   * @param seconds the makespan, which is at least the longest task
    */
   public record Night(
       long linkBytes,
@@ -89,6 +91,8 @@ public record Plan(
       double cpuSeconds,
       Map<DiskUse, DiskWork> disk,
       Map<Resource, Double> busySeconds,
+      List<LongestTask> longestTasks,
+      double secondsWithoutSkew,
       double seconds) {
     public Resource bottleneck() {
       return Collections.max(busySeconds.entrySet(), Map.Entry.comparingByValue()).getKey();
@@ -115,6 +119,9 @@ public record Plan(
    * @param seeks those of the other reads
    */
   public record DiskWork(long readBytes, long cachedBytes, long writtenBytes, long seeks) {}
+
+  /** Counts the task's processor time, and none of its waiting for a disk or the link. */
+  public record LongestTask(String job, double seconds) {}
 
   /** Moving data into the pool or out of it. */
   public record Transfer(long linkBytes, double seconds) {}

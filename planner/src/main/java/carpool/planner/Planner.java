@@ -96,9 +96,10 @@ public final class Planner {
     return plan.runsAsItStands() ? 0 : plan.fitsMachines() ? 1 : plan.night() != null ? 2 : 3;
   }
 
+  /** The longest task is the same in every plan, so it does not decide between them. */
   private static double score(Plan plan) {
     return plan.fitsMachines()
-        ? plan.night().seconds()
+        ? plan.night().secondsWithoutSkew()
         : plan.excesses().stream()
             .filter(excess -> excess.limit().isFundamental())
             .mapToDouble(Excess::ratio)

@@ -85,7 +85,7 @@ final class PodCosts {
 
   /** What so many passes over the stage's rows take longer if it has a codebook. */
   private Cost forCodebook(StageModel stage, double passes, double bytesPerCpuSecond) {
-    return pod.hasCodebook(stage.stage())
+    return stage.hasCodebook()
         ? Cost.ofCpu(stage.stage().bytes() * passes / bytesPerCpuSecond)
         : Cost.NONE;
   }
@@ -115,7 +115,7 @@ final class PodCosts {
             .plusRead(DiskUse.REDUCE, columns * stage.dividedBytes() / stage.receivers(), 0);
     // With a codebook a reducer skips the others' rows, but cannot skip columns.
     double decodedInVainBytes =
-        pod.hasCodebook(stage.stage()) ? 0 : stage.bytes() * undivided * (readers - 1) * columns;
+        stage.hasCodebook() ? 0 : stage.bytes() * undivided * (readers - 1) * columns;
     return Cost.ofDisk(disk)
         .plus(Cost.ofCpu(decodedInVainBytes / DECODED_BYTES_PER_CPU_SECOND))
         .plus(forCodebook(stage, undivided, CODEBOOK_DECODED_BYTES_PER_CPU_SECOND));

@@ -14,6 +14,7 @@ import carpool.planner.Workload.Stage;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.IntToDoubleFunction;
 
 /** How one pod would store the tables and run the shuffles. */
@@ -150,8 +151,14 @@ final class PodModel {
     return cpuSeconds / shared.hardware().coreSpeed();
   }
 
-  boolean hasCodebook(Stage stage) {
+  /** Measured bytes hold only for the number of partitions that they were measured with. */
+  private static Optional<Workload.Measured> measured(Stage stage, long partitions) {
+    return Optional.ofNullable(stage.measured()).filter(it -> it.partitions() == partitions);
+  }
+
+  private boolean hasCodebook(Stage stage, long partitions) {
     return !stage.tables().isEmpty()
+        && measured(stage, partitions).map(it -> it.codebookBytes() != null).orElse(true)
         && BlockSizes.codebookPays(
             stage.bytes() / ShareModel.BYTES_PER_ROW, members.size(), isMirrored);
   }
@@ -181,14 +188,24 @@ final class PodModel {
     var shares = ShareModel.of(table.bytes, table.chunks, partitions, ownerShares, isMirrored);
     double bytes =
         stage.bytes()
-            * (hasCodebook(stage)
+            * (hasCodebook(stage, partitions)
                 ? ShareModel.growthWithCodebook(partitions)
                 : shares.growth(stage.blockRows()));
     return model(stage, table, bytes, chunks, partitions, shares);
   }
 
   private StageModel model(
-      Stage stage, Stored table, double bytes, double inputs, long partitions, ShareModel shares) {
+      Stage stage,
+      Stored table,
+      double estimatedBytes,
+      double inputs,
+      long partitions,
+      ShareModel shares) {
+    boolean hasCodebook = hasCodebook(stage, partitions);
+    double bytes =
+        measured(stage, partitions)
+            .map(it -> hasCodebook ? it.codebookBytes() : it.bytes())
+            .orElse(estimatedBytes);
     int r = table == null ? 1 : coding(stage, table, bytes);
     int receivers = receivers(table, r);
     double delivered;
@@ -209,7 +226,8 @@ final class PodModel {
         inputs,
         shares,
         ownerShares.length,
-        dividedShare(stage, bytes, partitions, shares));
+        dividedShare(stage, bytes, partitions, shares),
+        hasCodebook);
   }
 
   private double dividedShare(Stage stage, double bytes, long partitions, ShareModel shares) {

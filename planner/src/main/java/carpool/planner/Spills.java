@@ -28,7 +28,7 @@ public final class Spills {
   private static final int ROW_BYTES_PER_STORED_BYTE = 6;
 
   /** An executor's heap is three quarters of its node's memory, and Spark gives tasks 60% of it. */
-  private static final double TASKS_SHARE_OF_MEMORY = 0.75 * 0.6;
+  public static final double TASKS_SHARE_OF_MEMORY = 0.75 * 0.6;
 
   private Spills() {}
 
@@ -41,12 +41,13 @@ public final class Spills {
   /** For one pass of all its reducers: what their memory has no room for. */
   static double diskBytes(PodModel pod, Job job) {
     long partitions = pod.partitions(job);
-    return sumOverSpillingNodes(
-        pod,
-        job,
-        memory ->
-            job.aggregateSpillBytes()
-                + Math.max(0, job.spillBytes() - KEPT_SHARE_OF_MEMORY * memory * partitions));
+    return job.diskSpillBytes()
+        + sumOverSpillingNodes(
+            pod,
+            job,
+            memory ->
+                job.aggregateSpillBytes()
+                    + Math.max(0, job.spillBytes() - KEPT_SHARE_OF_MEMORY * memory * partitions));
   }
 
   /** On disk at one time, if every core runs one of the job's reducers. */

@@ -27,7 +27,8 @@ record StageModel(
     double inputs,
     ShareModel shares,
     int owners,
-    double dividedShare) {
+    double dividedShare,
+    boolean hasCodebook) {
 
   /** A mapper's report has its checksum, and a few bits for the size of each piece. */
   private static final double REPORT_BYTES = 50;
@@ -78,7 +79,8 @@ record StageModel(
         inputs,
         shares,
         owners,
-        dividedShare);
+        dividedShare,
+        hasCodebook);
   }
 
   /** What all receivers together write by dividing shares. Their blocks are large again. */

@@ -23,6 +23,8 @@ public record Workload(Map<String, Long> tableBytes, List<Job> jobs) {
    * @param cpuSeconds for one pass over its input
    * @param feedsOutput whether a second writer of the job's output would need it too
    * @param blockRows how many rows were encoded together when {@code bytes} was measured
+   * @param longestTaskShare the part of {@code cpuSeconds} that one task takes, or 0 if unknown
+   * @param measured null unless it was measured as the full-size pod would run it
    */
   public record Stage(
       String id,
@@ -30,14 +32,39 @@ public record Workload(Map<String, Long> tableBytes, List<Job> jobs) {
       double bytes,
       double cpuSeconds,
       boolean feedsOutput,
-      double blockRows) {
+      double blockRows,
+      double longestTaskShare,
+      Measured measured) {
     public Stage(
         String id, List<String> tables, double bytes, double cpuSeconds, boolean feedsOutput) {
-      this(id, tables, bytes, cpuSeconds, feedsOutput, BlockSizes.USUAL_ROWS);
+      this(id, tables, bytes, cpuSeconds, feedsOutput, BlockSizes.USUAL_ROWS, 0, null);
     }
 
     Stage scaled(double factor) {
-      return new Stage(id, tables, bytes * factor, cpuSeconds * factor, feedsOutput, blockRows);
+      return new Stage(
+          id,
+          tables,
+          bytes * factor,
+          cpuSeconds * factor,
+          feedsOutput,
+          blockRows,
+          longestTaskShare,
+          measured == null ? null : measured.scaled(factor));
+    }
+  }
+
+  /**
+   * A shuffle's size in the blocks that a pod makes for so many partitions.
+   *
+   * @param bytes without a codebook
+   * @param codebookBytes null if a codebook would not pay
+   * @param largestPartitionShare the part of the rows that falls in one partition
+   */
+  public record Measured(
+      long partitions, double bytes, Double codebookBytes, double largestPartitionShare) {
+    Measured scaled(double factor) {
+      Double withCodebook = codebookBytes == null ? null : codebookBytes * factor;
+      return new Measured(partitions, bytes * factor, withCodebook, largestPartitionShare);
     }
   }
 
@@ -49,6 +76,9 @@ public record Workload(Map<String, Long> tableBytes, List<Job> jobs) {
    * @param aggregateSpillBytes what their hash aggregates then write, none of which stays in memory
    * @param columnShare the part of the shuffles that it shares with other jobs which is in the
    *     columns that it reads
+   * @param diskSpillBytes spills that were measured with the pool's own memory, so that they all
+   *     reach the disk and their time is part of the stages' own
+   * @param longestTaskShare as for a {@link Stage}
    */
   public record Job(
       String name,
@@ -58,7 +88,9 @@ public record Workload(Map<String, Long> tableBytes, List<Job> jobs) {
       double cpuSeconds,
       double spillBytes,
       double aggregateSpillBytes,
-      double columnShare) {
+      double columnShare,
+      double diskSpillBytes,
+      double longestTaskShare) {
     /** For a job of which that was not measured: the mean of the benchmark's night. */
     public static final double USUAL_COLUMN_SHARE = 0.4;
 
@@ -77,12 +109,21 @@ public record Workload(Map<String, Long> tableBytes, List<Job> jobs) {
           cpuSeconds,
           Spills.BYTES_PER_SHUFFLED_BYTE * stages.stream().mapToDouble(Stage::bytes).sum(),
           0,
-          USUAL_COLUMN_SHARE);
+          USUAL_COLUMN_SHARE,
+          0,
+          0);
     }
 
     public Stream<String> allTables() {
       return Stream.concat(tables.stream(), stages.stream().flatMap(s -> s.tables().stream()))
           .distinct();
+    }
+
+    /** Over all its stages, or 0 if that is unknown. */
+    double longestTaskCpuSeconds() {
+      return stages.stream()
+          .mapToDouble(stage -> stage.cpuSeconds() * stage.longestTaskShare())
+          .reduce(cpuSeconds * longestTaskShare, Math::max);
     }
 
     Job scaled(double factor) {
@@ -95,7 +136,9 @@ public record Workload(Map<String, Long> tableBytes, List<Job> jobs) {
           cpuSeconds * factor,
           spillBytes * factor,
           aggregateSpillBytes * factor,
-          columnShare);
+          columnShare,
+          diskSpillBytes * factor,
+          longestTaskShare);
     }
   }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 
 import carpool.coding.Family;
 import carpool.planner.Workload.Job;
+import carpool.planner.Workload.Measured;
 import carpool.planner.Workload.Stage;
 import java.util.ArrayList;
 import java.util.List;
@@ -132,7 +133,7 @@ class ForecastTest {
   @Test
   void partitionsThatOutgrowMemorySpill() {
     Stage huge = new Stage("scan", List.of("logs"), 100 * BYTES, 100, true);
-    Job spilling = new Job("a", List.of(huge), List.of(), 0, 1, 0, BYTES, 1);
+    Job spilling = new Job("a", List.of(huge), List.of(), 0, 1, 0, BYTES, 1, 0, 0);
 
     assertShare(mirrored(4, MULTICAST, spilling).night().disk().get(DiskUse.SPILL).readBytes(), 1);
     assertShare(
@@ -157,7 +158,7 @@ class ForecastTest {
     Stage huge = new Stage("scan", List.of("logs"), 100 * BYTES, 100, true);
     // 800 partitions, each of whose tasks keeps 0.6 GB.
     for (long spill : List.of(400 * GB, 480 * GB + BYTES)) {
-      Job job = new Job("a", List.of(huge), List.of(), 0, 1, spill, 0, 1);
+      Job job = new Job("a", List.of(huge), List.of(), 0, 1, spill, 0, 1, 0, 0);
       long written = mirrored(4, MULTICAST, job).night().disk().get(DiskUse.SPILL).writtenBytes();
 
       assertShare(written, spill > 480 * GB ? 1 : 0);
@@ -167,8 +168,8 @@ class ForecastTest {
   @Test
   void aJobReadsOnlyItsOwnColumnsOfASharedScanThatIsDivided() {
     Stage huge = new Stage("scan", List.of("logs"), 100 * BYTES, 100, true);
-    Job narrow = new Job("a", List.of(huge), List.of(), 0, 1, 0, 0, 0.25);
-    Job wide = new Job("b", List.of(huge), List.of(), 0, 1, 0, 0, 1);
+    Job narrow = new Job("a", List.of(huge), List.of(), 0, 1, 0, 0, 0.25, 0, 0);
+    Job wide = new Job("b", List.of(huge), List.of(), 0, 1, 0, 0, 1, 0, 0);
 
     assertShare(
         mirrored(4, MULTICAST, narrow, wide).night().disk().get(DiskUse.REDUCE).readBytes(), 125);
@@ -194,6 +195,38 @@ class ForecastTest {
     // The encoder made 30.2 bytes of these rows, and 23.5 in a small pod's blocks of 3,833.
     assertThat(shares.blockRows()).isBetween(200.0, 250.0);
     assertThat(23.5 * shares.growth(3_833)).isCloseTo(30.2, withinPercentage(5));
+  }
+
+  @Test
+  void measuredBytesReplaceTheEstimateOnlyForTheirOwnPartitions() {
+    long partitions = Limits.partitions(BYTES, 4 * NODES);
+
+    assertShare(mapOutputBytes(new Measured(partitions, 3 * BYTES, 2.0 * BYTES, 0)), 2);
+    assertShare(mapOutputBytes(new Measured(partitions, 3 * BYTES, null, 0)), 3);
+    assertShare(mapOutputBytes(new Measured(partitions + 1, 3 * BYTES, null, 0)), 1);
+  }
+
+  @Test
+  void aMeasuredSpillTakesTheDisksButNoMoreProcessorTime() {
+    Plan.Night without = mirrored(1, MULTICAST, jobOf(SCAN, 0)).night();
+    Plan.Night with = mirrored(1, MULTICAST, jobOf(SCAN, BYTES)).night();
+
+    assertShare(with.disk().get(DiskUse.SPILL).writtenBytes(), 1);
+    assertThat(with.cpuSeconds()).isEqualTo(without.cpuSeconds());
+  }
+
+  private static long mapOutputBytes(Measured measured) {
+    Stage stage =
+        new Stage("scan", SCAN.tables(), SCAN.bytes(), 100, true, SCAN.blockRows(), 0, measured);
+    return mirrored(1, MULTICAST, jobOf(stage, 0))
+        .night()
+        .disk()
+        .get(DiskUse.MAP_OUTPUT)
+        .writtenBytes();
+  }
+
+  private static Job jobOf(Stage stage, long diskSpillBytes) {
+    return new Job("a", List.of(stage), List.of(), 0, 100, 0, 0, 1, diskSpillBytes, 0);
   }
 
   private static void assertShare(long bytes, double share) {

@@ -57,7 +57,7 @@ public record Advice(List<Plan> ranked, double windowSeconds) {
     }
     Plan.Night won = best().night();
     Plan.Night lost = plan.night();
-    double slower = lost.seconds() / won.seconds() - 1;
+    double slower = lost.secondsWithoutSkew() / won.secondsWithoutSkew() - 1;
     if (slower < 0.005) {
       return lost.linkBytes() > won.linkBytes()
           ? "as fast, but sends %s more".formatted(Units.bytes(lost.linkBytes() - won.linkBytes()))
@@ -103,6 +103,9 @@ public record Advice(List<Plan> ranked, double windowSeconds) {
       case DRIVER_HEAP ->
           "the driver, which tracks each chunk of each running stage, would need a heap of %s; on a %s node it has %s"
               .formatted(bytes, subject, room);
+      case PARTITION ->
+          "a hot key of job %s makes one partition of %s, and the smallest disk has %s"
+              .formatted(subject, bytes, room);
       case DAEMON_HEAP ->
           "the lists of chunks and of their pieces would take %s of a daemon's heap; on a %s node it has %s"
               .formatted(bytes, subject, room);

@@ -20,6 +20,9 @@ public record AdviceText(Advice advice) {
     List<Object> parts = new ArrayList<>(List.of(verdict(best)));
     if (best.night() != null) {
       parts.addAll(List.of(costs(best), pods(best), tables(best), classes(best), disks(best)));
+      if (!best.night().longestTasks().isEmpty()) {
+        parts.add(longestTasks(best));
+      }
     }
     if (!advice.runnersUp().isEmpty()) {
       parts.add(runnersUp());
@@ -48,12 +51,32 @@ public record AdviceText(Advice advice) {
                 Units.duration(best.night().seconds()),
                 advice.meetsWindow() ? "fits" : "MISSES",
                 Units.duration(advice.windowSeconds()),
-                Advice.name(best.night().bottleneck()));
+                bottleneck(best.night()));
     return best.runsAsItStands()
         ? verdict
         : verdict
             + "\nBut this version of Carpool cannot run it as it stands:\n"
             + Advice.explainAll(best);
+  }
+
+  private static String bottleneck(Plan.Night night) {
+    String resource = Advice.name(night.bottleneck());
+    if (night.seconds() <= night.secondsWithoutSkew()) {
+      return resource;
+    }
+    return "one task of job %s.\nWithout hot keys it would take %s, and the bottleneck would be %s"
+        .formatted(
+            night.longestTasks().get(0).job(),
+            Units.duration(night.secondsWithoutSkew()),
+            resource);
+  }
+
+  private static TextTable longestTasks(Plan plan) {
+    var table = new TextTable("JOB", ">LONGEST TASK");
+    plan.night()
+        .longestTasks()
+        .forEach(task -> table.row(task.job(), Units.duration(task.seconds())));
+    return table;
   }
 
   private static String costs(Plan plan) {
@@ -190,7 +213,7 @@ public record AdviceText(Advice advice) {
           codeOfLargestTable(plan),
           coding(plan),
           plan.night() == null ? "-" : Units.bytes(plan.night().linkBytes()),
-          plan.night() == null ? "-" : Units.duration(plan.night().seconds()),
+          plan.night() == null ? "-" : Units.duration(plan.night().secondsWithoutSkew()),
           advice.whyLost(plan));
     }
     return table;

@@ -84,6 +84,13 @@ public record Sizes(Map<String, String> tables, Map<String, Job> jobs) {
     return requireNonNullElse(given, otherwise);
   }
 
+  private static double share(String key, Double given, double otherwise) {
+    if (given != null && !(given >= 0 && given <= 1)) {
+      throw new UserError(key + " must be from 0 to 1, not " + given + ".");
+    }
+    return requireNonNullElse(given, otherwise);
+  }
+
   record Job(
       @JsonPropertyDescription("So many like jobs. Default: 1.") Integer count,
       @JsonPropertyDescription("Its shuffles.") List<Stage> stages,
@@ -105,30 +112,40 @@ public record Sizes(Map<String, String> tables, Map<String, Job> jobs) {
               "The part of the shuffles that it shares with other jobs which is in its own columns."
                   + " Default: 0.4, as in the benchmark's night.")
           @JsonProperty("column_share")
-          Double columnShare) {
+          Double columnShare,
+      @JsonPropertyDescription(
+              "In place of `spill` and `aggregate_spill`: what its reducers spilled to disk when"
+                  + " they were timed with as much memory for each row as this pool has.")
+          @JsonProperty("disk_spill")
+          String diskSpill,
+      @JsonPropertyDescription(
+              "The part of its last stage's time that the longest task takes. Default: no key is hot.")
+          @JsonProperty("longest_task_share")
+          Double longestTaskShare) {
     Job {
       count = Math.max(0, requireNonNullElse(count, 1));
       stages = requireNonNullElse(stages, List.of());
     }
 
     Workload.Job named(String name) {
-      if (columnShare != null && !(columnShare >= 0 && columnShare <= 1)) {
-        throw new UserError("column_share must be from 0 to 1, not " + columnShare + ".");
+      if (diskSpill != null && (spill != null || aggregateSpill != null)) {
+        throw new UserError("job " + name + " has disk_spill: remove spill and aggregate_spill.");
       }
       List<Workload.Stage> named = new ArrayList<>();
       stages.forEach(stage -> named.add(stage.named(name + "/" + named.size())));
       double reducedBytes = named.stream().mapToDouble(Workload.Stage::bytes).sum();
+      double usualSpill = diskSpill == null ? reducedBytes * Spills.BYTES_PER_SHUFFLED_BYTE : 0;
       return new Workload.Job(
           name,
           named,
           names(tables),
           output == null ? 0 : NodeSize.parseBytes(output),
           seconds(cpuSeconds, reducedBytes / REDUCED_BYTES_PER_CPU_SECOND),
-          spill == null
-              ? reducedBytes * Spills.BYTES_PER_SHUFFLED_BYTE
-              : NodeSize.parseBytes(spill),
+          spill == null ? usualSpill : NodeSize.parseBytes(spill),
           aggregateSpill == null ? 0 : NodeSize.parseBytes(aggregateSpill),
-          requireNonNullElse(columnShare, Workload.Job.USUAL_COLUMN_SHARE));
+          share("column_share", columnShare, Workload.Job.USUAL_COLUMN_SHARE),
+          diskSpill == null ? 0 : NodeSize.parseBytes(diskSpill),
+          share("longest_task_share", longestTaskShare, 0));
     }
   }
 
@@ -147,7 +164,14 @@ public record Sizes(Map<String, String> tables, Map<String, Job> jobs) {
       @JsonPropertyDescription(
               "How many rows were encoded together when its bytes were measured. Default: 2000.")
           @JsonProperty("block_rows")
-          Integer blockRows) {
+          Integer blockRows,
+      @JsonPropertyDescription(
+              "The part of its time that its longest task takes. Default: no key is hot.")
+          @JsonProperty("longest_task_share")
+          Double longestTaskShare,
+      @JsonPropertyDescription(
+              "Its size in the blocks of the full-size pod. Default: estimated from `bytes`.")
+          Measured measured) {
     Workload.Stage named(String ownId) {
       if (bytes == null) {
         throw new UserError("give stage " + ownId + " the bytes that it shuffles.");
@@ -162,7 +186,33 @@ public record Sizes(Map<String, String> tables, Map<String, Job> jobs) {
           shuffled,
           seconds(cpuSeconds, shuffled / MAPPED_BYTES_PER_CPU_SECOND),
           feedsOutput,
-          requireNonNullElse(blockRows, BlockSizes.USUAL_ROWS));
+          requireNonNullElse(blockRows, BlockSizes.USUAL_ROWS),
+          share("longest_task_share", longestTaskShare, 0),
+          measured == null ? null : measured.of(ownId));
+    }
+  }
+
+  record Measured(
+      @JsonPropertyDescription(
+              "A pod that would have another number of partitions does not use the two sizes.")
+          Integer partitions,
+      @JsonPropertyDescription("Without a codebook.") String bytes,
+      @JsonPropertyDescription("With a codebook. Default: none would pay.")
+          @JsonProperty("codebook_bytes")
+          String codebookBytes,
+      @JsonPropertyDescription(
+              "The part of the rows in the fullest partition. Default: no key is hot.")
+          @JsonProperty("largest_partition_share")
+          Double largestPartitionShare) {
+    Workload.Measured of(String stageId) {
+      if (partitions == null || partitions < 1 || bytes == null) {
+        throw new UserError("give `measured` of stage " + stageId + " its partitions and bytes.");
+      }
+      return new Workload.Measured(
+          partitions,
+          NodeSize.parseBytes(bytes),
+          codebookBytes == null ? null : (double) NodeSize.parseBytes(codebookBytes),
+          share("largest_partition_share", largestPartitionShare, 0));
     }
   }
 }

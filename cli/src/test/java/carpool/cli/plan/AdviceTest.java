@@ -124,6 +124,26 @@ class AdviceTest {
   }
 
   @Test
+  void aHotKeyDecidesTheNightAndCanOverfillADisk() throws IOException {
+    String hot =
+        """
+        jobs.hot = { cpu_seconds = 72000, longest_task_share = 0.5, stages = [
+          { tables = ["logs"], bytes = "20g", measured = { partitions = 1, bytes = "20g", largest_partition_share = 1 } }] }
+        """;
+    Advice advice = read(POOL.formatted("1t") + hot).advice().orElseThrow();
+
+    assertThat(advice.meetsWindow()).isFalse();
+    assertThat(advice.best().runsAsItStands()).isTrue();
+    assertThat(advice.best().night().secondsWithoutSkew()).isLessThan(7200);
+    assertThat(advice.best().night().longestTasks())
+        .containsExactly(new Plan.LongestTask("hot", 36000));
+    assertThat(new AdviceText(advice).toString())
+        .contains("should take 10.0 h", "one task of job hot", "Without hot keys", "LONGEST TASK");
+    assertThat(new AdviceText(read(POOL.formatted("19g") + hot).advice().orElseThrow()).toString())
+        .contains("a hot key of job hot makes one partition of");
+  }
+
+  @Test
   void itSaysWhenNothingFits() throws IOException {
     PoolRequest request = read(POOL.formatted("3g"));
 
@@ -142,6 +162,9 @@ class AdviceTest {
           "2h"            | "soon"        | not a window
           ["logs"]        | ["lugs"]      | reads table lugs
           bytes = "20g"   | id = "x"      | the bytes that it shuffles
+          count = 8       | longest_task_share = 2 | must be from 0 to 1
+          count = 8       | spill = 1, disk_spill = 1 | remove spill
+          bytes = "20g"   | bytes = 1, measured = {} | its partitions and bytes
           count = 8       | count = 8000  | from 1 to 1000 jobs
           window = "2h"   | scale = -1    | above 0
           window = "2h"   | mtu = 100     | mtu must be at least

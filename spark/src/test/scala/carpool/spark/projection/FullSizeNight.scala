@@ -1,0 +1,157 @@
+package carpool.spark.projection
+
+import java.nio.file.{Files, Path}
+import java.util.concurrent.{Callable, Executors}
+
+import scala.jdk.CollectionConverters._
+import scala.jdk.OptionConverters._
+import scala.util.Using
+
+import carpool.link.Digest
+import carpool.planner.{BlockSizes, Spills}
+import carpool.spark.Settings
+import carpool.spark.columnar.{CodebookSample, Shares}
+import carpool.spark.plan.{Stage, StageScan}
+import org.apache.spark.sql.SparkSession
+import org.apache.spark.sql.catalyst.plans.physical.SinglePartition
+
+/**
+ * Measures the benchmark's night at a size that cannot be run: it plans the jobs for the full-size
+ * tables, and runs each stage's own code on thin samples. `tools/larkspur --measure` starts it. See
+ * journal/full-size-projection.md.
+ */
+object FullSizeNight {
+  private val Threads = 4
+  private val ModelRows = 4000000L
+
+  /** `NIGHT_FOLDER SCRATCH_FOLDER SIZES_FILE ROWS CHUNKS MEMORY_BYTES_PER_CORE NODE_CORES...` */
+  def main(args: Array[String]): Unit = {
+    val folder = Path.of(args(0))
+    val jobs = folder.resolve("jobs").toFile.list().toSeq.sorted.map(_.stripSuffix(".sql"))
+    val cores = args.toSeq.drop(6).map(_.toInt)
+    val night =
+      NightSpec(folder, jobs, args(3).toLong, args(4).toInt, cores, args(5).toLong, ModelRows)
+    Settings.neutraliseJvm()
+    Files.writeString(Path.of(args(2)), measure(night, Path.of(args(1))).toToml)
+  }
+
+  private[projection] def measure(night: NightSpec, scratch: Path): NightSizes = {
+    val measurer = withSpark(Threads, Map.empty) { session =>
+      val samples = new NightSamples(night, session, scratch)
+      val measurer = new Measurer(night, samples, new RowCounts(night, samples, scratch))
+      val wanted = Seq(Sample.Chunk, Sample.Spread, measurer.counts.model)
+      inParallel("samples", wanted.flatMap(sample => NightSamples.Tables.map(_ -> sample))) {
+        case (table, sample) => samples(table, sample)
+      }
+      val stages = night.plan(session, samples).flatMap(_._2.lineage).distinctBy(_.id)
+      inParallel("stages", stages.sortBy(_.lineage.size)) { stage =>
+        if (stage.inputs.isEmpty) measurer.sizeOf(stage) else measurer.counts.rows(stage)
+      }
+      measurer
+    }
+    // Reducers run alone, with as much memory for each row as at full size, so they spill as much.
+    val poolBytes = Spills.TASKS_SHARE_OF_MEMORY * night.memoryBytesPerCore * night.cores
+    val memory = Map(
+      "spark.testing.memory" -> (poolBytes * night.modelRows / night.rows).round.toString,
+      "spark.testing.reservedMemory" -> "0",
+      "spark.memory.fraction" -> "1",
+      "spark.memory.storageFraction" -> "0",
+      "spark.buffer.pageSize" -> "256k"
+    )
+    withSpark(1, memory)(session => measurer.sizesOf(night.plan(session, measurer.samples)))
+  }
+
+  private def withSpark[T](threads: Int, settings: Map[String, String])(
+      body: SparkSession => T
+  ): T = {
+    val all = Settings.Sql ++ Settings.Engine ++ Settings.Local ++ settings
+    val builder =
+      SparkSession.builder().master(s"local[$threads]").config("spark.log.level", "ERROR")
+    Using.resource(builder.config(all).getOrCreate())(body)
+  }
+
+  private def inParallel[T](name: String, items: Seq[T])(work: T => Any): Unit = {
+    val threads = Executors.newFixedThreadPool(Threads)
+    try {
+      val started = items.map(item => threads.submit((() => work(item)): Callable[Any]))
+      for ((result, index) <- started.zipWithIndex) {
+        result.get()
+        if (index % 10 == 9) Console.err.println(s"${index + 1} of ${items.size} $name")
+      }
+    } finally threads.shutdownNow()
+  }
+}
+
+/** Scales what stages take on their samples up to the full size. Thread-safe. */
+private final class Measurer(night: NightSpec, val samples: NightSamples, val counts: RowCounts) {
+  private val sizes = new Memo[Digest, StageSizes]
+
+  def sizesOf(jobs: Seq[(String, Stage)]): NightSizes = {
+    val readers = jobs.flatMap(_._2.lineage).groupBy(_.id)
+    NightSizes(
+      NightSamples.Tables.map(name =>
+        TableSizes(name, samples.fullRows(name), samples.fullBytes(name))
+      ),
+      jobs.map { case (name, last) =>
+        Console.err.println(s"timing $name")
+        val shared = last.lineage.flatMap(_.plan.collect {
+          case scan: StageScan if readers(scan.stage.id).size > 1 => scan
+        })
+        val feeding = last.inputs.map(_.shortId).toSet
+        JobSizes(name, last.lineage.init.map(sizeOf), sizeOf(last), feeding, columnShare(shared))
+      }
+    )
+  }
+
+  def sizeOf(stage: Stage): StageSizes = sizes(stage.id) {
+    val probe = counts.probe(stage, counts.sampleOf(stage))
+    def scaled(bytes: Long) = (bytes * counts.outputScale(stage)).round
+    val (cost, shuffle) =
+      if (stage.partitioning.isEmpty) (probe.writeFile(), None)
+      else {
+        val shares = night.sharesOf(stage, counts.tasks(stage), counts.inputRows(stage))
+        val cost = probe.shuffle(shares)
+        val withCodebook =
+          codebookOf(stage, shares).map(it => probe.shuffle(shares, Some(it)).bytes)
+        val inLargeBlocks =
+          if (stage.inputs.isEmpty) probe.bytesInLargeBlocks
+          else counts.output(stage, counts.model).bytes
+        val shuffle = ShuffleSizes(
+          stage.partitions,
+          scaled(inLargeBlocks),
+          withCodebook.map(scaled),
+          counts.fullestShare(stage)
+        )
+        (cost, Some(shuffle))
+      }
+    StageSizes(
+      stage.shortId,
+      stage.toString,
+      RowCounts.tablesOf(stage),
+      counts.rows(stage).round,
+      scaled(cost.bytes),
+      cost.cpuSeconds * counts.inputScale(stage),
+      counts.longestTaskShare(stage),
+      if (stage.inputs.isEmpty) 0 else (cost.spilledBytes * counts.inputScale(stage)).round,
+      shuffle
+    )
+  }
+
+  private def codebookOf(stage: Stage, shares: Shares) = {
+    val isTried =
+      stage.partitions > 1 && stage.inputs.isEmpty && CodebookSample.suits(stage.schema) &&
+        BlockSizes.codebookPays(counts.rows(stage), night.nodeCores.size, true)
+    lazy val blocks = Sample.Heads.map(counts.probe(stage, _).codebookSample(shares))
+    if (isTried) CodebookSample.train(stage.schema, blocks.asJava).toScala else None
+  }
+
+  /** The part of these shuffles' bytes that is in the columns which the scans read. */
+  private def columnShare(scans: Seq[StageScan]): Option[Double] = Option.when(scans.nonEmpty) {
+    val readBytes = scans.map { scan =>
+      val alone = new Stage(scan, Some(SinglePartition), None, scan.stage.salt)
+      counts.probe(alone, counts.model).bytesInLargeBlocks
+    }
+    (readBytes.sum.toDouble / scans.map(it => counts.output(it.stage, counts.model).bytes).sum)
+      .min(1)
+  }
+}

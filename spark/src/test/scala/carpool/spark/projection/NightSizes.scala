@@ -1,0 +1,67 @@
+package carpool.spark.projection
+
+/** What was measured, scaled to the full size. Its text is the `sizes` file of `carpool plan`. */
+private final case class NightSizes(tables: Seq[TableSizes], jobs: Seq[JobSizes]) {
+  def toToml: String =
+    s"""# Written by `tools/larkspur --measure`: see journal/full-size-projection.md. Sizes are in bytes.
+       |
+       |[tables]
+       |${tables.map(it => f"${it.name} = ${it.bytes}  # ${it.rows}%,d rows").mkString("\n")}
+       |
+       |${jobs.map(_.toToml).mkString("\n")}""".stripMargin
+}
+
+private final case class TableSizes(name: String, rows: Long, bytes: Long)
+
+/** @param feedingIds of the stages whose partitions the last stage reads */
+private final case class JobSizes(
+    name: String,
+    shuffles: Seq[StageSizes],
+    last: StageSizes,
+    feedingIds: Set[String],
+    columnShare: Option[Double]
+) {
+  def toToml: String = {
+    val keys = Seq(
+      f"output = ${last.bytes}  # ${last.rows}%,d rows",
+      s"disk_spill = ${(shuffles :+ last).map(_.spilledBytes).sum}"
+    ) ++ columnShare.map(share => f"column_share = $share%.2f") ++ last.taskKeys
+    val stages = shuffles.map(stage => stage.toToml(feedingIds(stage.id)))
+    (s"""[jobs."$name"]""" +: keys :+ "stages = [" :++ stages :+ "]").mkString("", "\n", "\n")
+  }
+}
+
+/** @param bytes what it writes: files, or the pod's blocks without a codebook */
+private final case class StageSizes(
+    id: String,
+    description: String,
+    tables: Seq[String],
+    rows: Long,
+    bytes: Long,
+    cpuSeconds: Double,
+    longestTaskShare: Double,
+    spilledBytes: Long,
+    shuffle: Option[ShuffleSizes]
+) {
+  def taskKeys: Seq[String] =
+    Seq(f"cpu_seconds = $cpuSeconds%.2f", f"longest_task_share = $longestTaskShare%.3g") ++
+      Option.when(tables.nonEmpty)(tables.mkString("tables = [\"", "\", \"", "\"]"))
+
+  def toToml(feedsOutput: Boolean): String = {
+    val ShuffleSizes(partitions, largeBlockBytes, codebookBytes, fullestShare) = shuffle.get
+    val measured = Seq(s"partitions = $partitions", s"bytes = $bytes") ++
+      codebookBytes.map(it => s"codebook_bytes = $it") :+
+      f"largest_partition_share = $fullestShare%.3g"
+    val keys = Seq(s"""id = "$id"""", s"bytes = $largeBlockBytes") ++ taskKeys ++
+      Option.when(feedsOutput)("feeds_output = true") :+
+      measured.mkString("measured = { ", ", ", " }")
+    f"  # $description: $rows%,d rows\n  { ${keys.mkString(", ")} },"
+  }
+}
+
+private final case class ShuffleSizes(
+    partitions: Int,
+    largeBlockBytes: Long,
+    codebookBytes: Option[Long],
+    fullestShare: Double
+)

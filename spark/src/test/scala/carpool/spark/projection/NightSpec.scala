@@ -1,0 +1,88 @@
+package carpool.spark.projection
+
+import java.nio.file.{Files, Path}
+
+import scala.jdk.CollectionConverters._
+
+import carpool.coding.Member
+import carpool.link.Digest
+import carpool.planner.Storage
+import carpool.pool.{Decisions, Job, Segment, StoredFile, Table}
+import carpool.spark.columnar.Shares
+import carpool.spark.driver.{Destinations, ShareRules}
+import carpool.spark.plan.{JobPlan, SharedScans, Snapshot, Stage}
+import org.apache.spark.sql.SparkSession
+
+/**
+ * The benchmark's night at a size that cannot be run, and the pod of mirrored pairs that would run it.
+ *
+ * @param folder has generate.sql and the jobs
+ * @param rows about those of the largest table
+ * @param chunks of each table
+ * @param nodeCores of each node
+ * @param modelRows of the complete small night on which reducers are measured
+ */
+private final case class NightSpec(
+    folder: Path,
+    jobNames: Seq[String],
+    rows: Long,
+    chunks: Int,
+    nodeCores: Seq[Int],
+    memoryBytesPerCore: Long,
+    modelRows: Long
+) {
+  val cores: Int = nodeCores.sum
+  val spreadRows: Long = modelRows / 2
+
+  private val storage = new Storage(
+    nodeCores.zipWithIndex.map { case (count, node) => new Member(node, count.toDouble) }.asJava,
+    nodeCores.indices.map(node => Int.box(node) -> s"host$node").toMap.asJava,
+    rows
+  )
+
+  private val shareRules = new ShareRules(
+    storage.members.asScala.toSeq,
+    storage.pairs.asScala.toSeq.map(_.nodes.asScala.toSeq.map(_.toInt))
+  )
+
+  def sharesOf(stage: Stage, inputs: Int, inputRows: Double): Shares =
+    shareRules.choose(stage, inputs, inputRows, Destinations.usual(stage.partitions))
+
+  /** Each job's last stage, as a driver would plan it for tables of the full size. */
+  def plan(session: SparkSession, samples: NightSamples): Seq[(String, Stage)] = {
+    val layout = storage.withCopies(4)
+    // Plans go by a table's rows and bytes, so one chunk can stand for all.
+    val tables = NightSamples.Tables.map { name =>
+      val whole = new StoredFile(
+        name,
+        Digest.of(name.getBytes),
+        samples.fullBytes(name),
+        samples.fullRows(name),
+        java.util.List.of()
+      )
+      val segment = new Segment(name, layout, java.util.List.of(whole))
+      new Table(name, samples(name, Sample.Chunk).schema.json, java.util.List.of(segment))
+    }
+    def decide(read: Seq[Snapshot]) =
+      new Decisions(Snapshot.partitionsFor(read, cores), "", JobPlan.segmentsOf(read))
+    val plans =
+      jobNames.map(name => JobPlan(session, new Job(name, Job.SQL, sqlOf(name)), tables, decide))
+    jobNames.zip(plans.map(new SharedScans(plans).stagesOf))
+  }
+
+  /** A hub has more rows than row_number() can count, so job 36 gets a running count instead. */
+  private def sqlOf(job: String): String = {
+    val sql = Files.readString(folder.resolve(s"jobs/$job.sql"))
+    val window = "OVER (PARTITION BY facility_id ORDER BY delay_minutes"
+    if (!job.startsWith("36_")) sql
+    else
+      NightSpec.edit(sql, s"row_number() $window)", s"count(*) $window ROWS UNBOUNDED PRECEDING)")
+  }
+}
+
+private object NightSpec {
+  def edit(sql: String, before: String, after: String): String = {
+    require(sql.contains(before), s"the night's SQL no longer contains: $before")
+    sql.replace(before, after)
+  }
+}

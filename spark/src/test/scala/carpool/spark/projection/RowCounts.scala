@@ -1,0 +1,140 @@
+package carpool.spark.projection
+
+import java.nio.file.{Files, Path}
+
+import carpool.link.Digest
+import carpool.spark.plan.{StableSortExec, Stage, StageScan}
+import carpool.spark.task.{KeySampleExec, RowSampleExec}
+import org.apache.spark.sql.catalyst.plans.physical.HashPartitioning
+import org.apache.spark.sql.execution.aggregate.BaseAggregateExec
+import org.apache.spark.sql.execution.SparkPlan
+
+/**
+ * How many rows each stage gives at full size, and how many of them have hot keys. A stage that
+ * scans a table is counted on full-size data. A later one needs rows that join, so it is counted on
+ * two complete small nights, which show how it grows. Thread-safe.
+ */
+private final class RowCounts(night: NightSpec, samples: NightSamples, folder: Path) {
+  import RowCounts._
+
+  val model: Sample.Model = Sample.Model(night.modelRows)
+  private val smallerModel = Sample.Model(night.modelRows / ModelRatio)
+  private val outputs = new Memo[(Digest, Sample), (RowFile, Double)]
+
+  def probe(stage: Stage, sample: Sample): StageProbe = new StageProbe(
+    stage,
+    samples(_, sample),
+    from => Seq.fill(if (stage.inputs.contains(from)) copies(from) else 1)(output(from, sample))
+  )
+
+  def output(stage: Stage, sample: Sample): RowFile = run(stage, sample)._1
+
+  /** The sample on which the stage's bytes and time are measured. */
+  def sampleOf(stage: Stage): Sample = if (stage.inputs.isEmpty) Sample.Chunk else model
+
+  def tasks(stage: Stage): Int =
+    stage.inputs.map(_.partitions).maxOption.getOrElse(inputScale(stage).round.toInt)
+
+  def inputRows(stage: Stage): Double =
+    stage.inputs.map(rows).sum + tablesOf(stage).map(samples.fullRows).sum
+
+  /** How many times more rows the stage reads at full size than in its sample. */
+  def inputScale(stage: Stage): Double = {
+    val shuffled = stage.inputs.map(from => copies(from) * output(from, model).rows)
+    val scanned = tablesOf(stage).map(samples(_, sampleOf(stage)).rows)
+    inputRows(stage) / (shuffled ++ scanned).sum.max(1)
+  }
+
+  /** How many times more rows the stage gives at full size than in its sample. */
+  def outputScale(stage: Stage): Double = rows(stage) / output(stage, sampleOf(stage)).rows.max(1)
+
+  def rows(stage: Stage): Double = stage.plan match {
+    case sample: RowSampleExec => sample.total
+    case _ if stage.inputs.isEmpty => output(stage, Sample.Chunk).rows * inputScale(stage)
+    case plan =>
+      val scale = night.rows.toDouble / model.rows
+      val counted = output(stage, model).rows.toDouble
+      val power = math.log(counted / output(stage, smallerModel).rows.max(1)) / math.log(ModelRatio)
+      val distinct = counted * math.pow(scale, if (power > LinearPower) 1 else power.max(0))
+      // The model's one task meets each group once. At full size every task may meet it.
+      partialAggregate(plan) match {
+        case Some(aggregate) if groupsAreWhole(aggregate) => distinct
+        case Some(aggregate) =>
+          val bare = new Stage(aggregate.child, None, None, stage.salt)
+          (distinct * tasks(stage)).min(output(bare, smallerModel).rows * scale * ModelRatio)
+        case None if power > LinearPower => distinct
+        case None if stage.partitioning.isEmpty => distinct.min(inputRows(stage))
+        case None => (distinct * tasks(stage)).min(inputRows(stage))
+      }
+  }
+
+  /** Of the rows that the stage reads, the part that its longest task reads. */
+  def longestTaskShare(stage: Stage): Double =
+    if (stage.inputs.isEmpty) 1.0 / tasks(stage)
+    else stage.inputs.map(from => rows(from) * fullestShare(from)).sum / inputRows(stage).max(1)
+
+  /** Of the rows that the stage gives, the part in its fullest partition. */
+  def fullestShare(stage: Stage): Double = {
+    def hotIn(sample: Sample) = run(stage, sample)._2
+    val hot =
+      if (stage.inputs.isEmpty) hotIn(Sample.Spread)
+      // A share that falls as the night grows only shows that the small nights have few keys.
+      else if (hotIn(model) < SteadyShare * hotIn(smallerModel)) 0
+      else hotIn(model)
+    // A sort's ranges are cut to be even, and a partial aggregate leaves few rows of a hot key.
+    val isEven = stage.sample.nonEmpty || partialAggregate(stage.plan).nonEmpty
+    1.0 / stage.partitions + (if (isEven) 0 else hot)
+  }
+
+  /**
+   * A partial aggregate shrinks its rows less at full size than in a model. Readers get its rows so
+   * many times over, which leaves their groups as they are and gives them the right work for each.
+   */
+  private def copies(stage: Stage): Int =
+    if (partialAggregate(stage.plan).isEmpty) 1
+    else (outputScale(stage) * model.rows / night.rows).round.toInt.max(1)
+
+  private def run(stage: Stage, sample: Sample) = outputs(stage.id -> sample) {
+    val runnable = stage.plan match {
+      // It draws rows by their numbers in the whole table, and would find none of them.
+      case RowSampleExec(total, weight, _, child) =>
+        val plan = stage.plan.session.withActive(KeySampleExec(total, weight, child))
+        new Stage(plan, stage.partitioning, None, stage.salt)
+      case _ => stage
+    }
+    probe(runnable, sample).store(Files.createTempFile(folder, "stage", "").toString)
+  }
+}
+
+private object RowCounts {
+  private val ModelRatio = 4
+
+  /** Rows that grow by at least this power of the night's size are taken to grow in proportion. */
+  private val LinearPower = 0.75
+
+  private val SteadyShare = 0.8
+
+  def tablesOf(stage: Stage): Seq[String] = stage.scans.map(_.snapshot.table.name)
+
+  /** The partial aggregate that ends the plan, if one does. */
+  private def partialAggregate(plan: SparkPlan): Option[BaseAggregateExec] = plan match {
+    case StableSortExec(_, child) => partialAggregate(child)
+    case aggregate: BaseAggregateExec if aggregate.requiredChildDistributionExpressions.isEmpty =>
+      Some(aggregate)
+    case _ => None
+  }
+
+  /** Whether it groups by the key of a shuffle that it reads, so that a group is in one task. */
+  private def groupsAreWhole(aggregate: BaseAggregateExec): Boolean = aggregate.exists {
+    case StageScan(from, columns, output) =>
+      val grouped = columns.zip(output).collect {
+        case (column, read) if aggregate.groupingExpressions.exists(_.semanticEquals(read)) =>
+          from.plan.output(column)
+      }
+      from.partitioning.exists {
+        case HashPartitioning(keys, _) => keys.forall(key => grouped.exists(key.semanticEquals))
+        case _ => false
+      }
+    case _ => false
+  }
+}

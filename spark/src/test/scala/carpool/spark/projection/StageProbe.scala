@@ -1,0 +1,128 @@
+package carpool.spark.projection
+
+import java.io.{InputStream, OutputStream, SequenceInputStream}
+
+import scala.jdk.CollectionConverters._
+import scala.util.Using
+
+import carpool.pool.StoredFile
+import carpool.spark.Reference
+import carpool.spark.columnar.codebook.Codebook
+import carpool.spark.columnar.{CodebookSample, Shares}
+import carpool.spark.output.ParquetPart
+import carpool.spark.plan.{Binder, Stage}
+import carpool.spark.task.{BlockSampleWriter, BlockSource, RoutedEncoder, Router}
+import com.google.common.io.CountingOutputStream
+import org.apache.spark.TaskContext
+import org.apache.spark.sql.catalyst.InternalRow
+
+/** What one task wrote, and what that took. */
+private final case class TaskCost(bytes: Long, cpuSeconds: Double, spilledBytes: Long)
+
+/**
+ * Runs the engine's own code for a stage, in one task that reads all of the given rows.
+ *
+ * @param table the rows of a table
+ * @param earlier the rows of a stage that this one reads
+ */
+private final class StageProbe(
+    stage: Stage,
+    table: String => RowFile,
+    earlier: Stage => Seq[RowFile]
+) {
+  import StageProbe._
+
+  private val bound = stage.bind(new Binder {
+    override def chunk(file: StoredFile): BlockSource = Source(Seq(table(file.name).path))
+    override def partition(from: Stage, partition: Int): BlockSource =
+      Source(if (partition == 0) earlier(from).map(_.path) else Nil)
+    override def fetch(from: Stage): Array[Byte] =
+      Using.resource(partition(from, 0).open())(_.readAllBytes())
+  })
+  require(
+    bound.rows.getNumPartitions == stage.inputs.map(_.partitions).maxOption.getOrElse(1),
+    s"cannot measure $stage, because it has a union or changes its number of partitions"
+  )
+
+  /** Also gives the part of the rows by which the fullest partition exceeds an even one. */
+  def store(path: String): (RowFile, Double) = {
+    val (schema, router) = (stage.schema, bound.router)
+    run { rows =>
+      val (route, counts) = (router.open(), new Array[Long](router.partitions))
+      val file = RowFile.write(
+        path,
+        schema,
+        rows.tapEach(row => if (counts.nonEmpty) counts(route(row)) += 1)
+      )
+      file -> hotShare(counts)
+    }._1
+  }
+
+  def shuffle(shares: Shares, codebook: Option[Codebook] = None): TaskCost =
+    encode(bound.router, shares, codebook)
+
+  /** In the large blocks of a small pod, which is what the planner's `bytes` means. */
+  def bytesInLargeBlocks: Long = {
+    val router = folded(bound.router)
+    encode(router, Shares.unmerged(router.partitions), None).bytes
+  }
+
+  def writeFile(): TaskCost = {
+    val schema = stage.schema
+    timed { rows =>
+      val file = new CountingOutputStream(OutputStream.nullOutputStream())
+      ParquetPart.write(rows, schema, file)
+      file.getCount
+    }
+  }
+
+  def codebookSample(shares: Shares): java.util.List[Array[Byte]] = {
+    val sampler = BlockSampleWriter(stage.schema, bound.router, shares)
+    run(rows => CodebookSample.thin(sampler.firstBlocks(0, rows)))._1
+  }
+
+  private def encode(router: Router, shares: Shares, codebook: Option[Codebook]): TaskCost = {
+    val schema = stage.schema
+    timed { rows =>
+      var bytes = 0L
+      val encoder =
+        new RoutedEncoder(schema, router, shares, (_, _, _, length) => bytes += length, codebook)
+      Using.resource(encoder)(_.encode(0, rows))
+      bytes
+    }
+  }
+
+  private def timed(write: Iterator[InternalRow] => Long): TaskCost = {
+    val ((bytes, spilledBytes), nanos) =
+      run(rows => write(rows) -> TaskContext.get().taskMetrics().diskBytesSpilled)
+    TaskCost(bytes, nanos / 1e9, spilledBytes)
+  }
+
+  private def run[T](body: Iterator[InternalRow] => T): (T, Long) =
+    Reference.inOrder(bound.rows, Seq(0))((_, rows) => body(rows)).head
+}
+
+private object StageProbe {
+  private val SmallPodPartitions = 34
+
+  private final case class Source(paths: Seq[String]) extends BlockSource {
+    override def open(): InputStream =
+      new SequenceInputStream(paths.iterator.map(Reference.FileSource(_).open()).asJavaEnumeration)
+  }
+
+  /** By chance alone, the fullest of thousands of partitions is some deviations above the mean. */
+  private def hotShare(counts: Array[Long]): Double = {
+    val mean = counts.sum.toDouble / counts.length
+    val excess = counts.maxOption.fold(0.0)(_ - mean)
+    if (excess > 6 * (1 + math.sqrt(mean))) excess / counts.sum else 0
+  }
+
+  private def folded(router: Router): Router = {
+    val partitions = router.partitions.min(SmallPodPartitions)
+    def open() = new Router.Route {
+      private val route = router.open()
+      override def apply(row: InternalRow): Int = route(row) % partitions
+    }
+    Router.Deferred(partitions, () => open())
+  }
+}
