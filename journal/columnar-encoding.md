@@ -91,3 +91,10 @@ the format alone, and a fixed cap would refuse honest large values. Instead a se
 section that is shorter. `BlockFuzzTest` found two faults, both nulls where Spark assumes none (a
 variant's part and a map's key). With those refused it passed 1,000,000 inputs
 (`-Dcarpool.fuzz.inputs=1000000`).
+
+## Rows of many megabytes
+
+An encoder reuses its buffers, and a huge row grows four of them: the rows, the text, zstd's output and the block. One task collected two lists of 38 MB with 836 MB of heap. The encoder kept about 150 MB from the first,
+and Spark's generated code kept that list too. The second then filled the heap, which was collected 14 times in 10 s and ran out. On a pool the executor stopped answering.
+
+The encoder now drops its buffers after a flush whose rows average 1 MB or more. That task then takes 7 s and three full collections. Dropping them after every flush was not tried, since growing them is a third of a short task's encoding.

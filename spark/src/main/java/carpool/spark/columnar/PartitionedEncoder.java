@@ -21,6 +21,7 @@ import org.apache.spark.sql.types.StructType;
 public final class PartitionedEncoder implements AutoCloseable {
   private static final long MAX_BUFFERED_BYTES = 32 << 20;
   private static final int TYPICAL_SPAN_BYTES = 12;
+  private static final int HUGE_ROW_BYTES = 1 << 20;
 
   /** So many rows of one partition encode well alone, in blocks that other reducers can skip. */
   public static final int OWN_BLOCK_ROWS = 4096;
@@ -30,7 +31,7 @@ public final class PartitionedEncoder implements AutoCloseable {
   private final int partitions;
   private final BlockSink sink;
   private final long maxBufferedRows;
-  private final BlockWriter writer;
+  private BlockWriter writer;
   private final int[] spanFields;
   private final int fixedRowBytes;
   private final int fields;
@@ -105,6 +106,7 @@ public final class PartitionedEncoder implements AutoCloseable {
     if (sampler != null) {
       sampler.expect(rows.count());
     }
+    boolean hasHugeRows = contentBytes / rows.count() >= HUGE_ROW_BYTES;
     // Emptied first, so that if the sink fails, closing does not send the same rows again.
     rows.clear();
     contentBytes = 0;
@@ -116,6 +118,19 @@ public final class PartitionedEncoder implements AutoCloseable {
         from += blockRows;
       }
     }
+    if (hasHugeRows) {
+      dropBuffers();
+    }
+  }
+
+  /**
+   * A huge row grows the buffers to four times its size. The operator that builds the next one,
+   * such as a collect_list, needs that memory and cannot spill.
+   */
+  private void dropBuffers() {
+    rows = new RowBuffer();
+    writer.close();
+    writer = new BlockWriter(Shape.ofFields(schema));
   }
 
   /** Writes the blocks from now on with a codebook, which was trained on rows of this schema. */
@@ -141,9 +156,10 @@ public final class PartitionedEncoder implements AutoCloseable {
     if (rows == null) {
       return;
     }
-    try (writer) {
+    try {
       flush();
     } finally {
+      writer.close();
       rows.release();
       rows = null;
     }

@@ -21,8 +21,6 @@ final class RowBuffer {
   private int[] sortedPartitions = new int[0];
   private int count;
 
-  private RowBuffer() {}
-
   /** An empty buffer, which is the caller's alone until it is released. */
   static RowBuffer acquire() {
     SoftReference<RowBuffer> reference = SPARE.get();
