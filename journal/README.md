@@ -57,6 +57,7 @@ mostly taken once, on a busy machine; [BENCHMARKS.md](../BENCHMARKS.md) has the 
 - [Jobs that kill drivers](deadly-jobs.md)
 - [The planner](planner.md)
 - [Counting disks and network cards](planner-disks.md)
+- [Projecting the night from thin samples of the full-size data](full-size-projection.md)
 - [Real machines: what broke when the nodes stopped sharing a host](real-machines.md)
 - [One pod of 600 nodes on 214 machines](fleet.md)
 - [How we sit on Spark](running-on-spark.md)

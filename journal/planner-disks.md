@@ -1,5 +1,7 @@
 # Counting disks and network cards, and sparing the disks
 
+The hours for Larkspur here come from a scaled-up small night. [Samples of the full-size data](full-size-projection.md) later showed them to be too low.
+
 ## The problem
 
 [The planner](planner.md) knew only the link and the cores. Coding spends more than cores: every copy of a map output is scanned for, written, and read

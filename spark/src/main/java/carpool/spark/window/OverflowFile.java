@@ -28,6 +28,7 @@ import org.apache.spark.storage.BlockId;
  */
 final class OverflowFile {
   private static final int BUFFER_BYTES = 32 << 10;
+  private static final int ROWS_BETWEEN_KILL_CHECKS = 1 << 14;
 
   private final int fields;
   private final BlockId block;
@@ -36,6 +37,7 @@ final class OverflowFile {
   private final byte[] copyBuffer = new byte[BUFFER_BYTES];
   private final DataOutputStream out;
   private int longestRowBytes;
+  private long rowsMoved;
 
   OverflowFile(int fields) {
     this.fields = fields;
@@ -53,6 +55,7 @@ final class OverflowFile {
   }
 
   void add(UnsafeRow row) {
+    stopIfKilled();
     try {
       out.writeInt(row.getSizeInBytes());
       row.writeToStream(out, copyBuffer);
@@ -90,6 +93,13 @@ final class OverflowFile {
     }
   }
 
+  /** A task can spend hours on one partition, without the scan that would notice a kill. */
+  private void stopIfKilled() {
+    if (++rowsMoved % ROWS_BETWEEN_KILL_CHECKS == 0) {
+      TaskContext.get().killTaskIfInterrupted();
+    }
+  }
+
   private UncheckedIOException failure(String verb, IOException cause) {
     return new UncheckedIOException("Cannot " + verb + " the window's spill " + path, cause);
   }
@@ -105,6 +115,7 @@ final class OverflowFile {
 
     /** The row is valid until the next call. */
     UnsafeRow next() {
+      stopIfKilled();
       try {
         int length = in.readInt();
         if (length < 0 || length > rowBytes.length || length % Long.BYTES != 0) {

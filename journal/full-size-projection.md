@@ -1,0 +1,81 @@
+# Projecting the night from thin samples of the full-size data
+
+## The problem
+
+[The projection](../docs/larkspur.md) multiplied a night of 10M rows by 138,400, and gave 152 TB of shuffles and 5.0 hours. A small night hides four things:
+
+- Ids are wider at full size. A stored scan takes 25.0 bytes, and not 19.7.
+- Plans change. `customers` is too large to broadcast, so job 25 shuffles all its rows a second time.
+- Partial aggregates stop shrinking. A chunk of telemetry covers 13 seconds, and has no truck twice.
+- A key with a tenth of the rows costs seconds at 10M rows, and days at 1.39 trillion.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Run a larger small night | Not tried. A billion rows are still 1,400 times too few |
+| Write each shuffle by hand in DuckDB, and encode samples of it | This found the problem, with 15 shuffles. It does not follow changes to the planner or the operators |
+| Generate all the rows of one real reduce partition | Not built. The generator would have to be inverted for every key |
+| Plan with the full-size statistics, and run each stage's own code on samples | Chosen: `tools/larkspur --measure`, whose code is `FullSizeNight` in the `spark` module's tests |
+
+## The method
+
+Every value in `night/generate.sql` is a function of its row's number, so any part of the full-size tables can be generated alone. Two products that would overflow are widened first.
+The real `JobPlan` and `SharedScans` plan the 40 jobs for tables of the full rows and bytes. A hub has too many rows for `row_number()`, so job 36 gets a running `count(*)` in its place.
+
+| Sample | What it gives |
+|---|---|
+| One whole chunk from the middle of each table, such as 10M scans | The table's stored bytes. The rows, bytes and processor time of each stage that scans it, in the pod's real 10,880 partitions and shares |
+| The first rows of 16 chunks | Each such stage's codebook, trained as a driver trains it |
+| One row in 692,000 of the whole table | The table's rows, a sort's bounds, and the fullest partition of each such stage |
+| A complete night of 4M rows, with its ids stretched to the full width | Later stages need rows that join. It gives their bytes for each row, processor time, hot keys and output files |
+| The same with 1M rows | How a later stage's rows grow. A power above 0.75 counts as linear. A key whose share falls as the night grows is not hot |
+
+A later stage runs as one task, with as much memory for each row as at Larkspur, so its spills are measured too. At full size every task of a partial aggregate may meet each group, so its rows are the lesser of its input and its groups times its tasks.
+A stage's longest task takes the part of its processor time that its fullest partitions have of its input.
+
+## Results
+
+The last column is the earlier estimate from the 15 hand-written shuffles and the small night's processor times.
+
+| | Scaled up | Measured | By hand |
+|---|--:|--:|--:|
+| All shuffles, TB | 152 | 261 | 260 |
+| The log by shipment | | 35.6 | 35.7 |
+| Jobs 23 and 24 | | 35.6, 33.2 | 35.8, 31.8 |
+| Job 25's second shuffle | none | 33.1 | 35.2 |
+| Job 09's first shuffle | | 16.2 | 17.9 |
+| Telemetry by truck | | 13.3 | 13.4 |
+| Outputs, TB | 109 | 119 | |
+| Hours of the link, the cores and the disks | 3.5, 2.6, 3.5 | 5.9, 3.4, 5.7 | 5.9, 3.0, 5.5 |
+| The night without hot keys | 5.0 | 8.5 | 7.6 |
+| Hours of job 25's longest task | | 218 | 144 |
+| The same for job 10 | | 39 | 26 |
+| Minutes of job 28's | | 41 | 47 |
+
+**Why 8.5 hours and not 7.6.** The estimate by hand overlapped the resources as if very many jobs ran at once. The disks hold the shuffles of only four of the heaviest jobs, and the planner overlaps less with four. With full overlap the measured hours would give 7.9.
+
+**Why the longest tasks are longer.** They were timed with their spills, which the small night did not have.
+
+**Bytes repeat, and times do not.** Two runs gave the same bytes for every stage that the correction below did not touch. Both ran on a host with more busy threads than cores. Their processor times differed by 6% in all, and job 25's longest task took 179 hours in one and 218 in the other. The committed sizes are the second run's.
+
+## Wrong guesses
+
+- The first run gave job 27 a shuffle of 9.5 TB, and not 0.7. Its partial aggregate groups by the key that its input is already partitioned by, so only one task meets each group. `RowCounts` now checks for that.
+- We expected a codebook that wins on its sample to win on the chunk. Job 09's makes the chunk 2% larger.
+
+## What it leaves out
+
+- At full width these rows are about 73 TB of zstd Parquet, and not 60. We kept the rows, so that later projections compare with this one.
+- Later stages see few distinct customers and trucks, and ids that are further apart than a real task's. The first makes their bytes too few, and the second too many. Their small hash tables make them too fast.
+- Mappers' spills are not counted, nor the extra merge passes of a hot key's sort, nor any task's waiting for its disk.
+
+## Carrying a change into the projection
+
+| A change to | What to do |
+|---|---|
+| Plans: join order, sharing, split hot keys, replies | Measure again. `StageProbe` refuses a stage with a union or a change in its number of partitions, and would have to learn those. A split that the driver decides at run time must be applied in `NightSpec.plan` |
+| Operators, the encoding, or output files | Measure again, on an idle host |
+| Sorted runs | Measuring again gives the reducers' time and spills. Replace the division of shares in `PodCosts` with the writing of runs |
+| Reading only a scan's columns | Measuring again gives the time. `PodCosts.scannedBytes` still charges whole tables, and needs each stage's share of them |
+| Keeping runs for the next night | No new measurement. The planner needs the share of each table that is new, to scale the stages that scan it |
