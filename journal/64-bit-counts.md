@@ -58,3 +58,13 @@ One documented limit of Spark's stays unchecked: `monotonically_increasing_id()`
 ## Tests
 
 `CompiledWindowTest` starts the row indexes just below 2^31 and 2^32, in memory and on disk, and compares with Spark's operator. `GroupSizeLimitsTest` starts the counts 10,000 rows below the limit.
+
+We also ran real partitions once, over `range(0, N, 1, 1)`. Each takes several minutes.
+
+| Rows | Query | 0.3.0, on a pool | Now |
+|---|---|---|---|
+| 2^32 + 1,000 | `count(*) OVER ()` | Succeeded with 1,000 rows, and a count of 1,000 | All 4,294,968,296 rows, with that count (in one process) |
+| 2^31 + 1,000 | The same with `LIMIT 1` | Succeeded with a count of 0 | 2,147,484,648 (on a pool) |
+| 2^31 + 1,000 | `row_number()` | Not run | Its tasks fail with the new error (on a pool) |
+
+That pool replaced its executors during these jobs, probably because killed copies of the tasks did not stop inside their partitions. `OverflowFile` now checks for a kill every 16,384 rows.
