@@ -66,5 +66,6 @@ We also ran real partitions once, over `range(0, N, 1, 1)`. Each takes several m
 | 2^32 + 1,000 | `count(*) OVER ()` | Succeeded with 1,000 rows, and a count of 1,000 | All 4,294,968,296 rows, with that count (in one process) |
 | 2^31 + 1,000 | The same with `LIMIT 1` | Succeeded with a count of 0 | 2,147,484,648 (on a pool) |
 | 2^31 + 1,000 | `row_number()` | Not run | Its tasks fail with the new error (on a pool) |
+| 2^31 + 1,000 | A whole count, a running count and `lag` | Failed with `EOFException` on both nodes, and started again | Every row is right (in one process) |
 
 That pool replaced its executors during these jobs, probably because killed copies of the tasks did not stop inside their partitions. `OverflowFile` now checks for a kill every 16,384 rows.
