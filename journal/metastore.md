@@ -38,6 +38,9 @@ The first comparison with stock Spark differed in one statement: a table of thre
 hold one object for all broadcasts with equal bytes, and Spark's ORC reader writes its filter into its broadcast Hadoop settings. So a scan without a filter used an
 earlier scan's. Each broadcast of Hadoop settings now has bytes of its own.
 
+A second one came from replacing a subquery by its value. A Hive scan takes a partition filter without a subquery for one that the optimiser has already applied, so
+`WHERE day = (SELECT max(day) ...)` read every partition of a text table. Such a scan now keeps its subquery, over the rows that the pool computed, as an Iceberg scan does.
+
 ## The local metastore
 
 | Option | Result |

@@ -23,6 +23,8 @@ CREATE TABLE notes (id INT, note STRING) PARTITIONED BY (kind STRING) ROW FORMAT
 INSERT INTO notes VALUES (1, 'a;b', 'x'), (2, NULL, 'y');
 INSERT OVERWRITE TABLE notes PARTITION (kind) SELECT id + 10, note, kind FROM notes WHERE kind = 'x';
 SELECT * FROM notes ORDER BY id;
+SELECT sum(id) FROM notes WHERE kind = (SELECT max(kind) FROM notes);
+SELECT id FROM notes WHERE kind >= 'x' AND kind < (SELECT max(kind) FROM notes) ORDER BY id;
 CREATE TABLE totals USING parquet PARTITIONED BY (day) AS
 SELECT name, sum(amount) AS total, day FROM orders JOIN customers USING (customer) GROUP BY name, day;
 SET spark.sql.sources.partitionOverwriteMode=dynamic;

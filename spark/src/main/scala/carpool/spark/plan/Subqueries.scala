@@ -47,21 +47,27 @@ private object Subqueries {
   def withResults(plan: SparkPlan, rowsOf: Stage => Array[InternalRow]): SparkPlan = {
     val values = withValues(rowsOf)
     withJoinKeysInBroadcasts(plan.transformUp {
-      case scan: BatchScanExec =>
+      case scan if prunesBySubqueries(scan) =>
         scan.transformExpressionsUp(asRuntimeFilter(rowsOf).orElse(values))
       case operator => operator.transformExpressionsUp(values)
     })
   }
 
   /**
-   * Spark pushes a runtime filter down to a data source, such as Iceberg, only while it is an
-   * `InSubqueryExec`. The scan runs the filter's plan when it starts, so that plan must hold the
-   * rows. A preset result would be overwritten, and a MERGE would then lose updates.
+   * These scans apply a runtime filter only while it is a subquery. Given a value in its place, an
+   * Iceberg scan reads every file, and a Hive scan returns the rows of every partition.
+   */
+  private def prunesBySubqueries(scan: SparkPlan): Boolean =
+    scan.isInstanceOf[BatchScanExec] || scan.getClass.getSimpleName == "HiveTableScanExec"
+
+  /**
+   * The scan runs the filter's plan when it starts, so that plan must hold the rows. A preset result
+   * would be overwritten, and a MERGE would then lose updates.
    */
   private def asRuntimeFilter(rowsOf: Stage => Array[InternalRow]): Rewrite = {
-    case in: InSubqueryExec =>
-      val rows = LocalTableScanExec(in.plan.output, rowsOf(stageOf(in)).toSeq, None)
-      in.withNewPlan(SubqueryExec("runtime filter", rows))
+    case subquery: ExecSubqueryExpression =>
+      val rows = LocalTableScanExec(subquery.plan.output, rowsOf(stageOf(subquery)).toSeq, None)
+      subquery.withNewPlan(SubqueryExec("runtime filter", rows))
   }
 
   /** A broadcast has its own copy of its join's keys, which no rewrite of expressions reaches. */
