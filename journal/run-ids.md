@@ -38,6 +38,8 @@ was kept if everything that it was seen to read was unchanged. Each hole in that
 - **That opened a hole, which the first version missed.** `clean` reads a table and completes, the night fails, rows are appended, and the retry lets `store` overwrite the table from the kept output.
   The first attempt's snapshot had been released, so nothing stopped it. Keeping the snapshots of failed nights would hold dropped data for ever, and refusing to keep `clean` would stop
   many harmless retries. `KeptReadsGuard` fails only the write, going by the segments that the kept program read.
+- **The first version also kept a program whose saved table had been replaced.** The job that needed it then billed the other rows, with status 0. `SavedTables` now looks for the try's
+  segments at submission, which takes no guess. It matters only if a job that needs the program has yet to run.
 - **A retry has its first attempt's clock and seeds.** Otherwise SQL with `now()` or `uuid()` would give other bytes in every retry, and the complete programs that need it would be refused.
   The seed comes from the first night's random id, since two pools may be given the same run id.
 - **Earlier runs are in a document of their own.** The job's record is sent with every progress update, and held only 30. An hourly schedule needs more, so `/earlier-runs` keeps the last 1,000 that wrote.

@@ -19,12 +19,20 @@ final class CatalogWrites {
 
   /** Whether a program has created that table or written rows to it. */
   static boolean hasSavedTo(WriteLog log, String table) {
-    return targets(log, CREATE, APPEND, OVERWRITE).anyMatch(table::equalsIgnoreCase);
+    return savedTables(log).anyMatch(table::equalsIgnoreCase);
+  }
+
+  static Stream<String> savedTables(WriteLog log) {
+    return targets(log, CREATE, APPEND, OVERWRITE);
   }
 
   /** Whether a program has overwritten, dropped or renamed that table. */
   static boolean hasRemovedRowsOf(WriteLog log, String table) {
-    return targets(log, OVERWRITE, DROP).anyMatch(table::equals)
+    return targets(log, OVERWRITE).anyMatch(table::equals) || hasDroppedOrRenamed(log, table);
+  }
+
+  static boolean hasDroppedOrRenamed(WriteLog log, String table) {
+    return targets(log, DROP).anyMatch(table::equals)
         || targets(log, RENAME).anyMatch(names -> names.startsWith(rename(table, "").target()));
   }
 

@@ -144,14 +144,21 @@ final class NightSubmitter {
       JobRecord earlier = entries.get(i).record();
       if (earlier == null) {
         jobs.add(
-            new SubmittedJob(null, JobRecord.queued(job, night.id()), false, false, List.of()));
+            new SubmittedJob(
+                null, JobRecord.queued(job, night.id()), false, false, List.of(), List.of()));
         continue;
       }
       boolean joins = joins(earlier, night, upset);
       JobRecord next =
           joins ? joined(earlier.withNight(night.id())) : queuedAfter(earlier, job, night);
       List<EarlierRun> runs = runsUpTo(earlier, logs.get(logPath(job.name())));
-      jobs.add(new SubmittedJob(earlier, next, joins, isRetried.test(earlier), runs));
+      boolean isRetry = isRetried.test(earlier);
+      List<String> replaced =
+          isRetry && earlier.job().isProgram() && earlier.hasCompleted()
+              ? SavedTables.replacedByOthers(
+                  documents, earlier, laterInRun(earlier, before, isRetried))
+              : List.of();
+      jobs.add(new SubmittedJob(earlier, next, joins, isRetry, runs, replaced));
     }
 
     RetryRules.Outcome outcome = RetryRules.apply(night, restarts, jobs);
@@ -188,6 +195,16 @@ final class NightSubmitter {
     return record ->
         record.identity().mayHaveParameters(restarts.parameters())
             && joined.stream().anyMatch(record.identity().nights()::contains);
+  }
+
+  /** The retried run's other jobs, except those that this one needs and that so ran before it. */
+  private List<JobRecord> laterInRun(
+      JobRecord job, List<JobRecord> all, Predicate<JobRecord> isRetried) {
+    Set<String> notLater = Writers.withNeeds(job.job().name(), store);
+    return all.stream()
+        .filter(isRetried)
+        .filter(it -> !notLater.contains(it.job().name()))
+        .toList();
   }
 
   /** See {@link SubmittedJob#runs}. */

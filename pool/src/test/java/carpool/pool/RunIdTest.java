@@ -123,6 +123,24 @@ class RunIdTest extends OneKeeper {
   }
 
   @Test
+  void aProgramIsNotKeptForAJobThatWouldReadOtherRowsThanItSaved() {
+    Job after = needing(program("after"), billing);
+    nights.run("monday").submit(billing, after);
+    nights.writeAndComplete(billing);
+    nights.fail(after);
+    assertThat(nights.run("monday").submit(billing, after)).containsExactly(COMPLETE, QUEUED);
+    nights.fail(after);
+
+    pool.catalog().commit(Samples.table("ledger", 1));
+
+    assertThatThrownBy(() -> nights.run("monday").submit(billing, after))
+        .hasMessageContainingAll("saved to ledger", "--keep billing");
+    assertThat(nights.run("monday").submit(billing)).containsExactly(COMPLETE);
+    assertThat(nights.run("monday").restartable("billing").submit(billing, after))
+        .containsOnly(QUEUED);
+  }
+
+  @Test
   void aCancelledRetryDoesNotForgetThatItsProgramHadCompleted() {
     Job writer = needing(billing, query);
     nights.run("monday").submit(query, writer);

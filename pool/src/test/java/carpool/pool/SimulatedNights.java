@@ -18,10 +18,12 @@ final class SimulatedNights {
   private static final Write APPEND = new Write("append to table", "ledger");
 
   private final Journal journal;
+  private final Catalog catalog;
   private final Attempt driver;
 
   SimulatedNights(Pool pool) {
     journal = pool.journal();
+    catalog = pool.catalog();
     driver = journal.takeOver(0);
   }
 
@@ -143,6 +145,9 @@ final class SimulatedNights {
   void complete(Job job, String rows) {
     start(job);
     var output = new Output(UUID.randomUUID().toString(), files(rows, 1), Samples.SCHEMA, Map.of());
+    if (!record(job).program().writes().isEmpty()) {
+      catalog.append("ledger", Samples.SCHEMA, Samples.segment(output.fingerprint() + "-1", 1));
+    }
     update(job, now -> completed(now, output));
   }
 

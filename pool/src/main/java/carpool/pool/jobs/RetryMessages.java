@@ -69,6 +69,13 @@ final class RetryMessages {
         .formatted(describe(writes), name, HOW_TO_REPEAT);
   }
 
+  static UserError savedRowsWereReplaced(String name, List<String> tables, EarlierRun run) {
+    return new UserError(
+        "nothing was submitted, because another job needs %s, and the rows that it saved to %s have since been replaced or dropped. %sTo go on with the tables as they are, give --keep %s. %s"
+            .formatted(
+                name, String.join(", ", tables), describe(run.writes()), name, HOW_TO_REPEAT));
+  }
+
   static UserError cannotKeep(String name) {
     return new UserError(
         "nothing was submitted, because the last run of %s did not complete, or had other code or arguments. Leave out --keep."

@@ -8,9 +8,11 @@ import carpool.pool.UserError;
 import carpool.pool.jobs.ProgramState.PendingKeep;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * Decides whether each job of a submission joins its earlier run, keeps it, runs anew or is
@@ -75,6 +77,12 @@ public final class RetryRules {
     if (hasCompleted && job.isRetry() && earlier.job().equals(job.job()) && !night.again()) {
       EarlierRun run = job.lastRun().orElseThrow();
       boolean mayRunAnew = run.writes().isEmpty() || mayRepeat(job, run);
+      if (!job.replacedTables().isEmpty() && isNeededByAJobThatStarts(job)) {
+        if (!mayRunAnew) {
+          throw RetryMessages.savedRowsWereReplaced(job.name(), job.replacedTables(), run);
+        }
+        return started(job, run, WriteLog.EMPTY);
+      }
       return KeptProgram.keptOrPending(shared(earlier), records::get, mayRunAnew);
     }
     if (repeated == null) {
@@ -86,6 +94,26 @@ public final class RetryRules {
     return night.runId() == null
         ? repeatedWithoutId(job, repeated)
         : retriedButNotKept(job, repeated);
+  }
+
+  /** However indirectly. A complete or running program of this run has had its input already. */
+  private boolean isNeededByAJobThatStarts(SubmittedJob needed) {
+    Set<String> affected = new HashSet<>(Set.of(needed.name()));
+    for (SubmittedJob job : jobs) {
+      if (job.job().needs().values().stream().anyMatch(affected::contains)) {
+        JobRecord earlier = job.earlier();
+        boolean stays =
+            job.isRetry()
+                && job.job().isProgram()
+                && earlier.job().equals(job.job())
+                && (earlier.hasCompleted() || earlier.isRunningProgram());
+        if (!stays) {
+          return true;
+        }
+        affected.add(job.name());
+      }
+    }
+    return false;
   }
 
   /** For a program that wrote and did not complete. */

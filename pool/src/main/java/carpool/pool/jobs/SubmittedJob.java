@@ -16,9 +16,16 @@ import java.util.Optional;
  * @param isRetry whether the earlier record belongs to the run that the submission retries or joins
  * @param runs the remembered runs of programs under this name, oldest first. The earlier record's
  *     run is the last, if it is a program that has completed or written.
+ * @param replacedTables for a retry, the tables in which others have replaced the rows that the
+ *     earlier run saved
  */
 public record SubmittedJob(
-    JobRecord earlier, JobRecord next, boolean joins, boolean isRetry, List<EarlierRun> runs) {
+    JobRecord earlier,
+    JobRecord next,
+    boolean joins,
+    boolean isRetry,
+    List<EarlierRun> runs,
+    List<String> replacedTables) {
 
   public Job job() {
     return next.job();
