@@ -27,6 +27,8 @@ The hard part is to know that an action is a `foreach`.
 | Treat every action that runs a user's function so | Then `map(parse).count()` would fail whenever a node is lost, though it writes nothing. |
 | Look for Spark's own wrapper among the functions that are packed | Chosen, together with the call site (`ForeachFunctions`). A JVM lambda has its method's name, and a pickle has its function's qualified name. |
 
+At first only the pool's own reruns followed this rule, and a scheduler's retry still sent the mails twice. So a `foreach` is also recorded as a write, even one that only adds to an accumulator.
+
 This depends on names inside Spark. `ForeachTest` loses an executor under a script, a large closure, a jar and a notebook, so it notices if they change.
 `mapPartitions(send).count()` cannot be told from a pure count, and is still repeated after a loss. A task that throws is still retried, as in Spark.
 

@@ -52,6 +52,8 @@ class ForeachTest {
 
     assertThat(run.status()).isOne();
     assertThat(run.err()).contains("was not run again");
+    pool.carpool("run", jar, "--", path("outbox"))
+        .failsSaying("begun, not confirmed: run a foreach: mailing", "--forget-writes");
     assertThat(path("outbox")).hasContent("mail");
   }
 

@@ -218,7 +218,7 @@ class ProgramsTest {
   @Test
   void aRerunReusesAFunctionsMapsOnlyAfterAFaultAndNeverAnActionsTasks() {
     FileTree folder = pool.folder().resolve("rates");
-    Object[] run = {"run", PROGRAMS.resolve("rates.py"), "--", folder.root()};
+    Object[] run = {"run", "--forget-writes", PROGRAMS.resolve("rates.py"), "--", folder.root()};
     folder.write("rate", "500");
     folder.write("fate", "killed");
     pool.carpool(run).failsSaying("was not started again", "was killed");

@@ -81,20 +81,26 @@ private final class Actions(application: Application) extends Internals.Elsewher
       onStart(action.jobId)
       requireIntactFiles()
       val bound = Stage.Bound(new ResultRDD(rdd, function, partitions), Router.InTurn(1))
+      var isForeach = false // This is known only once the action's functions are packed.
       // It may be there for its side effects, so it runs even if the same action ran before.
       def ship() = shipper.ship(
         Actions.brief(title),
         bound,
         Records.Schema,
         salt = s"${count.incrementAndGet()}",
-        reruns = packer => SideEffects.rerunsOfAction(title, packer.holdsForeach)
+        reruns = { packer =>
+          isForeach = SideEffects.isForeach(title, packer.holdsForeach)
+          SideEffects.rerunsOfAction(isForeach)
+        }
       )
       val stage =
         if (shipper.holdsAVersion || partitions.size == rdd.getNumPartitions) ship()
         else partialReads.versionFor(rdd, partitions)(ship())
       Using.resource(stage) { _ =>
         val mostBytes = Internals.mostResultBytes(rdd.context)
-        val bytes = perform(Request.Run(stage.number, mostBytes), stage, action)
+        val bytes = SideEffects.recorded(isForeach, Actions.brief(title)) {
+          perform(Request.Run(stage.number, mostBytes), stage, action)
+        }
         ResultRDD.read[U](blocksOf(stage, bytes), mostBytes)
       }
     }))

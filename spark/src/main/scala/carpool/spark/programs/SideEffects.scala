@@ -1,5 +1,6 @@
 package carpool.spark.programs
 
+import carpool.pool.jobs.WriteLog.Write
 import carpool.shuffle.tasks.Reruns
 
 /** Decides whether the last tasks of the action that this thread is starting may be repeated. */
@@ -9,20 +10,25 @@ object SideEffects {
   private val DeltaLake = "org.apache.spark.sql.delta."
 
   /**
-   * Tasks that write to a sink or run a `foreach` are repeated only in a restartable program.
-   *
    * @param callSite such as "foreachPartition at billing.py:12"
    * @param hasForeachFunction whether the tasks hold one of the [[ForeachFunctions]]
    */
-  def rerunsOfAction(callSite: String, hasForeachFunction: Boolean): Reruns = {
-    val isForeach = hasForeachFunction || callSite.startsWith("foreach")
-    WriteRecorder.current.filter(it =>
-      (isForeach || it.isWithinAWrite) && !isCalledByDeltaLake
-    ) match {
+  def isForeach(callSite: String, hasForeachFunction: Boolean): Boolean =
+    hasForeachFunction || callSite.startsWith("foreach")
+
+  /** Tasks that write to a sink or run a `foreach` are repeated only in a restartable program. */
+  def rerunsOfAction(isForeach: Boolean): Reruns =
+    recorderIf(isForeach || _.isWithinAWrite) match {
       case Some(recorder) => if (recorder.isRestartable) Reruns.IF_LOST else Reruns.NEVER
       case None => if (isForeach) Reruns.IF_LOST else Reruns.FREELY
     }
-  }
+
+  /** Records a `foreach` as one of the job's writes, so that a retry does not repeat it unasked. */
+  def recorded[T](isForeach: Boolean, callSite: String)(action: => T): T =
+    recorderIf(_ => isForeach).fold(action)(_.record(new Write("run a foreach:", callSite))(action))
+
+  private def recorderIf(writes: WriteRecorder => Boolean): Option[WriteRecorder] =
+    WriteRecorder.current.filter(writes(_) && !isCalledByDeltaLake)
 
   private def isCalledByDeltaLake: Boolean =
     Thread.currentThread.getStackTrace.exists(_.getClassName.startsWith(DeltaLake))
