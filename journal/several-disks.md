@@ -32,6 +32,7 @@ so the executor is now replaced by one that does not have the full folder (`Spil
 The new instance reads the remaining folders as a restarted daemon would, and the executor is replaced. Drivers already treat that as a node that may have lost anything: they verify its output copies, and fetch or map what is missing.
 So the coordinator needed no change. The node does not wait for its lost copies, which could take hours for a whole disk. It fetches them in the background, and a task fetches a chunk that it needs sooner.
 Stuck threads stay behind with the old instance, and its store is closed so that they can delete or install nothing if they wake.
+A stuck executor keeps its port, so its successor takes a spare one. The driver reads such a node's stages only through the daemon.
 
 `DiskMonitor` probes each folder every 2 s with a synced write. Two errors in a row, or 30 s of silence while another disk answers, drop it. It returns after 30 s without an error, and after four times as long for each further failure.
 A returning disk has blobs that were fetched again meanwhile. Both files stay until one has been verified.

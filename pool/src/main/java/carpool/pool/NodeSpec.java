@@ -14,7 +14,7 @@ import java.util.List;
  * One node of the pool, and where things are in its folder.
  *
  * @param host the machine. To keep copies apart, use {@link PoolSpec#failureDomain} instead.
- * @param port for TCP calls and UDP unicast. The next five ports are ZooKeeper's, and the four
+ * @param port for TCP calls and UDP unicast. The next four ports are ZooKeeper's, and the five
  *     after those are Spark's. The last two are the dashboard's.
  * @param diskBytes the most that it may store, in all its data folders
  * @param dir its own folder, with its logs, its identity and its ZooKeeper server's files

@@ -1,5 +1,8 @@
 package carpool.pool;
 
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
 import java.nio.file.Path;
 
 /** Where a Spark driver and an executor can run: a node, or a {@link Crew}. */
@@ -29,6 +32,20 @@ public interface SparkSite {
   /** Where its executor passes that code on to others. */
   default int executorBlocksPort() {
     return port() + 8;
+  }
+
+  /**
+   * The port for an executor that starts now. Its predecessor keeps its own, even after SIGKILL,
+   * for as long as one of its threads is stuck on a disk.
+   */
+  default int freeExecutorBlocksPort() {
+    try (ServerSocket socket = new ServerSocket()) {
+      socket.setReuseAddress(true);
+      socket.bind(new InetSocketAddress(address(), executorBlocksPort()));
+      return executorBlocksPort();
+    } catch (IOException taken) {
+      return port() + 5;
+    }
   }
 
   /** Where the driver that has that {@link #driverPort} answers the dashboard. */

@@ -131,7 +131,7 @@ object Settings {
 
   /** The driver must not set this key: its value would replace every executor's own. */
   def executorAddresses(site: SparkSite): Map[String, String] =
-    Map("spark.blockManager.port" -> site.executorBlocksPort.toString)
+    Map("spark.blockManager.port" -> site.freeExecutorBlocksPort.toString)
 
   /** TransportGuard lets no connection into a server that lacks these. */
   private val Authentication = Map(

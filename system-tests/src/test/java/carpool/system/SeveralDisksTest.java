@@ -180,6 +180,8 @@ class SeveralDisksTest {
     pool.carpool("disks", "big2", "--remove", "../d2/big2").succeeds();
     pool.carpool("disks", "plain1", "--add", "../added").succeeds();
     runJob("added");
+    pool.run(2, pool.job("joined", Parcels.broadcastJoin("last")));
+    pool.oracle().assertAnswers(pool.get("joined"), Parcels.broadcastJoin("last"));
 
     assertThat(blobsIn("added")).isNotEmpty();
     assertThat(pool.carpool("disks").succeeds().out()).doesNotContain("d2/big2", "used");

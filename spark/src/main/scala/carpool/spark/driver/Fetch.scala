@@ -44,7 +44,10 @@ private final class Fetch(
     from.deliver(node, java.util.List.of(0)).asScala.flatMap { _ =>
       val partition = from.handle(0)
       val isPastTheEnd = offset >= from.bytes(0)
-      if (home.exists(_ != node) || isPastTheEnd) from.read(node, 0, offset, most).asScala
+      // A node outlives a data folder that hangs, and so must its driver.
+      val mayHang = !cluster.spec.node(node).dataDirs.isEmpty
+      if (home.exists(_ != node) || isPastTheEnd || mayHang)
+        from.read(node, 0, offset, most).asScala
       else
         cluster.background(
           Using.resource(cluster.files.openLocal(node, partition)) { in =>
