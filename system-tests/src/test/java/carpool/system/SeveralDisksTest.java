@@ -45,8 +45,6 @@ class SeveralDisksTest {
       classes.plain = { count = 1, cores = 2 }
       """;
   private static final List<String> DISKS = List.of("d1", "d2", "d3");
-  private static final String QUERY =
-      "SELECT id, max(seal) OVER (PARTITION BY parcel) AS top FROM parcels";
 
   private final TestPool pool = new TestPool("several-disks");
   private List<Long> daemons;
@@ -185,7 +183,7 @@ class SeveralDisksTest {
 
     assertThat(blobsIn("added")).isNotEmpty();
     assertThat(pool.carpool("disks").succeeds().out()).doesNotContain("d2/big2", "used");
-    pool.oracle().assertAnswers(pool.get("spread"), QUERY);
+    pool.oracle().assertAnswers(pool.get("spread"), query("spread"));
   }
 
   private void load(Path table) {
@@ -198,6 +196,11 @@ class SeveralDisksTest {
     pool.oracle().assertAnswers(pool.get(table + "_sums"), Parcels.job(table));
   }
 
+  /** Each job's files differ, since a node does not store a file again that it has. */
+  private static String query(String job) {
+    return "SELECT id, max(seal) OVER (PARTITION BY parcel) AS top_" + job + " FROM parcels";
+  }
+
   /** Checks the job's output, and returns how many maps it ran. */
   private long runJob(String name) {
     pool.carpool(
@@ -206,9 +209,9 @@ class SeveralDisksTest {
             2,
             "--conf",
             "spark.sql.shuffle.partitions=40",
-            pool.job(name, QUERY))
+            pool.job(name, query(name)))
         .succeeds();
-    pool.oracle().assertAnswers(pool.get(name), QUERY);
+    pool.oracle().assertAnswers(pool.get(name), query(name));
     return pool.report().job(name).figure("maps_run");
   }
 
