@@ -11,14 +11,15 @@
   <modules>
     <module>coding</module>
     <module>planner</module>
-    <module>link</module>
-    <module>core/shuffle</module>
-    <module>pool</module>
+    <module>transport</module>
+    <module>shuffle</module>
+    <module>metadata</module>
     <module>dashboard</module>
     <module>node</module>
     <module>local-s3</module>
     <module>spark</module>
     <module>cli</module>
+    <module>chaos</module>
     <module>system-tests</module>
   </modules>
 

@@ -12,7 +12,7 @@
   <dependencies>
     <dependency>
       <groupId>dev.carpool</groupId>
-      <artifactId>carpool-pool</artifactId>
+      <artifactId>carpool-metadata</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

@@ -36,6 +36,7 @@ mostly taken once, on a busy machine; [BENCHMARKS.md](../BENCHMARKS.md) has the 
 - [Stages of terabytes](large-stages.md)
 - [The launcher](launcher.md)
 - [Running the whole suite in one pass](test-runner.md)
+- [The layout of the sources](layout.md)
 - [Keeping the link to holders of the pool secret](link-security.md)
 - [What other users see, and what a job's text can do](safe-by-default.md)
 - [What a connection may do before it has authenticated](unauthenticated-connections.md)

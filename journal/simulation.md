@@ -2,7 +2,7 @@
 
 The exchange's promises are about what happens when faults meet at the wrong moment, and real
 processes meet few such moments in an hour. So the exchange takes its clock, network, disk and
-randomness as arguments, and `core/shuffle/src/test/java/carpool/shuffle/sim` runs it on one thread
+randomness as arguments, and `shuffle/src/test/java/carpool/shuffle/sim` runs it on one thread
 from a seed. The same seed gives the same digest of every event's time and every message; a test
 asserts it.
 

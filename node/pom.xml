@@ -22,7 +22,7 @@
     </dependency>
     <dependency>
       <groupId>dev.carpool</groupId>
-      <artifactId>carpool-pool</artifactId>
+      <artifactId>carpool-metadata</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

@@ -119,7 +119,7 @@
         <configuration>
           <archive>
             <manifestEntries>
-              <Premain-Class>carpool.spark.programs.Interception</Premain-Class>
+              <Premain-Class>carpool.spark.program.compat.Interception</Premain-Class>
               <Can-Retransform-Classes>true</Can-Retransform-Classes>
             </manifestEntries>
           </archive>

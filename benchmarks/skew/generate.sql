@@ -1,5 +1,5 @@
 -- Writes parcels, half of which are one customer's, and customers, who are too many to broadcast.
--- DuckDB SQL, with the variables of night/generate.sql.
+-- DuckDB SQL, with the variables of benchmarks/night/generate.sql.
 
 SET threads = 1;  -- keeps the row order the same on every run
 

@@ -1,5 +1,5 @@
 -- Writes TeraSort's records to ./data/records/: a random key of 10 bytes and a value of 90 that
--- does not compress. DuckDB SQL, with the variables of night/generate.sql.
+-- does not compress. DuckDB SQL, with the variables of benchmarks/night/generate.sql.
 
 SET threads = 1;  -- keeps the row order the same on every run
 

@@ -1,20 +1,57 @@
 package carpool.cli;
 
+import carpool.cli.command.ArgumentFiles;
+import carpool.cli.command.Coding;
+import carpool.cli.command.CommandProvider;
+import carpool.cli.command.Exit;
+import carpool.cli.command.RootCommand;
+import carpool.cli.command.job.CancelCommand;
+import carpool.cli.command.job.ConnectCommand;
+import carpool.cli.command.job.ExplainCommand;
+import carpool.cli.command.job.GetCommand;
+import carpool.cli.command.job.GetPlanCommand;
+import carpool.cli.command.job.HistoryCommand;
+import carpool.cli.command.job.LogsCommand;
+import carpool.cli.command.job.ReferenceCommand;
+import carpool.cli.command.job.ReportCommand;
+import carpool.cli.command.job.RunCommand;
+import carpool.cli.command.job.ShowCommand;
+import carpool.cli.command.job.StreamCommand;
+import carpool.cli.command.pool.AddCommand;
+import carpool.cli.command.pool.DashboardCommand;
+import carpool.cli.command.pool.DemoCommand;
+import carpool.cli.command.pool.DisksCommand;
+import carpool.cli.command.pool.DoctorCommand;
+import carpool.cli.command.pool.DownCommand;
+import carpool.cli.command.pool.DrainCommand;
+import carpool.cli.command.pool.InitCommand;
+import carpool.cli.command.pool.NodeCommand;
+import carpool.cli.command.pool.PlanCommand;
+import carpool.cli.command.pool.RacksCommand;
+import carpool.cli.command.pool.ReplaceCommand;
+import carpool.cli.command.pool.RestartCommand;
+import carpool.cli.command.pool.RotateSecretCommand;
+import carpool.cli.command.pool.StatusCommand;
+import carpool.cli.command.pool.UpCommand;
+import carpool.cli.command.table.DropCommand;
+import carpool.cli.command.table.LoadCommand;
+import carpool.cli.command.table.TablesCommand;
 import carpool.cli.host.LinkRate;
 import carpool.cli.host.LocalPool;
 import carpool.cli.setup.ChunkSize;
 import carpool.cli.setup.StandardNodes;
-import carpool.node.ParentCommand;
+import carpool.metadata.catalog.Shard;
+import carpool.metadata.common.UnavailableException;
+import carpool.metadata.common.UserError;
+import carpool.metadata.common.Variable;
 import carpool.node.checkup.Machine;
-import carpool.pool.UnavailableException;
-import carpool.pool.UserError;
-import carpool.pool.Variable;
-import carpool.pool.catalog.Shard;
+import carpool.node.process.ParentCommand;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.ServiceLoader;
 import java.util.function.Function;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -55,7 +92,6 @@ import picocli.CommandLine.UnmatchedArgumentException;
       TablesCommand.class,
       DropCommand.class,
       DownCommand.class,
-      ChaosCommand.class,
       PlanCommand.class,
       AddCommand.class,
       DrainCommand.class,
@@ -82,7 +118,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       "",
       "@FILE stands for the arguments in that file, which keeps passwords out of `ps`."
     })
-public final class Main {
+public final class Main implements RootCommand {
   @Option(
       names = "--dir",
       paramLabel = "DIR",
@@ -119,7 +155,11 @@ public final class Main {
   }
 
   static CommandLine commandLine() {
-    return new CommandLine(new Main())
+    var commandLine = new CommandLine(new Main());
+    for (CommandProvider provider : ServiceLoader.load(CommandProvider.class)) {
+      commandLine.addSubcommand(provider.command());
+    }
+    return commandLine
         .setExpandAtFiles(false)
         .setUsageHelpWidth(100)
         .setCaseInsensitiveEnumValuesAllowed(true)
@@ -132,7 +172,8 @@ public final class Main {
         .setExecutionExceptionHandler(Main::explainFailure);
   }
 
-  LocalPool pool() throws IOException {
+  @Override
+  public LocalPool pool() throws IOException {
     if (dir != null) {
       return new LocalPool(dir);
     }

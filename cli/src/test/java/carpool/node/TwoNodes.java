@@ -1,10 +1,13 @@
 package carpool.node;
 
 import carpool.link.PoolSecret;
-import carpool.pool.NodeSpec;
-import carpool.pool.Pool;
-import carpool.pool.PoolSpec;
-import carpool.shuffle.worker.Folders;
+import carpool.metadata.Pool;
+import carpool.metadata.spec.NodeSpec;
+import carpool.metadata.spec.PoolSpec;
+import carpool.node.daemon.Node;
+import carpool.node.store.Resources;
+import carpool.node.store.Timeouts;
+import carpool.shuffle.worker.storage.Folders;
 import java.io.IOException;
 import java.lang.reflect.Field;
 import java.nio.file.Path;
@@ -35,8 +38,8 @@ public final class TwoNodes implements AutoCloseable {
     }
     new PoolSpec("test", nodes, List.of(0), null, "239." + network + 1, 21_299, false).write(dir);
     PoolSecret.create(PoolSpec.secretDir(dir));
-    Node first = resources.add(Node.serve(dir, 0, Patience.DEFAULT));
-    Node second = resources.add(Node.serve(dir, 1, Patience.DEFAULT));
+    Node first = resources.add(Node.serve(dir, 0, Timeouts.DEFAULT));
+    Node second = resources.add(Node.serve(dir, 1, Timeouts.DEFAULT));
     first.join();
     second.join();
     pool = resources.add(Pool.connect(dir));

@@ -26,7 +26,7 @@ public final class Chunking {
 
   private static final int CONTROL_BYTES_PER_CHUNK_AND_NODE = 100;
   private static final int TYPICAL_ROW_BYTES = 25;
-  private static final int LEAST_MEAN_BATCH_ROWS = 250;
+  private static final int MIN_MEAN_BATCH_ROWS = 250;
   private static final int TINY_TABLE_CHUNK_ROWS = 1_000;
   private static final int TINY_TABLE_CHUNKS_PER_NODE = 2;
 
@@ -50,7 +50,7 @@ public final class Chunking {
     List<Batch> batches = layout.batches();
     int nodes = layout.members().size();
     boolean fillsEveryBatch =
-        rows / batches.size() >= LEAST_MEAN_BATCH_ROWS
+        rows / batches.size() >= MIN_MEAN_BATCH_ROWS
             && bytes / batches.size() >= 2 * controlBytes(nodes);
     List<Batch> chunks =
         fillsEveryBatch

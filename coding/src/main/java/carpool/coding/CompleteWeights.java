@@ -18,7 +18,7 @@ final class CompleteWeights {
    * No weight makes a node hold everything. One whose capacity asks for that still misses this part
    * of what an average node misses.
    */
-  private static final double LEAST_MISSED = 0.1;
+  private static final double MIN_MISSED = 0.1;
 
   private CompleteWeights() {}
 
@@ -46,7 +46,7 @@ final class CompleteWeights {
 
   /** The share of a table that each member holds: by capacity, up to nearly all. They sum to r. */
   static double[] heldShares(List<Member> members, int r) {
-    double most = 1 - LEAST_MISSED * (1 - (double) r / members.size());
+    double most = 1 - MIN_MISSED * (1 - (double) r / members.size());
     double[] descending =
         members.stream().mapToDouble(m -> -m.capacity()).sorted().map(c -> -c).toArray();
     double copiesLeft = r;

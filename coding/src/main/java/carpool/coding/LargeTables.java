@@ -12,17 +12,17 @@ import java.util.Random;
  */
 public final class LargeTables {
   /** A loader holds several in memory. */
-  public static final long MOST_CHUNK_BYTES = 512L << 20;
+  public static final long MAX_CHUNK_BYTES = 512L << 20;
 
-  public static final long LEAST_CHUNK_BYTES = 1L << 20;
+  public static final long MIN_CHUNK_BYTES = 1L << 20;
 
   /** Enough to keep a pod's cores evenly busy. */
-  private static final int LEAST_CHUNKS = 4096;
+  private static final int MIN_CHUNKS = 4096;
 
   private LargeTables() {}
 
   public static boolean isLarge(long tableBytes) {
-    return tableBytes > LEAST_CHUNKS * Chunking.MAX_CHUNK_BYTES;
+    return tableBytes > MIN_CHUNKS * Chunking.MAX_CHUNK_BYTES;
   }
 
   /**
@@ -46,8 +46,8 @@ public final class LargeTables {
     double unitBytes = tableBytes * layout.meanUnitShare() * layout.members().size();
     // With every chunk on every node, there are no units.
     double forUnits = unitBytes == 0 ? tableBytes : unitBytes / (2 << layout.r());
-    long bytes = (long) Math.min(forUnits, tableBytes / LEAST_CHUNKS);
-    return Math.max(LEAST_CHUNK_BYTES, Math.min(MOST_CHUNK_BYTES, bytes));
+    long bytes = (long) Math.min(forUnits, tableBytes / MIN_CHUNKS);
+    return Math.max(MIN_CHUNK_BYTES, Math.min(MAX_CHUNK_BYTES, bytes));
   }
 
   /**

@@ -16,7 +16,7 @@ public record Layout(Family family, int r, List<List<Member>> lanes) {
   public static final int MAX_BATCHES = 200_000;
 
   /** Even the grid at r=2 has too many batches for more. */
-  public static final int MOST_MEMBERS = 2 * (int) Math.sqrt(MAX_BATCHES);
+  public static final int MAX_MEMBERS = 2 * (int) Math.sqrt(MAX_BATCHES);
 
   /** The copies in a mirrored layout: both partners of two pairs. */
   public static final int MIRRORED_COPIES = 4;

@@ -19,7 +19,7 @@ public final class LayoutChoice {
   private static final int FEW_GRID_BATCHES = 5_000;
 
   /** Beyond that, a grid's batch must be this many times its control traffic. */
-  private static final int LEAST_PAYLOAD_TO_CONTROL = 50;
+  private static final int MIN_PAYLOAD_TO_CONTROL = 50;
 
   private final List<Member> members;
   private final List<Pair> pairs;
@@ -86,7 +86,7 @@ public final class LayoutChoice {
   }
 
   private long leastGridBatchBytes() {
-    return LEAST_PAYLOAD_TO_CONTROL * Chunking.controlBytes(members.size());
+    return MIN_PAYLOAD_TO_CONTROL * Chunking.controlBytes(members.size());
   }
 
   private boolean fits(Layout layout, int fewBatches, long leastBatchBytes) {

@@ -13,7 +13,7 @@ import java.util.stream.IntStream;
 /** Divides a pool into pods with the same mix of nodes. */
 public final class Pods {
   /** A pod keeps two copies of everything. */
-  public static final int LEAST_NODES = 2;
+  public static final int MIN_NODES = 2;
 
   /** The size at which r=4 has few batches and large units, and gains most. */
   private static final int USUAL_NODES = 15;

@@ -23,7 +23,7 @@ public final class Stripes {
    */
   private static final double CHUNK_COST_BYTES = 250;
 
-  private static final long LEAST_CHUNK_BYTES = 32_000;
+  private static final long MIN_CHUNK_BYTES = 32_000;
 
   /** How many batches compete for each place in the order. */
   private static final int LOOKAHEAD = 64;
@@ -37,11 +37,11 @@ public final class Stripes {
    */
   public static List<Cut> cut(Layout layout, long[] folderRows, long bytes, long seed) {
     long rows = sum(folderRows);
-    if (bytes < layout.batchCount() * LEAST_CHUNK_BYTES) {
+    if (bytes < layout.batchCount() * MIN_CHUNK_BYTES) {
       return Chunking.cut(layout, rows, bytes, seed);
     }
     double rowBytes = (double) bytes / rows;
-    double chunkBytes = Math.max(LEAST_CHUNK_BYTES, Math.sqrt(bytes * CHUNK_COST_BYTES));
+    double chunkBytes = Math.max(MIN_CHUNK_BYTES, Math.sqrt(bytes * CHUNK_COST_BYTES));
     chunkBytes = Math.min(chunkBytes, Chunking.MAX_CHUNK_BYTES);
     long leastRows = (long) Math.ceil(layout.batchCount() * chunkBytes / rowBytes);
     if (layout.family() == Family.MIRRORED) {
@@ -69,7 +69,7 @@ public final class Stripes {
    * @param seed must differ from one append to the next
    */
   public static List<Cut> cutAppended(Layout layout, long[] folderRows, long bytes, long seed) {
-    long count = Math.max(1, bytes / LEAST_CHUNK_BYTES);
+    long count = Math.max(1, bytes / MIN_CHUNK_BYTES);
     if (count >= layout.batchCount()) {
       return cut(layout, folderRows, bytes, seed);
     }

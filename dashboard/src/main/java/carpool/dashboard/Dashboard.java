@@ -1,7 +1,7 @@
 package carpool.dashboard;
 
-import carpool.pool.NodeSpec;
-import carpool.pool.Pool;
+import carpool.metadata.Pool;
+import carpool.metadata.spec.NodeSpec;
 import io.netty.channel.unix.DomainSocketAddress;
 import java.io.Closeable;
 import java.io.IOException;
@@ -14,19 +14,19 @@ import java.util.function.Supplier;
 
 /** One of the pool's {@link Sites}. Only the daemons that serve one load this class. */
 public final class Dashboard implements Closeable {
-  private static final long LEAST_REST_MILLIS = 1_000;
+  private static final long MIN_REST_MILLIS = 1_000;
 
   /** So that watching costs the link about the same, however many nodes and watchers there are. */
   private static final long REST_MILLIS_PER_NODE = 10;
 
-  private final Camera camera;
+  private final SnapshotCollector snapshotCollector;
   private final WebServer server;
   private Snapshot latest;
   private long staleAtNanos;
 
   public Dashboard(Pool pool, NodeSpec self) throws IOException {
     Supplier<List<URI>> sites = () -> Sites.of(pool.spec()).stream().map(Sites::address).toList();
-    camera = new Camera(pool, self.socketAddress().getAddress());
+    snapshotCollector = new SnapshotCollector(pool, self.socketAddress().getAddress());
     server =
         new WebServer(
             new Routes(
@@ -34,7 +34,7 @@ public final class Dashboard implements Closeable {
                 pool.spec().id(),
                 sites,
                 this::snapshot,
-                camera::sparkPage));
+                snapshotCollector::sparkPage));
     try {
       server.listen(
           new InetSocketAddress(self.address(), self.dashboardPort()),
@@ -50,13 +50,13 @@ public final class Dashboard implements Closeable {
   @Override
   public void close() {
     server.close();
-    camera.close();
+    snapshotCollector.close();
   }
 
   private synchronized Snapshot snapshot() {
     if (latest == null || System.nanoTime() - staleAtNanos > 0) {
-      latest = camera.take();
-      long restMillis = Math.max(LEAST_REST_MILLIS, REST_MILLIS_PER_NODE * latest.nodes().size());
+      latest = snapshotCollector.take();
+      long restMillis = Math.max(MIN_REST_MILLIS, REST_MILLIS_PER_NODE * latest.nodes().size());
       staleAtNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(restMillis);
     }
     return latest;

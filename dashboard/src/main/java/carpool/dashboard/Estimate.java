@@ -14,7 +14,7 @@ import java.util.function.ToDoubleFunction;
  */
 final class Estimate {
   /** With less done, the pace so far says more of planning and start-up than of the night. */
-  private static final double LEAST_PROGRESS = 0.05;
+  private static final double MIN_PROGRESS = 0.05;
 
   /**
    * At first the precedents count for as much as this part of tonight would, and at last for
@@ -25,20 +25,20 @@ final class Estimate {
   /** A night's pace falls towards its end, when too few jobs are left to fill the pool. */
   private static final double MARGIN = 0.1;
 
-  private final List<Course> jobs;
+  private final List<JobProgress> jobs;
   private final long nowMillis;
   private final double effortPerPoolMilli;
   private final double typicalEffort;
   private final Map<String, Double> chainMillis = new HashMap<>();
 
   /** There is at least one job. */
-  Estimate(List<Course> jobs, long nowMillis) {
+  Estimate(List<JobProgress> jobs, long nowMillis) {
     this.jobs = jobs;
     this.nowMillis = nowMillis;
-    Predicate<Course> hasBoth = job -> job.effort() > 0 && poolMillis(job) > 0;
+    Predicate<JobProgress> hasBoth = job -> job.effort() > 0 && poolMillis(job) > 0;
     effortPerPoolMilli =
         jobs.stream().anyMatch(hasBoth)
-            ? sum(hasBoth, Course::effort) / sum(hasBoth, Estimate::poolMillis)
+            ? sum(hasBoth, JobProgress::effort) / sum(hasBoth, Estimate::poolMillis)
             : 1;
     typicalEffort =
         jobs.stream().mapToDouble(this::knownEffort).filter(known -> known > 0).average().orElse(1);
@@ -56,7 +56,7 @@ final class Estimate {
 
   /** Empty while it is too early to say. */
   Optional<Long> finishMillis() {
-    if (progress() < LEAST_PROGRESS && !followsPrecedents()) {
+    if (progress() < MIN_PROGRESS && !followsPrecedents()) {
       return Optional.empty();
     }
     double longestChain = jobs.stream().mapToDouble(this::chainMillis).max().orElseThrow();
@@ -67,7 +67,7 @@ final class Estimate {
   private double millisLeftAtPace() {
     long beganMillis =
         jobs.stream()
-            .map(Course::startedMillis)
+            .map(JobProgress::startedMillis)
             .filter(Objects::nonNull)
             .min(Long::compare)
             .orElse(nowMillis);
@@ -78,7 +78,7 @@ final class Estimate {
     return left * (1 + MARGIN * left) * millis / (progress() + trust * precedented());
   }
 
-  private double chainMillis(Course job) {
+  private double chainMillis(JobProgress job) {
     if (!chainMillis.containsKey(job.name())) {
       double waitMillis =
           jobs.stream()
@@ -95,20 +95,20 @@ final class Estimate {
     return sum(job -> poolMillis(job) > 0, this::effort) / sum(job -> true, this::effort);
   }
 
-  private double effort(Course job) {
+  private double effort(JobProgress job) {
     return knownEffort(job) > 0 ? knownEffort(job) : typicalEffort;
   }
 
   /** No driver weighs a program, or a job that still waits for others. */
-  private double knownEffort(Course job) {
+  private double knownEffort(JobProgress job) {
     return job.effort() > 0 ? job.effort() : poolMillis(job) * effortPerPoolMilli;
   }
 
-  private static double poolMillis(Course job) {
+  private static double poolMillis(JobProgress job) {
     return job.precedent() == null ? 0 : job.precedent().poolMillis();
   }
 
-  private double sum(Predicate<Course> which, ToDoubleFunction<Course> value) {
+  private double sum(Predicate<JobProgress> which, ToDoubleFunction<JobProgress> value) {
     return jobs.stream().filter(which).mapToDouble(value).sum();
   }
 }

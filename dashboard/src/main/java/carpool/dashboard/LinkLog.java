@@ -11,7 +11,7 @@ import java.util.TreeMap;
  * sparser, which loses detail but no bytes. It owns no clock. Thread-safe.
  */
 public final class LinkLog {
-  static final int MOST_SAMPLES = 2048;
+  static final int MAX_SAMPLES = 2048;
 
   private final NavigableMap<Long, LinkUse> totals = new TreeMap<>();
 
@@ -43,9 +43,9 @@ public final class LinkLog {
       totals.pollLastEntry();
     }
     totals.put(millis, total);
-    if (totals.size() > MOST_SAMPLES) {
+    if (totals.size() > MAX_SAMPLES) {
       List<Long> times = List.copyOf(totals.keySet());
-      for (int i = 1; i < MOST_SAMPLES / 2; i += 2) {
+      for (int i = 1; i < MAX_SAMPLES / 2; i += 2) {
         totals.remove(times.get(i));
       }
     }

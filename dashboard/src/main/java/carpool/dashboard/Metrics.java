@@ -1,7 +1,7 @@
 package carpool.dashboard;
 
 import carpool.dashboard.Snapshot.Health;
-import carpool.pool.JobRecord;
+import carpool.metadata.jobs.JobRecord;
 import java.util.List;
 import java.util.StringJoiner;
 import java.util.function.Function;
@@ -28,13 +28,13 @@ final class Metrics {
     return metrics.text.toString();
   }
 
-  private void night(Outlook night) {
+  private void night(DeadlineForecast night) {
     gauge("night_running", "Whether the night has unfinished jobs.");
     sample(flag(!night.finished()));
     gauge("night_progress_ratio", "The part of the night's work that is done.");
     sample(night.progress());
     gauge("night_late", "Whether the night missed its deadline, or is expected to.");
-    sample(flag(night.verdict() == Outlook.Verdict.LATE));
+    sample(flag(night.verdict() == DeadlineForecast.Verdict.LATE));
     moment("night_submitted", "When the night was submitted.", night.submittedMillis());
     moment("night_deadline", "The night's deadline.", night.deadlineMillis());
     moment("night_finish", "When the night ended, or is expected to.", night.finishMillis());

@@ -1,9 +1,9 @@
 package carpool.dashboard;
 
-import carpool.pool.Figures;
-import carpool.pool.JobRecord;
-import carpool.pool.JobRecord.State;
-import carpool.pool.Night;
+import carpool.metadata.jobs.JobRecord;
+import carpool.metadata.jobs.JobRecord.State;
+import carpool.metadata.jobs.Night;
+import carpool.metadata.metrics.CostMetrics;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -14,7 +14,7 @@ import java.util.Objects;
  *
  * @param precedents by job, for those that have one
  */
-record NightRecords(Night night, List<JobRecord> jobs, Map<String, Precedent> precedents) {
+record NightRecords(Night night, List<JobRecord> jobs, Map<String, LastRun> precedents) {
   static long endedMillis(Night night, JobRecord finished) {
     return night.submittedAtMillis() + Math.round(finished.seconds() * 1000);
   }
@@ -35,16 +35,16 @@ record NightRecords(Night night, List<JobRecord> jobs, Map<String, Precedent> pr
     return jobs.stream().map(job -> view(job, course(job, drivers, nowMillis))).toList();
   }
 
-  Outlook outlook(DriverView drivers, long nowMillis) {
+  DeadlineForecast outlook(DriverView drivers, long nowMillis) {
     if (isFinished()) {
-      return Outlook.ofFinished(night, endedMillis());
+      return DeadlineForecast.ofFinished(night, endedMillis());
     }
-    List<Course> work =
+    List<JobProgress> work =
         jobs.stream()
             .filter(NightRecords::isWork)
             .map(job -> course(job, drivers, nowMillis))
             .toList();
-    return Outlook.ofUnfinished(night, new Estimate(work, nowMillis), nowMillis);
+    return DeadlineForecast.ofUnfinished(night, new Estimate(work, nowMillis), nowMillis);
   }
 
   /** A job that ended short, or needed no run, would flatter the pace. */
@@ -52,29 +52,29 @@ record NightRecords(Night night, List<JobRecord> jobs, Map<String, Precedent> pr
     return !job.state().finished() || job.state() == State.COMPLETE && job.startedAtMillis() > 0;
   }
 
-  private Course course(JobRecord record, DriverView drivers, long nowMillis) {
+  private JobProgress course(JobRecord record, DriverView drivers, long nowMillis) {
     String name = record.job().name();
-    Precedent precedent = precedents.get(name);
+    LastRun precedent = precedents.get(name);
     boolean plansAsItRuns = record.job().isProgram() || drivers.stagesDone().containsKey(name);
     double progress =
         plansAsItRuns && record.state() == State.RUNNING
-            ? Course.ofProgram(
+            ? JobProgress.ofProgram(
                 drivers.stagesDone().getOrDefault(name, 0.0),
                 Math.max(0, nowMillis - record.startedAtMillis()),
                 precedent)
             : drivers.progress().getOrDefault(name, 0.0);
-    return new Course(
+    return new JobProgress(
         name,
         record.job().needs().values(),
         record.job().isProgram(),
         record.startedAtMillis() == 0 ? null : record.startedAtMillis(),
         drivers.efforts().getOrDefault(name, 0.0),
-        record.state().finished() ? 1 : Math.min(Course.MOST_PROGRESS, progress),
+        record.state().finished() ? 1 : Math.min(JobProgress.MAX_PROGRESS, progress),
         precedent);
   }
 
-  private Snapshot.Job view(JobRecord job, Course course) {
-    Figures figures = job.figures();
+  private Snapshot.Job view(JobRecord job, JobProgress course) {
+    CostMetrics figures = job.figures();
     boolean isGuess = course.isProgram() && course.precedent() == null && !job.state().finished();
     return new Snapshot.Job(
         course.name(),
@@ -91,7 +91,7 @@ record NightRecords(Night night, List<JobRecord> jobs, Map<String, Precedent> pr
         figures.outputCopyBytes());
   }
 
-  private String awaited(Course course) {
+  private String awaited(JobProgress course) {
     List<String> names =
         jobs.stream()
             .filter(job -> !job.state().finished())

@@ -1,6 +1,6 @@
 package carpool.dashboard;
 
-import carpool.pool.Json;
+import carpool.metadata.common.Json;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;

@@ -1,8 +1,8 @@
 package carpool.dashboard;
 
-import carpool.pool.DriverAddress;
-import carpool.pool.NightClock;
-import carpool.pool.Pool;
+import carpool.metadata.Pool;
+import carpool.metadata.journal.NightClock;
+import carpool.metadata.membership.DriverAddress;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -46,7 +46,7 @@ record Records(
   }
 
   /** Null if there is no night. */
-  Outlook outlook(DriverView drivers, long nowMillis) {
+  DeadlineForecast outlook(DriverView drivers, long nowMillis) {
     return night == null ? null : night.outlook(drivers, nowMillis);
   }
 }

@@ -1,9 +1,9 @@
 package carpool.dashboard;
 
 import carpool.link.PoolSecret;
-import carpool.link.Tunnel;
-import carpool.pool.NodeSpec;
-import carpool.pool.PoolSpec;
+import carpool.link.tunnel.Tunnel;
+import carpool.metadata.spec.NodeSpec;
+import carpool.metadata.spec.PoolSpec;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.URI;

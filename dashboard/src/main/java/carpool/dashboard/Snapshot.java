@@ -1,6 +1,6 @@
 package carpool.dashboard;
 
-import carpool.pool.Json;
+import carpool.metadata.common.Json;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
@@ -16,7 +16,7 @@ public record Snapshot(
     String pool,
     long takenMillis,
     boolean quorum,
-    Outlook night,
+    DeadlineForecast night,
     List<Job> jobs,
     Link link,
     List<Pod> pods,

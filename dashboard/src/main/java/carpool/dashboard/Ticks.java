@@ -12,12 +12,12 @@ public record Ticks(long firstMillis, long stepMillis, int count) {
 
   static final Ticks NONE = new Ticks(0, 1, 0);
 
-  private static final long LEAST_STEP_MILLIS = 1_000;
+  private static final long MIN_STEP_MILLIS = 1_000;
 
   /** None is later than the end. As the end moves on the step doubles, so old ticks stay ticks. */
   static Ticks between(long startMillis, long endMillis) {
     long spanMillis = Math.max(0, endMillis - startMillis);
-    long stepMillis = LEAST_STEP_MILLIS;
+    long stepMillis = MIN_STEP_MILLIS;
     while (spanMillis / stepMillis >= MOST) {
       stepMillis *= 2;
     }

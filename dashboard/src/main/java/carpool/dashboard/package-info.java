@@ -1,6 +1,6 @@
 /**
- * What operators see. Nothing is gathered until someone looks: an {@link carpool.dashboard.Camera}
- * then asks ZooKeeper, the nodes and the drivers, and its {@link carpool.dashboard.Snapshot}
- * becomes the page, the saved report or the metrics.
+ * What operators see. Nothing is gathered until someone looks: an {@link
+ * carpool.dashboard.SnapshotCollector} then asks ZooKeeper, the nodes and the drivers, and its
+ * {@link carpool.dashboard.Snapshot} becomes the page, the saved report or the metrics.
  */
 package carpool.dashboard;

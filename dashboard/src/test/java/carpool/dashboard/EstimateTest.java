@@ -9,7 +9,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class EstimateTest {
-  private static final Precedent TWO_HOURS = new Precedent(120 * MINUTE, 120 * MINUTE, 4);
+  private static final LastRun TWO_HOURS = new LastRun(120 * MINUTE, 120 * MINUTE, 4);
 
   @Test
   void halfTheWorkInAnHourTakesALittleOverTwo() {
@@ -18,8 +18,8 @@ class EstimateTest {
 
   @Test
   void aJobCountsByItsEffortOrElseByItsPrecedentOrElseAsATypicalOne() {
-    Course large = course(START, 30, 1, TWO_HOURS);
-    Course small = course(START, 10, 0, null);
+    JobProgress large = course(START, 30, 1, TWO_HOURS);
+    JobProgress small = course(START, 10, 0, null);
 
     assertThat(after(60, large, small).progress()).isEqualTo(0.75);
     assertThat(after(60, large, small, course(null, 0, 0, null)).progress()).isEqualTo(0.5);
@@ -40,38 +40,38 @@ class EstimateTest {
 
   @Test
   void jobsThatNeedEachOtherTakeTheirTurnsHoweverLittleWorkTheyAre() {
-    var slight = new Precedent(30 * MINUTE, MINUTE, 1);
-    var first = new Course("first", List.of("job"), false, null, 0, 0, slight);
-    var second = new Course("second", List.of("first"), false, null, 0, 0, slight);
+    var slight = new LastRun(30 * MINUTE, MINUTE, 1);
+    var first = new JobProgress("first", List.of("job"), false, null, 0, 0, slight);
+    var second = new JobProgress("second", List.of("first"), false, null, 0, 0, slight);
 
     assertThat(endsAfter(120, second, first, course(START, 1, 1, TWO_HOURS))).isEqualTo(180);
   }
 
   @Test
   void aProgramIsMeasuredAgainstItsPrecedentByItsStagesAndTheClock() {
-    assertThat(Course.ofProgram(1, 60 * MINUTE, TWO_HOURS)).isEqualTo(0.375);
-    assertThat(Course.ofProgram(9, 60 * MINUTE, TWO_HOURS)).isEqualTo(0.75);
-    assertThat(Course.ofProgram(1000, 60 * MINUTE, null)).isBetween(0.4, 0.5);
+    assertThat(JobProgress.ofProgram(1, 60 * MINUTE, TWO_HOURS)).isEqualTo(0.375);
+    assertThat(JobProgress.ofProgram(9, 60 * MINUTE, TWO_HOURS)).isEqualTo(0.75);
+    assertThat(JobProgress.ofProgram(1000, 60 * MINUTE, null)).isBetween(0.4, 0.5);
   }
 
   @Test
   void aProgramThatOutlastsAllThatIsKnownIsNotAboutToEnd() {
-    Course rest = course(START, 1000, 1, null);
+    JobProgress rest = course(START, 1000, 1, null);
 
     assertThat(endsAfter(60, rest, program(0.4, null))).isEqualTo(90);
-    assertThat(endsAfter(150, rest, program(Course.MOST_PROGRESS, TWO_HOURS))).isEqualTo(165);
+    assertThat(endsAfter(150, rest, program(JobProgress.MAX_PROGRESS, TWO_HOURS))).isEqualTo(165);
   }
 
-  private static Course program(double progress, Precedent precedent) {
-    return new Course("program", List.of(), true, START, 0, progress, precedent);
+  private static JobProgress program(double progress, LastRun precedent) {
+    return new JobProgress("program", List.of(), true, START, 0, progress, precedent);
   }
 
-  private static Estimate after(long minutes, Course... jobs) {
+  private static Estimate after(long minutes, JobProgress... jobs) {
     return new Estimate(List.of(jobs), START + minutes * MINUTE);
   }
 
   /** The minutes that the night is expected to take, when so many have gone. */
-  private static long endsAfter(long minutes, Course... jobs) {
+  private static long endsAfter(long minutes, JobProgress... jobs) {
     return (after(minutes, jobs).finishMillis().orElseThrow() - START) / MINUTE;
   }
 }

@@ -32,7 +32,7 @@ class LinkLogTest {
 
     LinkLog restored = LinkLog.decode(log.encode());
 
-    assertThat(log.encode()).hasSizeLessThan(LinkLog.MOST_SAMPLES * 16);
+    assertThat(log.encode()).hasSizeLessThan(LinkLog.MAX_SAMPLES * 16);
     assertThat(restored.at(12_345_000).frames()).isEqualTo(12_345_000);
     assertThat(restored.latest().frames()).isEqualTo(50_000_000);
   }

@@ -2,7 +2,7 @@ package carpool.dashboard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import carpool.pool.Json;
+import carpool.metadata.common.Json;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Files;

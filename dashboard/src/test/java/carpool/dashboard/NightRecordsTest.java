@@ -4,11 +4,11 @@ import static carpool.dashboard.Samples.MINUTE;
 import static carpool.dashboard.Samples.START;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import carpool.pool.ApplicationSpec;
-import carpool.pool.Job;
-import carpool.pool.JobRecord;
-import carpool.pool.JobRecord.State;
-import carpool.pool.PastRun;
+import carpool.metadata.jobs.ApplicationSpec;
+import carpool.metadata.jobs.Job;
+import carpool.metadata.jobs.JobRecord;
+import carpool.metadata.jobs.JobRecord.State;
+import carpool.metadata.journal.PastRun;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -38,7 +38,7 @@ class NightRecordsTest {
     NightRecords first = night(0, started(program(ApplicationSpec.Form.PYTHON), 0));
     var again =
         new NightRecords(
-            first.night(), first.jobs(), Map.of("program", new Precedent(60 * MINUTE, 1, 4)));
+            first.night(), first.jobs(), Map.of("program", new LastRun(60 * MINUTE, 1, 4)));
 
     assertThat(first.views(drivers, NOW).get(0).progress()).isNull();
     assertThat(again.views(drivers, NOW).get(0).progress()).isEqualTo((1 + 0.25) / 2);
@@ -57,9 +57,9 @@ class NightRecordsTest {
     List<JobRecord> all = List.of(ran("long", 10, 50), ran("short", 20, 30));
 
     assertThat(all)
-        .map(job -> Precedent.of(new PastRun(Samples.night(0), job, all)))
+        .map(job -> LastRun.of(new PastRun(Samples.night(0), job, all)))
         .containsExactly(
-            new Precedent(40 * MINUTE, 35 * MINUTE, 0), new Precedent(10 * MINUTE, 5 * MINUTE, 0));
+            new LastRun(40 * MINUTE, 35 * MINUTE, 0), new LastRun(10 * MINUTE, 5 * MINUTE, 0));
   }
 
   @Test
@@ -70,9 +70,9 @@ class NightRecordsTest {
     NightRecords large = night(0, RUNNING, ran("other", 0, 1));
     NightRecords endedLast = night(0, ran("night", 0, 50));
 
-    assertThat(Spotlight.choose(List.of(query, large, due))).contains(due);
-    assertThat(Spotlight.choose(List.of(query, large, endedLast))).contains(large);
-    assertThat(Spotlight.choose(List.of(notebook, endedLast, night(0, ran("query", 20, 21)))))
+    assertThat(NightSelector.choose(List.of(query, large, due))).contains(due);
+    assertThat(NightSelector.choose(List.of(query, large, endedLast))).contains(large);
+    assertThat(NightSelector.choose(List.of(notebook, endedLast, night(0, ran("query", 20, 21)))))
         .contains(endedLast);
   }
 

@@ -1,7 +1,7 @@
 package carpool.dashboard;
 
 import carpool.dashboard.Snapshot.Health;
-import carpool.pool.Night;
+import carpool.metadata.jobs.Night;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -20,8 +20,8 @@ final class Samples {
         "id", List.of(), 0, true, false, START, "nightly", deadlineMillis, Map.of(), false);
   }
 
-  static Course course(Long startedMillis, double effort, double progress, Precedent precedent) {
-    return new Course("job", List.of(), false, startedMillis, effort, progress, precedent);
+  static JobProgress course(Long startedMillis, double effort, double progress, LastRun precedent) {
+    return new JobProgress("job", List.of(), false, startedMillis, effort, progress, precedent);
   }
 
   /**
@@ -42,7 +42,7 @@ final class Samples {
         "pool",
         now,
         true,
-        Outlook.ofUnfinished(
+        DeadlineForecast.ofUnfinished(
             night(START + 240 * MINUTE),
             new Estimate(List.of(course(START, 1, 0.65, null)), now),
             now),

@@ -2,13 +2,16 @@ package carpool.node;
 
 import carpool.coding.Layout;
 import carpool.link.PoolSecret;
-import carpool.pool.NodeSpec;
-import carpool.pool.Pool;
-import carpool.pool.PoolSpec;
-import carpool.pool.Segment;
-import carpool.pool.StoredFile;
-import carpool.pool.Table;
-import carpool.shuffle.worker.Folders;
+import carpool.metadata.Pool;
+import carpool.metadata.catalog.Segment;
+import carpool.metadata.catalog.Table;
+import carpool.metadata.spec.NodeSpec;
+import carpool.metadata.spec.PoolSpec;
+import carpool.metadata.spec.StoredFile;
+import carpool.node.client.Uploader;
+import carpool.node.daemon.Node;
+import carpool.node.store.Timeouts;
+import carpool.shuffle.worker.storage.Folders;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -35,7 +38,7 @@ public final class ClassTour {
           new NodeSpec(0, "tour", "small", 0, "here", address, PORT, 1, GIB, GIB, dir + "/node");
       new PoolSpec("tour", List.of(self), List.of(0), null, "239.255.0.1", PORT, false).write(dir);
       PoolSecret.create(PoolSpec.secretDir(dir));
-      try (Node node = Node.serve(dir, 0, Patience.DEFAULT)) {
+      try (Node node = Node.serve(dir, 0, Timeouts.DEFAULT)) {
         Pool pool = node.join();
         node.candidacy().stand();
         storeTable(pool, self);

@@ -3,15 +3,25 @@ package carpool.node;
 import carpool.dashboard.Dashboard;
 import carpool.dashboard.Sites;
 import carpool.link.Threads;
-import carpool.pool.NodeFolder;
-import carpool.pool.NodeSpec;
-import carpool.pool.Pool;
-import carpool.pool.PoolSpec;
-import carpool.pool.SparkSite;
-import carpool.pool.UserError;
-import carpool.pool.WrongCatalogException;
-import carpool.pool.security.PrivateFolders;
-import carpool.pool.security.SecretRotation;
+import carpool.metadata.Pool;
+import carpool.metadata.common.UserError;
+import carpool.metadata.common.WrongCatalogException;
+import carpool.metadata.security.PrivateFolders;
+import carpool.metadata.security.SecretRotation;
+import carpool.metadata.spec.NodeFolder;
+import carpool.metadata.spec.NodeSpec;
+import carpool.metadata.spec.PoolSpec;
+import carpool.metadata.spec.SparkSite;
+import carpool.node.daemon.DiskWatchdog;
+import carpool.node.daemon.HeapShrinker;
+import carpool.node.daemon.Node;
+import carpool.node.daemon.Supervision;
+import carpool.node.process.ExitStatus;
+import carpool.node.process.Jvm;
+import carpool.node.process.LogFile;
+import carpool.node.store.PeriodicTask;
+import carpool.node.store.Resources;
+import carpool.node.store.Timeouts;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.nio.charset.StandardCharsets;
@@ -62,11 +72,12 @@ public final class Daemon {
     PrivateFolders.ensure(Path.of(self.dir()));
     logToFile(self);
 
-    Node node = resources.add(Node.serve(poolDir, id, Patience.DEFAULT));
+    Node node = resources.add(Node.serve(poolDir, id, Timeouts.DEFAULT));
     node.retirement().thenRun(() -> Threads.start("retirement", Daemon::retire));
     node.refusal().thenAccept(why -> Threads.start("refusal", () -> refuse(why, console)));
     resources.add(DiskWatchdog.of(Path.of(self.dir())));
-    resources.add(new Chore("shrink", HeapShrinker.LOOK_MILLIS, new HeapShrinker()::shrinkIfIdle));
+    resources.add(
+        new PeriodicTask("shrink", HeapShrinker.LOOK_MILLIS, new HeapShrinker()::shrinkIfIdle));
     Pool pool = node.join();
     resources.add(
         Supervision.ofNode(pool, self, node.candidacy(), node::executorFiles, poolDir, jvm));
@@ -74,7 +85,7 @@ public final class Daemon {
     // A node that takes a keeper's place takes its dashboard too.
     AtomicBoolean served = new AtomicBoolean();
     resources.add(
-        pool.lineup()
+        pool.specStore()
             .follow(
                 latest -> {
                   if (Sites.of(latest).contains(latest.node(id)) && !served.getAndSet(true)) {

@@ -2,7 +2,9 @@ package carpool.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import carpool.pool.Pool;
+import carpool.metadata.Pool;
+import carpool.node.process.Jvm;
+import carpool.node.store.Resources;
 import java.io.IOException;
 import java.net.ServerSocket;
 import java.nio.charset.StandardCharsets;

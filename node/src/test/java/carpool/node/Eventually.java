@@ -4,16 +4,16 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 
 /** Waits for background work. The limit is there to end a hang, not to measure speed. */
-final class Eventually {
+public final class Eventually {
   private static final long LIMIT_NANOS = TimeUnit.SECONDS.toNanos(90);
 
-  interface Assertion {
+  public interface Assertion {
     void check() throws Exception;
   }
 
   private Eventually() {}
 
-  static void holds(Assertion assertion) {
+  public static void holds(Assertion assertion) {
     long start = System.nanoTime();
     while (true) {
       try {

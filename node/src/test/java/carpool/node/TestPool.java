@@ -2,10 +2,12 @@ package carpool.node;
 
 import carpool.link.PoolSecret;
 import carpool.link.Threads;
-import carpool.pool.NodeSpec;
-import carpool.pool.Pool;
-import carpool.pool.PoolSpec;
-import carpool.shuffle.worker.Folders;
+import carpool.metadata.Pool;
+import carpool.metadata.spec.NodeSpec;
+import carpool.metadata.spec.PoolSpec;
+import carpool.node.daemon.Node;
+import carpool.node.store.Timeouts;
+import carpool.shuffle.worker.storage.Folders;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -21,9 +23,9 @@ import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 
 /** Real nodes in this JVM, without children. Node 0 keeps ZooKeeper. */
-final class TestPool implements AutoCloseable {
-  private static final Patience BRISK =
-      new Patience(
+public final class TestPool implements AutoCloseable {
+  private static final Timeouts BRISK =
+      new Timeouts(
           Duration.ofMillis(500),
           Duration.ofHours(1),
           Duration.ofMillis(500),
@@ -31,22 +33,23 @@ final class TestPool implements AutoCloseable {
           Duration.ofSeconds(1),
           Duration.ofMillis(500));
 
-  final Path dir;
-  final PoolSpec spec;
+  public final Path dir;
+  public final PoolSpec spec;
   private final Map<Integer, Node> running = new HashMap<>();
-  private Patience patience = BRISK;
+  private Timeouts patience = BRISK;
 
   /** Only describes the pool. Its addresses are random, so that tests can run side by side. */
-  TestPool(Path dir, int size, long diskBytes) throws IOException {
+  public TestPool(Path dir, int size, long diskBytes) throws IOException {
     this(dir, size, diskBytes, size, true);
   }
 
   /** With pods of consecutive nodes, each on a host of its own. */
-  TestPool(Path dir, int size, long diskBytes, int podSize, boolean multicast) throws IOException {
+  public TestPool(Path dir, int size, long diskBytes, int podSize, boolean multicast)
+      throws IOException {
     this(dir, size, diskBytes, podSize, pod -> "host" + pod, multicast);
   }
 
-  TestPool(
+  public TestPool(
       Path dir,
       int size,
       long diskBytes,
@@ -83,9 +86,9 @@ final class TestPool implements AutoCloseable {
   /**
    * Nodes that start after this replace any holder that is gone as soon as they would a last one.
    */
-  void replaceSpareCopiesSoon() {
+  public void replaceSpareCopiesSoon() {
     patience =
-        new Patience(
+        new Timeouts(
             BRISK.lastCopy(),
             BRISK.lastCopy(),
             BRISK.garbage(),
@@ -95,7 +98,7 @@ final class TestPool implements AutoCloseable {
   }
 
   /** Starts the nodes together, and returns when all have joined. */
-  void start(int... ids) throws Exception {
+  public void start(int... ids) throws Exception {
     List<Future<Pool>> joining = new ArrayList<>();
     for (int id : ids) {
       FutureTask<Pool> join = new FutureTask<>(serve(id)::join);
@@ -107,20 +110,20 @@ final class TestPool implements AutoCloseable {
     }
   }
 
-  Node serve(int id) throws IOException {
+  public Node serve(int id) throws IOException {
     running.put(id, Node.serve(dir, id, patience));
     return running.get(id);
   }
 
-  void elect(int id) {
+  public void elect(int id) {
     running.get(id).candidacy().stand();
   }
 
-  void stop(int... ids) {
+  public void stop(int... ids) {
     IntStream.of(ids).forEach(id -> running.remove(id).close());
   }
 
-  void destroy(int id) throws IOException {
+  public void destroy(int id) throws IOException {
     stop(id);
     Folders.delete(Path.of(spec.node(id).dir()));
   }

@@ -9,8 +9,8 @@ import java.util.Properties;
 import java.util.stream.DoubleStream;
 
 /**
- * The model's constants that come from measured nights. {@code tools/plan-check} fits and tests
- * them.
+ * The model's constants that come from measured nights. {@code benchmarks/bin/plan-check} fits and
+ * tests them.
  *
  * @param wireFactor bytes on the link for each byte of the code's load: headers and padding
  * @param stageBytesPerNode what any stage sends, mostly its code and Spark's messages

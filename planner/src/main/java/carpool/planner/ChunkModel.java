@@ -27,7 +27,7 @@ record ChunkModel(Long plannedBytes, double count, double lostGain) {
       return new ChunkModel(null, count, emptyBatches * emptyBatches);
     }
     long bytes = LargeTables.chunkBytes(layout, tableBytes);
-    long fewEnough = Math.min(LargeTables.MOST_CHUNK_BYTES, tableBytes / MAX_PLANNED_CHUNKS);
+    long fewEnough = Math.min(LargeTables.MAX_CHUNK_BYTES, tableBytes / MAX_PLANNED_CHUNKS);
     return ofSize(
         layout, tableBytes, hasGroupsOfThree(layout) ? Math.max(bytes, fewEnough) : bytes);
   }

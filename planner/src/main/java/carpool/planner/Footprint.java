@@ -92,7 +92,7 @@ final class Footprint {
 
   /** What it would use without spilling, held to what it has, but never below the heaps' floors. */
   private long memoryBytes(Machine machine) {
-    long least = Limits.DAEMON_BYTES + Limits.OFF_HEAP_BYTES + Limits.LEAST_EXECUTOR_HEAP_BYTES;
+    long least = Limits.DAEMON_BYTES + Limits.OFF_HEAP_BYTES + Limits.MIN_EXECUTOR_HEAP_BYTES;
     long tasks = Math.round(machine.cores() * taskBytes);
     return Math.max(least, Math.min(machine.memoryBytes(), least + tasks));
   }

@@ -52,8 +52,8 @@ public final class Forecast {
 
   private Plan plan() {
     int nodes = nodesByPod.values().stream().mapToInt(List::size).max().orElseThrow();
-    if (nodes > Layout.MOST_MEMBERS) {
-      var excess = new Excess(Limit.POD_NODES, "pod", nodes, Layout.MOST_MEMBERS);
+    if (nodes > Layout.MAX_MEMBERS) {
+      var excess = new Excess(Limit.POD_NODES, "pod", nodes, Layout.MAX_MEMBERS);
       List<PodUse> idle = nodesByPod.keySet().stream().map(pod -> podUse(pod, List.of())).toList();
       return new Plan(idle, setting, List.of(), List.of(), null, null, null, List.of(excess));
     }

@@ -18,7 +18,7 @@ public final class Limits {
   /** An executor takes this much more for each core: native buffers, and the collector's tables. */
   public static final long OFF_HEAP_BYTES_A_CORE = 100L << 20;
 
-  public static final long LEAST_EXECUTOR_HEAP_BYTES = 512L << 20;
+  public static final long MIN_EXECUTOR_HEAP_BYTES = 512L << 20;
 
   /** Of the largest table, as stored. Its rows take several times that in a reducer's memory. */
   static final long PARTITION_BYTES = 48L << 20;
@@ -32,9 +32,9 @@ public final class Limits {
   /** A pod with more nodes pushes all its stages in frames. */
   static final int MAX_FETCHING_NODES = 48;
 
-  private static final long LEAST_DRIVER_HEAP_BYTES = 1L << 30;
+  private static final long MIN_DRIVER_HEAP_BYTES = 1L << 30;
 
-  private static final long LEAST_DAEMON_HEAP_BYTES = 256L << 20;
+  private static final long MIN_DAEMON_HEAP_BYTES = 256L << 20;
 
   private static final long MIN_MEMORY_FOR_A_SHUFFLE_BUFFER = 15L << 30;
   private static final long MAX_TASK_BUFFER_BYTES = 256L << 20;
@@ -58,11 +58,11 @@ public final class Limits {
   }
 
   public static long driverHeapBytes(long nodeMemoryBytes) {
-    return Math.max(LEAST_DRIVER_HEAP_BYTES, nodeMemoryBytes / 4);
+    return Math.max(MIN_DRIVER_HEAP_BYTES, nodeMemoryBytes / 4);
   }
 
   public static long daemonHeapBytes(long nodeMemoryBytes) {
-    return Math.max(LEAST_DAEMON_HEAP_BYTES, nodeMemoryBytes / 4);
+    return Math.max(MIN_DAEMON_HEAP_BYTES, nodeMemoryBytes / 4);
   }
 
   /** What the executor's heap and the daemon's buffer leave of a node's memory. */

@@ -23,15 +23,15 @@ public final class Planner {
    */
   private static final List<Setting> SETTINGS =
       List.of(
-          new Setting(Setting.LEAST_COPIES, Setting.AUTO),
+          new Setting(Setting.MIN_COPIES, Setting.AUTO),
           new Setting(3, Setting.AUTO),
-          new Setting(Setting.MOST_COPIES, Setting.AUTO),
-          new Setting(Setting.MOST_COPIES, Family.MIRRORED, Setting.AUTO),
-          new Setting(Setting.MOST_COPIES, Family.GRID, Setting.AUTO),
-          new Setting(Setting.LEAST_COPIES, 1),
-          new Setting(Setting.MOST_COPIES, Family.MIRRORED, 1),
-          new Setting(Setting.LEAST_COPIES, 2),
-          new Setting(Setting.MOST_COPIES, Family.MIRRORED, 2));
+          new Setting(Setting.MAX_COPIES, Setting.AUTO),
+          new Setting(Setting.MAX_COPIES, Family.MIRRORED, Setting.AUTO),
+          new Setting(Setting.MAX_COPIES, Family.GRID, Setting.AUTO),
+          new Setting(Setting.MIN_COPIES, 1),
+          new Setting(Setting.MAX_COPIES, Family.MIRRORED, 1),
+          new Setting(Setting.MIN_COPIES, 2),
+          new Setting(Setting.MAX_COPIES, Family.MIRRORED, 2));
 
   private Planner() {}
 

@@ -93,7 +93,7 @@ final class PodModel {
     long loadBytes = LargeTables.isLarge(bytes) ? bytes / shared.hardware().loaders() : bytes;
     Storage storage = new Storage(members, pairs, hosts, loadBytes);
     if (shared.workload().jobs().stream().flatMap(Job::allTables).noneMatch(table::equals)) {
-      return storage.withCopies(Setting.LEAST_COPIES);
+      return storage.withCopies(Setting.MIN_COPIES);
     }
     Setting setting = shared.setting();
     return setting.code() == null

@@ -9,7 +9,7 @@ public record Prices(double linkBytesPerSecond, int cores) {
   private static final double TRIAL_SECONDS = 0.25;
 
   /** Below this, a second round of calls and tasks costs more than it saves. */
-  private static final long LEAST_TWIN_SAVING_BYTES = 2L << 20;
+  private static final long MIN_TWIN_SAVING_BYTES = 2L << 20;
 
   /** What coding costs besides the maps, which no trial sees. See journal/choosing-r.md. */
   private static final double CODED_BYTES_PER_CPU_SECOND = 8e6;
@@ -36,6 +36,6 @@ public record Prices(double linkBytesPerSecond, int cores) {
 
   /** Whether writing an output twice beats copying it, if that keeps so much off the link. */
   public boolean twinsPay(double savedBytes, double cpuSeconds) {
-    return savedBytes > LEAST_TWIN_SAVING_BYTES && seconds(-savedBytes, cpuSeconds) < 0;
+    return savedBytes > MIN_TWIN_SAVING_BYTES && seconds(-savedBytes, cpuSeconds) < 0;
   }
 }

@@ -14,9 +14,9 @@ public record Setting(int copies, Family code, int coding, Long chunkBytes) {
   public static final int AUTO = 0;
 
   /** A table survives the loss of a node even when its jobs run uncoded. */
-  public static final int LEAST_COPIES = 2;
+  public static final int MIN_COPIES = 2;
 
-  public static final int MOST_COPIES = 4;
+  public static final int MAX_COPIES = 4;
 
   public Setting(int copies, Family code, int coding) {
     this(copies, code, coding, null);
@@ -36,6 +36,6 @@ public record Setting(int copies, Family code, int coding, Long chunkBytes) {
    */
   public static Setting forced(Family code, int coding) {
     boolean hasMost = coding == AUTO || code == Family.MIRRORED;
-    return new Setting(hasMost ? MOST_COPIES : Math.max(LEAST_COPIES, coding), code, coding);
+    return new Setting(hasMost ? MAX_COPIES : Math.max(MIN_COPIES, coding), code, coding);
   }
 }

@@ -30,7 +30,7 @@ public record Storage(
 
   /** The best code for so many copies, or for as many as the pod's size allows. */
   public Layout withCopies(int copies) {
-    int possible = Math.min(members.size(), Math.max(Setting.LEAST_COPIES, copies));
+    int possible = Math.min(members.size(), Math.max(Setting.MIN_COPIES, copies));
     return choice().best(possible);
   }
 
@@ -41,7 +41,7 @@ public record Storage(
    * @param freeBytes of each member, by node
    */
   public Layout unplanned(Map<Integer, Long> freeBytes) {
-    for (int copies = Setting.MOST_COPIES; copies > Setting.LEAST_COPIES; copies--) {
+    for (int copies = Setting.MAX_COPIES; copies > Setting.MIN_COPIES; copies--) {
       Layout layout = withCopies(copies);
       if (layout.heldShares().entrySet().stream()
           .allMatch(
@@ -51,6 +51,6 @@ public record Storage(
         return layout;
       }
     }
-    return withCopies(Setting.LEAST_COPIES);
+    return withCopies(Setting.MIN_COPIES);
   }
 }

@@ -10,12 +10,21 @@ import scala.jdk.CollectionConverters._
 import scala.util.Using
 
 import carpool.link.Digest
-import carpool.pool._
-import carpool.pool.jobs.ProgramReads
-import carpool.shuffle.worker.Folders
+import carpool.metadata.catalog.Table
+import carpool.metadata.common.{Json, UserError}
+import carpool.metadata.jobs.{ApplicationSpec, JobRecord, ProgramReads}
+import carpool.metadata.spec.StoredFile
+import carpool.shuffle.worker.storage.Folders
 import carpool.spark.output.ParquetPart
 import carpool.spark.plan.Stage
-import carpool.spark.shipped.{ApplicationProcess, Desk, Host, Launch, ReplayInputs, Request}
+import carpool.spark.program.protocol.{
+  ApplicationProcess,
+  Host,
+  Launch,
+  ProgramService,
+  ReplayInputs,
+  Request
+}
 import carpool.spark.task.{BlockSource, PartFormat}
 import org.apache.spark.carpool.ProgramEnvironment
 import org.apache.parquet.hadoop.ParquetFileReader
@@ -23,8 +32,11 @@ import org.apache.parquet.io.LocalInputFile
 import org.apache.spark.sql.SparkSession
 
 /** Runs an application again, with the [[Reference]] for its host. */
-private final class ApplicationReference(record: JobRecord, reference: Reference, scratch: Path)
-    extends Host {
+private[spark] final class ApplicationReference(
+    record: JobRecord,
+    reference: Reference,
+    scratch: Path
+) extends Host {
   private val replay = ReplayInputs(
     Json.toBytes(Option(record.decisions.programReads).getOrElse(ProgramReads.NONE)),
     s"$scratch"
@@ -49,13 +61,13 @@ private final class ApplicationReference(record: JobRecord, reference: Reference
         Some(replay)
       )
     ProgramEnvironment.install()
-    val desk = new Desk(session, this, job, launch, decisions.salt)
-    Using.resource(desk.transcript) { transcript =>
-      try new ApplicationProcess(job, desk).await()
+    val programService = new ProgramService(session, this, job, launch, decisions.salt)
+    Using.resource(programService.transcript) { transcript =>
+      try new ApplicationProcess(job, programService).await()
       catch { case failure: UserError => throw reference.outage.getOrElse(failure) }
       transcript.standardOutput.foreach(_.copyTo(folder.resolve(ApplicationSpec.PRINTED)))
     }
-    desk.output.files.forEach { file =>
+    programService.output.files.forEach { file =>
       val target = folder.resolve(file.name)
       Files.createDirectories(target.getParent)
       Files.copy(replay.writtenFile(file.digest), target)

@@ -4,7 +4,8 @@ import java.nio.file.Files
 
 import scala.util.Using
 
-import carpool.shuffle.worker.Folders
+import carpool.shuffle.worker.storage.Folders
+import carpool.spark.common.Settings
 import carpool.spark.plan.Exercises
 import org.apache.spark.carpool.TransportGuard
 import org.apache.spark.sql.SparkSession

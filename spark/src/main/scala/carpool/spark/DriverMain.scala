@@ -5,8 +5,11 @@ import java.nio.file.Path
 
 import scala.jdk.CollectionConverters._
 
-import carpool.pool.{Crew, Pool}
-import carpool.spark.driver.{Cluster, Driver}
+import carpool.metadata.Pool
+import carpool.metadata.spec.SharedExecutor
+import carpool.spark.common.Settings
+import carpool.spark.driver.{Driver, PodContext}
+import carpool.spark.process.Supervised
 import carpool.spark.task.LocalNode
 import org.apache.spark.scheduler.carpool.PinnedCluster
 import org.apache.spark.sql.SparkSession
@@ -19,10 +22,10 @@ import org.apache.spark.sql.SparkSession
 object DriverMain {
   def main(args: Array[String]): Unit = {
     Supervised.begin()
-    Thread.setDefaultUncaughtExceptionHandler((_, failure) => Cluster.abandon(failure))
+    Thread.setDefaultUncaughtExceptionHandler((_, failure) => PodContext.abandon(failure))
     val poolDir = Path.of(args(0))
     val pool = Pool.connect(poolDir)
-    val crew = Crew.named(poolDir, args(1))
+    val crew = SharedExecutor.named(poolDir, args(1))
     def node = pool.spec.node(args(1).toInt)
     val (site, pods) =
       if (crew.isPresent) (crew.get, crew.get.pods.asScala.toSeq.map(_.toInt))

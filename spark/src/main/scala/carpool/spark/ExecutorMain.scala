@@ -3,8 +3,10 @@ package carpool.spark
 import java.nio.file.Path
 
 import carpool.link.PoolSecret
-import carpool.pool.{Crew, PoolSpec, SparkSite}
-import carpool.spark.programs.PortableEnums
+import carpool.metadata.spec.{PoolSpec, SharedExecutor, SparkSite}
+import carpool.spark.common.Settings
+import carpool.spark.process.Supervised
+import carpool.spark.program.compat.PortableEnums
 import carpool.spark.security.PrivateSockets
 import carpool.spark.task.LocalNode
 import org.apache.spark.carpool.ProgramEnvironment
@@ -20,7 +22,7 @@ object ExecutorMain {
     // Read afresh, because a crew's executor also serves nodes that are added later.
     def specOf(node: Int) = PoolSpec.read(poolDir).node(node)
     val node = args(1).toIntOption
-    val site = node.fold[SparkSite](Crew.named(poolDir, args(1)).get)(specOf)
+    val site = node.fold[SparkSite](SharedExecutor.named(poolDir, args(1)).get)(specOf)
     sys.props ++= Settings.security(PoolSecret.load(PoolSpec.secretDir(poolDir)))
     sys.props ++= Settings.executorAddresses(site) ++ PrivateSockets.ForPython
     LocalNode.serve(specOf)

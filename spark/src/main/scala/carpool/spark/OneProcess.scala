@@ -2,9 +2,10 @@ package carpool.spark
 
 import java.nio.file.{Files, Path}
 
-import carpool.node.StoreClient
-import carpool.pool.Pool
-import carpool.shuffle.worker.Folders
+import carpool.metadata.Pool
+import carpool.node.store.StoreClient
+import carpool.shuffle.worker.storage.Folders
+import carpool.spark.common.Settings
 import carpool.spark.security.PrivateSockets
 import org.apache.spark.sql.SparkSession
 

@@ -9,12 +9,15 @@ import scala.jdk.CollectionConverters._
 import scala.jdk.OptionConverters._
 import scala.util.Using
 
+import carpool.metadata.Pool
+import carpool.metadata.common.{UnavailableException, UserError}
+import carpool.metadata.jobs.{Job, JobRecord}
+import carpool.metadata.spec.StoredFile
 import carpool.planner.Limits.ENOUGH_PARTITIONS
-import carpool.pool.{Job, JobRecord, Pool, StoredFile, UnavailableException, UserError}
 import carpool.spark.columnar.{BlockDecoder, BlockSink, Shares}
 import carpool.spark.plan.{Binder, JobPlan, Stage}
-import carpool.spark.programs.PortableEnums
-import carpool.spark.stream.Counters
+import carpool.spark.process.CommandMain
+import carpool.spark.program.compat.PortableEnums
 import carpool.spark.task._
 import org.apache.spark.{Partition, TaskContext}
 import org.apache.spark.rdd.RDD
@@ -80,7 +83,7 @@ object ReferenceMain {
 }
 
 /** Runs stages with none of the exchange: a partition is a file that inputs append to in turn. */
-private class Reference(download: (StoredFile, Path) => Unit, scratch: Path) extends Binder {
+private[spark] class Reference(download: (StoredFile, Path) => Unit, scratch: Path) extends Binder {
   private val finished = mutable.Map.empty[String, Shares]
 
   /** Why a chunk was out of reach. A program learns only the words, and fails in its own way. */
@@ -156,7 +159,7 @@ private class Reference(download: (StoredFile, Path) => Unit, scratch: Path) ext
   }
 }
 
-private object Reference {
+private[spark] object Reference {
   final case class FileSource(path: String, override val slot: Int = BlockDecoder.NO_SLOT)
       extends BlockSource {
     override def open() = new BufferedInputStream(Files.newInputStream(Path.of(path)))

@@ -7,8 +7,11 @@ import java.nio.file.Path
 import scala.jdk.CollectionConverters._
 import scala.util.Using
 
-import carpool.node.{Download, PackedText}
-import carpool.pool.{Pool, StoredFile}
+import carpool.metadata.Pool
+import carpool.metadata.spec.StoredFile
+import carpool.node.client.{Download, PackedText}
+import carpool.spark.common.Settings
+import carpool.spark.process.CommandMain
 import org.apache.spark.sql.types.{ArrayType, DataType, MapType, StructType, TimestampType}
 
 /** `POOLDIR JOB ROWS`: prints the start of an output, and fetches only the files that it takes. */

@@ -19,9 +19,12 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** The main job: all 40 of night/jobs, coded, on the least data at which each finds something. */
+/**
+ * The main job: all 40 of benchmarks/night/jobs, coded, on the least data at which each finds
+ * something.
+ */
 class NightTest {
-  private static final Path JOBS = Host.ROOT.resolve("night/jobs");
+  private static final Path JOBS = Host.ROOT.resolve("benchmarks/night/jobs");
 
   /** A window, a join, a global sort, several stages, a skewed key and a light aggregate. */
   private static final Set<String> ONE_OF_EACH_KIND = Set.of("01", "12", "24", "27", "33", "37");

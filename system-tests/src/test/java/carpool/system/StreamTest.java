@@ -41,7 +41,7 @@ class StreamTest {
   @ParameterizedTest
   @ValueSource(strings = {"note_terms", "shipment_routes"})
   void theNightsJobsGiveThePipelinesLinesForAThirdOfTheBytes(String job) throws IOException {
-    Path scripts = Host.ROOT.resolve("night/streaming/" + job);
+    Path scripts = Host.ROOT.resolve("benchmarks/night/streaming/" + job);
     String files = scripts.resolve("mapper.py") + "," + scripts.resolve("reducer.py");
     stream(job, "python3 mapper.py", "--reducer", "./reducer.py", "--files", files).succeeds();
 

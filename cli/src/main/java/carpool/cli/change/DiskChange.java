@@ -4,11 +4,11 @@ import carpool.cli.host.Deadline;
 import carpool.cli.report.DiskReport;
 import carpool.cli.setup.DataDirRules;
 import carpool.cli.text.Progress;
+import carpool.metadata.Pool;
+import carpool.metadata.common.UserError;
+import carpool.metadata.spec.NodeSpec;
 import carpool.node.checkup.DiskStatus;
 import carpool.node.checkup.DiskStatus.State;
-import carpool.pool.NodeSpec;
-import carpool.pool.Pool;
-import carpool.pool.UserError;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -47,7 +47,7 @@ public record DiskChange(Pool pool, Path poolDir, Progress progress) {
   }
 
   private void change(NodeSpec node, List<String> added, List<String> removed, long diskBytes) {
-    pool.lineup()
+    pool.specStore()
         .changeDisks(
             node.id(),
             spec -> {

@@ -1,15 +1,15 @@
 package carpool.cli.change;
 
 import carpool.cli.text.Progress;
-import carpool.node.Mover;
-import carpool.node.Resettlement;
-import carpool.pool.ApplicationSpec;
-import carpool.pool.Holding;
-import carpool.pool.JobRecord;
-import carpool.pool.NodeSpec;
-import carpool.pool.Pool;
-import carpool.pool.PoolSpec;
-import carpool.pool.UserError;
+import carpool.metadata.BlobReference;
+import carpool.metadata.Pool;
+import carpool.metadata.common.UserError;
+import carpool.metadata.jobs.ApplicationSpec;
+import carpool.metadata.jobs.JobRecord;
+import carpool.metadata.spec.NodeSpec;
+import carpool.metadata.spec.PoolSpec;
+import carpool.node.repair.Mover;
+import carpool.node.repair.Rebalancer;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -20,19 +20,19 @@ import java.util.Set;
  * missing, so after any failure the command is simply run again.
  */
 final class Drain {
-  private static final int MOST_PASSES = 5;
+  private static final int MAX_PASSES = 5;
   private static final long POLL_MILLIS = 1_000;
 
   private final Pool pool;
   private final Mover mover;
-  private final Resettlement resettlement;
+  private final Rebalancer rebalancer;
   private final NodeSpec node;
   private final Progress progress;
 
   Drain(Pool pool, Mover mover, NodeSpec node, Progress progress) {
     this.pool = pool;
     this.mover = mover;
-    this.resettlement = new Resettlement(pool, mover);
+    this.rebalancer = new Rebalancer(pool, mover);
     this.node = node;
     this.progress = progress;
   }
@@ -40,7 +40,7 @@ final class Drain {
   void run(Optional<Integer> heir, boolean giveUpRack) throws InterruptedException {
     // A pool that has lost one of its two racks completes no job until those nodes are drained.
     boolean isLost = !pool.membership().live().contains(node.id());
-    pool.lineup().drain(node.id(), heir, giveUpRack || isLost);
+    pool.specStore().drain(node.id(), heir, giveUpRack || isLost);
     progress.print(node.name() + " gets no new work or data.");
     new ZooKeeperServers(pool, progress, this::unfinished).moveFrom(node, heir);
     vacate();
@@ -48,20 +48,20 @@ final class Drain {
       awaitWriters();
       vacate();
     }
-    pool.lineup().retire(node.id());
+    pool.specStore().retire(node.id());
   }
 
   /** A pass falls short where a node refuses, or a repair or a commit crosses it. */
   private void vacate() throws InterruptedException {
-    for (int pass = 0; pass < MOST_PASSES; pass++) {
+    for (int pass = 0; pass < MAX_PASSES; pass++) {
       requireDraining(pool.spec());
-      if (resettlement.vacate(node) && resettlement.heldBy(node.id()).isEmpty()) {
+      if (rebalancer.vacate(node) && rebalancer.heldBy(node.id()).isEmpty()) {
         return;
       }
       Thread.sleep(POLL_MILLIS);
     }
     List<String> owners =
-        resettlement.heldBy(node.id()).stream().map(Holding::owner).distinct().toList();
+        rebalancer.heldBy(node.id()).stream().map(BlobReference::owner).distinct().toList();
     String reason =
         mover.refusals().values().stream()
             .findAny()
@@ -77,13 +77,13 @@ final class Drain {
    * to commit. Those that start later know better, and no program starts on a draining node.
    */
   private void awaitWriters() throws InterruptedException {
-    int changes = requireDraining(pool.lineup().fresh()).changes().count();
+    int changes = requireDraining(pool.specStore().fresh()).changes().count();
     Set<String> writers = writers();
     while (!writers.isEmpty() && pool.membership().live().contains(node.id())) {
       progress.update("waiting for jobs and loads that began earlier: " + writers.size() + " left");
       Thread.sleep(POLL_MILLIS);
       writers.retainAll(writers());
-      int changesNow = requireDraining(pool.lineup().fresh()).changes().count();
+      int changesNow = requireDraining(pool.specStore().fresh()).changes().count();
       if (changesNow != changes) {
         // The drain may have been called off and begun again, and the node given work in between.
         writers = writers();

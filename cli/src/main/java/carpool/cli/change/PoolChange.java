@@ -10,14 +10,14 @@ import carpool.cli.setup.RackRules;
 import carpool.cli.text.Progress;
 import carpool.cli.text.Units;
 import carpool.link.TcpCalls;
-import carpool.node.Mover;
-import carpool.node.Resettlement;
-import carpool.node.StoreClient;
-import carpool.pool.NodeFolder;
-import carpool.pool.NodeSpec;
-import carpool.pool.Pool;
-import carpool.pool.PoolSpec;
-import carpool.pool.UserError;
+import carpool.metadata.Pool;
+import carpool.metadata.common.UserError;
+import carpool.metadata.spec.NodeFolder;
+import carpool.metadata.spec.NodeSpec;
+import carpool.metadata.spec.PoolSpec;
+import carpool.node.repair.Mover;
+import carpool.node.repair.Rebalancer;
+import carpool.node.store.StoreClient;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -27,7 +27,7 @@ import java.util.Optional;
 public final class PoolChange implements AutoCloseable {
   private static final Duration JOIN_PATIENCE = Duration.ofMinutes(30);
   private static final long POLL_MILLIS = 500;
-  private static final int MOST_PASSES = 3;
+  private static final int MAX_PASSES = 3;
 
   private final LocalPool local;
   private final Pool pool;
@@ -50,9 +50,9 @@ public final class PoolChange implements AutoCloseable {
   /** Returns when the node is up, and has its share of the tables if it is to be given one. */
   public Moved add(NewNode wanted, boolean share) throws IOException, InterruptedException {
     NodeSpec node = enrol(wanted, Optional.empty());
-    var resettlement = new Resettlement(pool, mover);
-    for (int pass = 1; share && !resettlement.welcome(node); pass++) {
-      if (pass == MOST_PASSES) {
+    var rebalancer = new Rebalancer(pool, mover);
+    for (int pass = 1; share && !rebalancer.welcome(node); pass++) {
+      if (pass == MAX_PASSES) {
         throw new UserError(
             "%s is in the pool, but lacks its share of the tables (%s). Run this again to finish."
                 .formatted(
@@ -77,8 +77,8 @@ public final class PoolChange implements AutoCloseable {
 
   public Moved cancelDrain(String name) throws InterruptedException {
     NodeSpec node = pool.spec().node(name);
-    pool.lineup().keep(node.id());
-    boolean isInPlace = new Resettlement(pool, mover).joinMirroredTables(node);
+    pool.specStore().keep(node.id());
+    boolean isInPlace = new Rebalancer(pool, mover).joinMirroredTables(node);
     spreadZooKeeper();
     String rest = " Some mirrored chunks could not move back to it; run this again to finish.";
     return moved(name + " takes work again." + (isInPlace ? "" : rest));
@@ -139,7 +139,7 @@ public final class PoolChange implements AutoCloseable {
    * If the node has given the pool its second host or rack, every older file needs a copy there.
    */
   private void awaitCopiesOn(int node) throws InterruptedException {
-    PoolSpec spec = pool.lineup().fresh();
+    PoolSpec spec = pool.specStore().fresh();
     String domain = spec.failureDomain(node);
     boolean isAlone =
         spec.nodes().stream()
@@ -157,7 +157,7 @@ public final class PoolChange implements AutoCloseable {
       local.requireOriginal();
     }
     NodeSpec node =
-        pool.lineup()
+        pool.specStore()
             .add(
                 wanted.name(),
                 spec -> withUnusedFolder(spec, wanted.toSpec(spec, model, local.dir())),

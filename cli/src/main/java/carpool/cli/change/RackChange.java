@@ -6,17 +6,17 @@ import carpool.cli.text.Progress;
 import carpool.cli.text.Units;
 import carpool.coding.Family;
 import carpool.link.TcpCalls;
-import carpool.node.ExposedFiles;
-import carpool.node.Mover;
-import carpool.node.Resettlement;
-import carpool.node.StoreClient;
-import carpool.pool.ApplicationSpec;
-import carpool.pool.FailureDomains;
-import carpool.pool.JobRecord;
-import carpool.pool.Pool;
-import carpool.pool.PoolSpec;
-import carpool.pool.Segment;
-import carpool.pool.UserError;
+import carpool.metadata.Pool;
+import carpool.metadata.catalog.Segment;
+import carpool.metadata.common.UserError;
+import carpool.metadata.jobs.ApplicationSpec;
+import carpool.metadata.jobs.JobRecord;
+import carpool.metadata.spec.FailureDomains;
+import carpool.metadata.spec.PoolSpec;
+import carpool.node.repair.ExposedFiles;
+import carpool.node.repair.Mover;
+import carpool.node.repair.Rebalancer;
+import carpool.node.store.StoreClient;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
@@ -36,7 +36,7 @@ public record RackChange(Pool pool, Progress progress) {
    * @throws UserError if the file does not match the pool's nodes, or if jobs are running
    */
   public void assign(PoolRequest described) {
-    PoolSpec spec = pool.lineup().fresh();
+    PoolSpec spec = pool.specStore().fresh();
     if (described.racksFor(spec).equals(spec.racksByNode())) {
       return;
     }
@@ -51,7 +51,7 @@ public record RackChange(Pool pool, Progress progress) {
           "the drivers restart when the racks change, and jobs are running (%s). Run this again when they have ended."
               .formatted(String.join(", ", running)));
     }
-    pool.lineup().assignRacks(described::racksFor, podsWithMirroredTables(spec));
+    pool.specStore().assignRacks(described::racksFor, podsWithMirroredTables(spec));
   }
 
   private Set<Integer> podsWithMirroredTables(PoolSpec spec) {
@@ -77,13 +77,13 @@ public record RackChange(Pool pool, Progress progress) {
   /** Mirrored tables follow the nodes' new partners. */
   public void moveMirroredTables() throws InterruptedException {
     try (TcpCalls calls = pool.newCalls(null)) {
-      for (int pod : podsWithMirroredTables(pool.lineup().fresh())) {
+      for (int pod : podsWithMirroredTables(pool.specStore().fresh())) {
         try (var mover =
             new Mover(
                 pool,
                 new StoreClient(calls),
                 tally -> progress.update("moved " + Units.bytes(tally.bytes())))) {
-          for (int pass = 1; !new Resettlement(pool, mover).followPairs(pod); pass++) {
+          for (int pass = 1; !new Rebalancer(pool, mover).followPairs(pod); pass++) {
             if (pass == MAX_PASSES) {
               throw new UserError(
                   "some mirrored chunks could not move to their new pairs. Start the nodes that are down, or make room, and run `carpool racks` again.");

@@ -5,18 +5,18 @@ import carpool.cli.text.Progress;
 import carpool.dashboard.DriverView;
 import carpool.dashboard.Drivers;
 import carpool.link.TcpCalls;
-import carpool.node.StoreClient;
-import carpool.node.StoreStats;
+import carpool.metadata.Pool;
+import carpool.metadata.client.ServerCheck;
+import carpool.metadata.common.Subscription;
+import carpool.metadata.common.UserError;
+import carpool.metadata.jobs.ApplicationSpec;
+import carpool.metadata.jobs.JobRecord;
+import carpool.metadata.membership.DriverAddress;
+import carpool.metadata.spec.NodeSpec;
+import carpool.metadata.spec.PoolSpec;
 import carpool.node.checkup.CheckupClient;
-import carpool.pool.ApplicationSpec;
-import carpool.pool.DriverAddress;
-import carpool.pool.JobRecord;
-import carpool.pool.NodeSpec;
-import carpool.pool.Pool;
-import carpool.pool.PoolSpec;
-import carpool.pool.ServerCheck;
-import carpool.pool.Subscription;
-import carpool.pool.UserError;
+import carpool.node.store.StoreClient;
+import carpool.node.store.StoreStats;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -116,7 +116,7 @@ public final class RollingRestart implements AutoCloseable {
 
   /** Why the pool cannot do without the node just now. */
   private Optional<String> whyNeeded(NodeSpec node) {
-    PoolSpec spec = pool.lineup().fresh();
+    PoolSpec spec = pool.specStore().fresh();
     List<Integer> servers = spec.keepers();
     // A pool of two nodes always pauses without either.
     if (servers.contains(node.id()) && servers.size() > 2) {

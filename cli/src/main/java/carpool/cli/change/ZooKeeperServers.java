@@ -2,11 +2,11 @@ package carpool.cli.change;
 
 import carpool.cli.host.Deadline;
 import carpool.cli.text.Progress;
-import carpool.pool.NodeSpec;
-import carpool.pool.Pool;
-import carpool.pool.PoolSpec;
-import carpool.pool.ServerCheck;
-import carpool.pool.UserError;
+import carpool.metadata.Pool;
+import carpool.metadata.client.ServerCheck;
+import carpool.metadata.common.UserError;
+import carpool.metadata.spec.NodeSpec;
+import carpool.metadata.spec.PoolSpec;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
@@ -43,12 +43,12 @@ final class ZooKeeperServers {
    * would put two servers in one failure domain needlessly.
    */
   void moveFrom(NodeSpec node, Optional<Integer> replacement) throws InterruptedException {
-    PoolSpec spec = pool.lineup().fresh();
+    PoolSpec spec = pool.specStore().fresh();
     // A lone server's successor would have nobody to copy from.
     if (spec.keepers().equals(List.of(node.id())) && !addServer(spec)) {
       throw unfinished.apply(NO_SUCCESSOR);
     }
-    spec = pool.lineup().fresh();
+    spec = pool.specStore().fresh();
     if (spec.keepers().contains(node.id()) && hasTooMany(spec)) {
       remove(spec, node);
     } else if (spec.keepers().contains(node.id())) {
@@ -64,13 +64,13 @@ final class ZooKeeperServers {
    * several, as far as the nodes that are up allow.
    */
   void spread() throws InterruptedException {
-    PoolSpec spec = pool.lineup().fresh();
+    PoolSpec spec = pool.specStore().fresh();
     while (spec.keepers().size() < spec.wantedKeepers() && canGrow(spec) && addServer(spec)) {
-      spec = pool.lineup().fresh();
+      spec = pool.specStore().fresh();
     }
     while (hasTooMany(spec)) {
       remove(spec, leastNeeded(spec));
-      spec = pool.lineup().fresh();
+      spec = pool.specStore().fresh();
     }
     for (int keeper : spec.keepers()) {
       moveIfCrowded(keeper);
@@ -103,7 +103,7 @@ final class ZooKeeperServers {
 
   private void remove(PoolSpec spec, NodeSpec node) throws InterruptedException {
     awaitServers(spec, node.id());
-    awaitServers(pool.lineup().removeKeeper(spec, node.id()), NOBODY);
+    awaitServers(pool.specStore().removeKeeper(spec, node.id()), NOBODY);
     progress.print(node.name() + " no longer runs a ZooKeeper server.");
   }
 
@@ -112,14 +112,14 @@ final class ZooKeeperServers {
     awaitServers(spec, NOBODY);
     Optional<NodeSpec> node = successor(spec, NOBODY, Optional.empty());
     if (node.isPresent()) {
-      awaitServers(pool.lineup().addKeeper(spec, node.get().id()), NOBODY);
+      awaitServers(pool.specStore().addKeeper(spec, node.get().id()), NOBODY);
       progress.print(node.get().name() + " keeps ZooKeeper too.");
     }
     return node.isPresent();
   }
 
   private void moveIfCrowded(int keeper) throws InterruptedException {
-    PoolSpec spec = pool.lineup().fresh();
+    PoolSpec spec = pool.specStore().fresh();
     NodeSpec node = spec.node(keeper);
     Optional<NodeSpec> better =
         successor(spec, keeper, Optional.empty())
@@ -153,7 +153,7 @@ final class ZooKeeperServers {
   }
 
   private void move(PoolSpec spec, NodeSpec from, NodeSpec to) throws InterruptedException {
-    awaitServers(pool.lineup().moveKeeper(spec, from.id(), to.id()), from.id());
+    awaitServers(pool.specStore().moveKeeper(spec, from.id(), to.id()), from.id());
     progress.print(to.name() + " keeps ZooKeeper in the place of " + from.name() + ".");
   }
 

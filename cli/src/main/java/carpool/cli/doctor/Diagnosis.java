@@ -14,7 +14,7 @@ import java.util.Locale;
  */
 @JsonNaming(SnakeCaseStrategy.class)
 public record Diagnosis(List<String> tested, Long linkBytesPerSecond, List<Finding> findings) {
-  private static final int MOST_NAMES = 8;
+  private static final int MAX_NAMES = 8;
   private static final String COLUMNS = "%-8s %-10s %s%n";
 
   @JsonProperty
@@ -45,9 +45,9 @@ public record Diagnosis(List<String> tested, Long linkBytesPerSecond, List<Findi
   }
 
   private static String some(List<String> names) {
-    int more = names.size() - MOST_NAMES;
+    int more = names.size() - MAX_NAMES;
     return more > 0
-        ? String.join(", ", names.subList(0, MOST_NAMES)) + " and " + more + " more"
+        ? String.join(", ", names.subList(0, MAX_NAMES)) + " and " + more + " more"
         : String.join(", ", names);
   }
 }

@@ -1,11 +1,12 @@
 package carpool.cli.doctor;
 
+import carpool.cli.report.Answers;
 import carpool.cli.text.Units;
-import carpool.node.StoreStats;
+import carpool.metadata.spec.NodeSpec;
 import carpool.node.checkup.DiskSpeed;
 import carpool.node.checkup.DiskStatus;
 import carpool.node.checkup.Machine;
-import carpool.pool.NodeSpec;
+import carpool.node.store.StoreStats;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -15,9 +16,9 @@ import java.util.stream.Collectors;
 
 /** Judges the nodes' disks. */
 record DiskFindings(Consumer<Finding> findings) {
-  private static final double LEAST_FREE_SHARE = 0.1;
-  private static final long LEAST_WRITE_BYTES_PER_SECOND = 30_000_000;
-  private static final double MOST_SYNC_MILLIS = 100;
+  private static final double MIN_FREE_SHARE = 0.1;
+  private static final long MIN_WRITE_BYTES_PER_SECOND = 30_000_000;
+  private static final double MAX_SYNC_MILLIS = 100;
 
   /** Names each data folder that is not in order. */
   void judgeFolders(Answers<NodeSpec, List<DiskStatus>> folders) {
@@ -69,7 +70,7 @@ record DiskFindings(Consumer<Finding> findings) {
     Map<NodeSpec, StoreStats> stats = stores.results();
     List<NodeSpec> full =
         stats.keySet().stream()
-            .filter(node -> stats.get(node).freeBytes() < LEAST_FREE_SHARE * node.diskBytes())
+            .filter(node -> stats.get(node).freeBytes() < MIN_FREE_SHARE * node.diskBytes())
             .toList();
     if (!full.isEmpty()) {
       findings.accept(
@@ -115,8 +116,8 @@ record DiskFindings(Consumer<Finding> findings) {
     List<NodeSpec> slow =
         speeds.where(
             speed ->
-                speed.writeBytesPerSecond() < LEAST_WRITE_BYTES_PER_SECOND
-                    || speed.syncMillis() > MOST_SYNC_MILLIS);
+                speed.writeBytesPerSecond() < MIN_WRITE_BYTES_PER_SECOND
+                    || speed.syncMillis() > MAX_SYNC_MILLIS);
     findings.accept(
         Finding.ok("disks", found)
             .unless(

@@ -1,16 +1,17 @@
 package carpool.cli.doctor;
 
+import carpool.cli.report.Answers;
 import carpool.cli.text.Progress;
 import carpool.link.Calls;
-import carpool.node.ExposedFiles;
-import carpool.node.StoreClient;
+import carpool.metadata.Pool;
+import carpool.metadata.client.ServerCheck;
+import carpool.metadata.spec.FailureDomains;
+import carpool.metadata.spec.NodeSpec;
+import carpool.metadata.spec.PoolSpec;
 import carpool.node.checkup.CheckupClient;
 import carpool.node.checkup.Machine;
-import carpool.pool.FailureDomains;
-import carpool.pool.NodeSpec;
-import carpool.pool.Pool;
-import carpool.pool.PoolSpec;
-import carpool.pool.ServerCheck;
+import carpool.node.repair.ExposedFiles;
+import carpool.node.store.StoreClient;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

@@ -1,6 +1,6 @@
 package carpool.cli.doctor;
 
-import carpool.pool.NodeSpec;
+import carpool.metadata.spec.NodeSpec;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.Collection;
 import java.util.List;

@@ -1,8 +1,9 @@
 package carpool.cli.doctor;
 
+import carpool.cli.report.Answers;
 import carpool.cli.text.Units;
+import carpool.metadata.spec.NodeSpec;
 import carpool.node.checkup.Machine;
-import carpool.pool.NodeSpec;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -14,9 +15,9 @@ import java.util.stream.Collectors;
 
 /** Judges what the nodes say of their machines. */
 record MachineFindings(Answers<NodeSpec, Machine> machines, Consumer<Finding> findings) {
-  private static final long LEAST_SOCKET_BUFFER_BYTES = 4 << 20;
-  private static final long LEAST_OPEN_FILES = 16_384;
-  private static final long MOST_CLOCK_ERROR_MILLIS = 5_000;
+  private static final long MIN_SOCKET_BUFFER_BYTES = 4 << 20;
+  private static final long MIN_OPEN_FILES = 16_384;
+  private static final long MAX_CLOCK_ERROR_MILLIS = 5_000;
 
   /** The nodes answered between the two times, by this machine's clock. */
   void judge(String ownBuild, long askedAtMillis, long answeredAtMillis) {
@@ -111,7 +112,7 @@ record MachineFindings(Answers<NodeSpec, Machine> machines, Consumer<Finding> fi
 
   private Finding socketBuffers() {
     String found = "a socket may hold " + machines.range(Machine::socketBufferBytes, Units::bytes);
-    List<NodeSpec> small = machines.where(m -> m.socketBufferBytes() < LEAST_SOCKET_BUFFER_BYTES);
+    List<NodeSpec> small = machines.where(m -> m.socketBufferBytes() < MIN_SOCKET_BUFFER_BYTES);
     return Finding.ok("buffers", found)
         .unless(
             small,
@@ -121,7 +122,7 @@ record MachineFindings(Answers<NodeSpec, Machine> machines, Consumer<Finding> fi
 
   private Finding openFiles() {
     String found = "a process may open " + machines.range(Machine::mostOpenFiles, Units::count);
-    List<NodeSpec> few = machines.where(machine -> machine.mostOpenFiles() < LEAST_OPEN_FILES);
+    List<NodeSpec> few = machines.where(machine -> machine.mostOpenFiles() < MIN_OPEN_FILES);
     return Finding.ok("files", found)
         .unless(
             few,
@@ -132,12 +133,12 @@ record MachineFindings(Answers<NodeSpec, Machine> machines, Consumer<Finding> fi
     List<NodeSpec> off =
         machines.where(
             machine ->
-                machine.clockMillis() < fromMillis - MOST_CLOCK_ERROR_MILLIS
-                    || machine.clockMillis() > toMillis + MOST_CLOCK_ERROR_MILLIS);
+                machine.clockMillis() < fromMillis - MAX_CLOCK_ERROR_MILLIS
+                    || machine.clockMillis() > toMillis + MAX_CLOCK_ERROR_MILLIS);
     return Finding.ok("clocks", "they agree with this machine's")
         .unless(
             off,
-            "some are over " + MOST_CLOCK_ERROR_MILLIS / 1000 + " s from this machine's",
+            "some are over " + MAX_CLOCK_ERROR_MILLIS / 1000 + " s from this machine's",
             "No result depends on that, but reported times and logs will mislead. Run NTP.");
   }
 }

@@ -1,9 +1,10 @@
 package carpool.cli.doctor;
 
+import carpool.cli.report.Answers;
 import carpool.cli.text.Units;
+import carpool.metadata.spec.NodeSpec;
 import carpool.node.checkup.FramePath;
 import carpool.node.checkup.Machine;
-import carpool.pool.NodeSpec;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

@@ -1,10 +1,10 @@
 package carpool.cli.doctor;
 
 import carpool.cli.report.RackLoss;
-import carpool.node.ExposedFiles;
-import carpool.pool.FailureDomains;
-import carpool.pool.NodeSpec;
-import carpool.pool.PoolSpec;
+import carpool.metadata.spec.FailureDomains;
+import carpool.metadata.spec.NodeSpec;
+import carpool.metadata.spec.PoolSpec;
+import carpool.node.repair.ExposedFiles;
 import java.util.List;
 import java.util.function.Consumer;
 

@@ -1,15 +1,15 @@
 package carpool.cli.doctor;
 
 import carpool.cli.report.KeeperLoss;
-import carpool.pool.PoolSpec;
-import carpool.pool.ServerCheck;
+import carpool.metadata.client.ServerCheck;
+import carpool.metadata.spec.PoolSpec;
 import java.util.List;
 import java.util.function.Consumer;
 
 /** Judges the pool's ZooKeeper, embedded or external. */
 record ZooKeeperFindings(PoolSpec spec, Consumer<Finding> findings) {
   private static final String CHECK = "zookeeper";
-  private static final double MOST_WRITE_MILLIS = 200;
+  private static final double MAX_WRITE_MILLIS = 200;
 
   void judge(List<ServerCheck> servers) {
     List<ServerCheck> serving = servers.stream().filter(ServerCheck::serves).toList();
@@ -26,7 +26,7 @@ record ZooKeeperFindings(PoolSpec spec, Consumer<Finding> findings) {
     String found =
         "%d of %d servers confirm a write, within %.0f ms"
             .formatted(serving.size(), servers.size(), Math.ceil(writeMillis));
-    if (writeMillis > MOST_WRITE_MILLIS) {
+    if (writeMillis > MAX_WRITE_MILLIS) {
       warn(found, "Every stage waits for it. Give ZooKeeper disks that sync quickly.");
     } else if (servers.size() < 3) {
       warn(found, "The pool stops if one is lost. It takes three servers to do without one.");

@@ -1,6 +1,6 @@
 package carpool.cli.host;
 
-import carpool.pool.UserError;
+import carpool.metadata.common.UserError;
 import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;

@@ -2,17 +2,17 @@ package carpool.cli.host;
 
 import carpool.dashboard.Sites;
 import carpool.link.PoolSecret;
-import carpool.node.Jvm;
-import carpool.node.MulticastCheck;
-import carpool.pool.CatalogIdentity;
-import carpool.pool.Crew;
-import carpool.pool.DurableFiles;
-import carpool.pool.Keeper;
-import carpool.pool.NodeFolder;
-import carpool.pool.NodeSpec;
-import carpool.pool.PoolSpec;
-import carpool.pool.UserError;
-import carpool.pool.security.PrivateFolders;
+import carpool.metadata.client.CatalogIdentity;
+import carpool.metadata.common.DurableFiles;
+import carpool.metadata.common.UserError;
+import carpool.metadata.security.PrivateFolders;
+import carpool.metadata.spec.NodeFolder;
+import carpool.metadata.spec.NodeSpec;
+import carpool.metadata.spec.PoolSpec;
+import carpool.metadata.spec.SharedExecutor;
+import carpool.metadata.zookeeper.EmbeddedZooKeeper;
+import carpool.node.client.MulticastCheck;
+import carpool.node.process.Jvm;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -61,8 +61,8 @@ public final class LocalPool {
     return new ShapedLink(dir, daemons);
   }
 
-  public Door door() {
-    return new Door(dir, link());
+  public DashboardProxyProcess door() {
+    return new DashboardProxyProcess(dir, link());
   }
 
   /** Where a browser on this host finds the dashboard. Those that listen come first. */
@@ -86,11 +86,11 @@ public final class LocalPool {
         dir, name, () -> Optional.ofNullable(daemons.byLastArgument().get(lastArgument)));
   }
 
-  public List<Crew> crews() {
-    return Crew.all(dir);
+  public List<SharedExecutor> crews() {
+    return SharedExecutor.all(dir);
   }
 
-  public ProcessGroup group(Crew crew) {
+  public ProcessGroup group(SharedExecutor crew) {
     return groupOfDaemon(crew.name(), crew.name());
   }
 
@@ -137,7 +137,7 @@ public final class LocalPool {
    */
   public PoolSpec create(PoolSpec wanted) throws IOException {
     nodesHere(wanted).stream().flatMap(NodeFolder::allOf).forEach(it -> it.requireUnused(wanted));
-    Stream.of(PoolSpec.file(dir), Crew.file(dir), PoolSpec.secretDir(dir))
+    Stream.of(PoolSpec.file(dir), SharedExecutor.file(dir), PoolSpec.secretDir(dir))
         .filter(Files::notExists)
         .forEach(created::add);
     boolean onLoopback = wanted.node(0).isOnLoopback();
@@ -227,7 +227,7 @@ public final class LocalPool {
     PoolSpec spec = spec();
     for (NodeSpec keeper : spec.keepers().stream().map(spec::node).filter(this::isHere).toList()) {
       try {
-        Keeper.allowColdStart(spec, keeper.id());
+        EmbeddedZooKeeper.allowColdStart(spec, keeper.id());
       } catch (UncheckedIOException e) {
         warn.accept(
             "--force-quorum leaves out %s, whose folder cannot be written (%s)."
@@ -301,7 +301,7 @@ public final class LocalPool {
   }
 
   /** Starts a crew's daemon, unless it runs. Returns whether it did. */
-  public boolean start(Crew crew) throws IOException, InterruptedException {
+  public boolean start(SharedExecutor crew) throws IOException, InterruptedException {
     ProcessGroup group = group(crew);
     if (group.id().isPresent() && !group.isPaused()) {
       return false;

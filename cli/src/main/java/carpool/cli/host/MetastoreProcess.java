@@ -1,9 +1,9 @@
 package carpool.cli.host;
 
-import carpool.node.Jvm;
-import carpool.pool.DurableFiles;
-import carpool.pool.LocalMetastore;
-import carpool.pool.UserError;
+import carpool.metadata.common.DurableFiles;
+import carpool.metadata.common.UserError;
+import carpool.metadata.spec.LocalMetastore;
+import carpool.node.process.Jvm;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

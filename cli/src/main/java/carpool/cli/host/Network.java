@@ -1,7 +1,7 @@
 package carpool.cli.host;
 
-import carpool.pool.DriverAddress;
-import carpool.pool.NodeSpec;
+import carpool.metadata.membership.DriverAddress;
+import carpool.metadata.spec.NodeSpec;
 import java.io.IOException;
 import java.net.DatagramPacket;
 import java.net.DatagramSocket;

@@ -1,12 +1,12 @@
 package carpool.cli.host;
 
-import carpool.pool.Crew;
-import carpool.pool.DurableFiles;
-import carpool.pool.NodeFolder;
-import carpool.pool.NodeSpec;
-import carpool.pool.PoolSpec;
-import carpool.pool.SparkSite;
-import carpool.pool.UserError;
+import carpool.metadata.common.DurableFiles;
+import carpool.metadata.common.UserError;
+import carpool.metadata.spec.NodeFolder;
+import carpool.metadata.spec.NodeSpec;
+import carpool.metadata.spec.PoolSpec;
+import carpool.metadata.spec.SharedExecutor;
+import carpool.metadata.spec.SparkSite;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -60,7 +60,7 @@ final class PoolHome {
   void requireHere(PoolSpec spec, List<NodeSpec> nodes) throws IOException {
     Optional<Path> recorded = recorded();
     List<SparkSite> sites = new ArrayList<>(nodes);
-    sites.addAll(Crew.all(dir));
+    sites.addAll(SharedExecutor.all(dir));
     for (SparkSite site : sites) {
       Path folder = Path.of(site.dir());
       if (folder.startsWith(dir)) {
@@ -95,7 +95,7 @@ final class PoolHome {
   /** Earlier releases recorded no home, but a default folder is HOME/nodes/NAME or the like. */
   private Optional<Path> inferHome(PoolSpec spec, SparkSite site) {
     Path folder = Path.of(site.dir());
-    Path usual = Path.of(site instanceof Crew ? "crews" : "nodes", site.name());
+    Path usual = Path.of(site instanceof SharedExecutor ? "crews" : "nodes", site.name());
     return Optional.of(folder)
         .filter(it -> it.endsWith(usual))
         .map(it -> it.getParent().getParent())

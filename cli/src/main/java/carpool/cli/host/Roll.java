@@ -1,9 +1,9 @@
 package carpool.cli.host;
 
-import carpool.pool.DriverAddress;
-import carpool.pool.HealthReport;
-import carpool.pool.Pool;
-import carpool.pool.UserError;
+import carpool.metadata.Pool;
+import carpool.metadata.common.UserError;
+import carpool.metadata.membership.DriverAddress;
+import carpool.metadata.membership.HealthReport;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;

@@ -1,7 +1,7 @@
 package carpool.cli.host;
 
-import carpool.node.CrewDaemon;
 import carpool.node.Daemon;
+import carpool.node.SharedExecutorDaemon;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -13,7 +13,7 @@ import java.util.Set;
 /** Finds a pool's daemons among the host's processes, for when {@code run/} has lost them. */
 final class RunningDaemons {
   private static final Set<String> MAIN_CLASSES =
-      Set.of(Daemon.class.getName(), CrewDaemon.class.getName());
+      Set.of(Daemon.class.getName(), SharedExecutorDaemon.class.getName());
 
   private final Path poolDir;
   private final List<ProcessStat> all = new ArrayList<>();
@@ -36,7 +36,7 @@ final class RunningDaemons {
           if (count > 3 && MAIN_CLASSES.contains(arguments.get(count - 3))) {
             found.put(arguments.get(count - 1), process);
             all.add(process);
-          } else if (count > 3 && arguments.get(count - 3).equals(Doorman.class.getName())) {
+          } else if (count > 3 && arguments.get(count - 3).equals(DashboardProxy.class.getName())) {
             all.add(process);
           } else if (process.hasVariable(ShapedLink.ANCHOR_MARK)) {
             anchor = process;

@@ -1,6 +1,6 @@
 package carpool.cli.host;
 
-import carpool.pool.UserError;
+import carpool.metadata.common.UserError;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;

@@ -1,19 +1,19 @@
 package carpool.cli.host;
 
 import carpool.cli.text.Progress;
-import carpool.node.ExitStatus;
-import carpool.node.StoreClient;
-import carpool.node.StoreStats;
-import carpool.pool.Crew;
-import carpool.pool.DriverAddress;
-import carpool.pool.DurableFiles;
-import carpool.pool.NodeFolder;
-import carpool.pool.NodeSpec;
-import carpool.pool.Pool;
-import carpool.pool.PoolSpec;
-import carpool.pool.UnavailableException;
-import carpool.pool.UserError;
-import carpool.pool.WrongCatalogException;
+import carpool.metadata.Pool;
+import carpool.metadata.common.DurableFiles;
+import carpool.metadata.common.UnavailableException;
+import carpool.metadata.common.UserError;
+import carpool.metadata.common.WrongCatalogException;
+import carpool.metadata.membership.DriverAddress;
+import carpool.metadata.spec.NodeFolder;
+import carpool.metadata.spec.NodeSpec;
+import carpool.metadata.spec.PoolSpec;
+import carpool.metadata.spec.SharedExecutor;
+import carpool.node.process.ExitStatus;
+import carpool.node.store.StoreClient;
+import carpool.node.store.StoreStats;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.ProcessBuilder.Redirect;
@@ -59,7 +59,7 @@ public final class Startup {
   /** A driver and its executor take about as long to start as this many nodes. */
   private static final int NODES_LEFT_AT_CREWS_START = 4 * STARTS_AT_ONCE;
 
-  private static final int MOST_NAMES = 12;
+  private static final int MAX_NAMES = 12;
   private static final long POLL_MILLIS = 200;
   private static final long ANSWER_SECONDS = 5;
   private static final String QUORUM =
@@ -197,7 +197,7 @@ public final class Startup {
       }
     }
     if (!crewsAreStarted && waiting.size() <= NODES_LEFT_AT_CREWS_START) {
-      for (Crew crew : local.crews()) {
+      for (SharedExecutor crew : local.crews()) {
         if (local.start(crew)) {
           startedCrews.add(local.group(crew));
         }
@@ -350,9 +350,8 @@ public final class Startup {
 
   private static String names(List<NodeSpec> nodes) {
     String first =
-        nodes.stream().limit(MOST_NAMES).map(NodeSpec::name).collect(Collectors.joining(", "));
-    return first
-        + (nodes.size() > MOST_NAMES ? " and " + (nodes.size() - MOST_NAMES) + " more" : "");
+        nodes.stream().limit(MAX_NAMES).map(NodeSpec::name).collect(Collectors.joining(", "));
+    return first + (nodes.size() > MAX_NAMES ? " and " + (nodes.size() - MAX_NAMES) + " more" : "");
   }
 
   private static Path output(NodeSpec node) {

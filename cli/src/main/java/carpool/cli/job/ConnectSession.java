@@ -1,12 +1,12 @@
 package carpool.cli.job;
 
-import carpool.link.GrpcEntrance;
-import carpool.link.Tunnel;
-import carpool.pool.DriverAddress;
-import carpool.pool.JobRecord;
-import carpool.pool.Pool;
-import carpool.pool.UnavailableException;
-import carpool.pool.UserError;
+import carpool.link.tunnel.GrpcEntrance;
+import carpool.link.tunnel.Tunnel;
+import carpool.metadata.Pool;
+import carpool.metadata.common.UnavailableException;
+import carpool.metadata.common.UserError;
+import carpool.metadata.jobs.JobRecord;
+import carpool.metadata.membership.DriverAddress;
 import java.io.Closeable;
 import java.io.IOException;
 import java.net.InetSocketAddress;

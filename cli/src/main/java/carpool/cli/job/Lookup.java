@@ -1,9 +1,9 @@
 package carpool.cli.job;
 
-import carpool.pool.JobRecord;
-import carpool.pool.Journal;
-import carpool.pool.Night;
-import carpool.pool.UserError;
+import carpool.metadata.common.UserError;
+import carpool.metadata.jobs.JobRecord;
+import carpool.metadata.jobs.Night;
+import carpool.metadata.journal.Journal;
 import java.util.List;
 import java.util.stream.Stream;
 

@@ -4,14 +4,14 @@ import carpool.cli.host.Deadline;
 import carpool.cli.host.LocalPool;
 import carpool.cli.text.Progress;
 import carpool.cli.text.Units;
-import carpool.pool.DriverAddress;
-import carpool.pool.Job;
-import carpool.pool.JobRecord;
-import carpool.pool.JobRecord.State;
-import carpool.pool.Night;
-import carpool.pool.Pool;
-import carpool.pool.UnavailableException;
-import carpool.pool.UserError;
+import carpool.metadata.Pool;
+import carpool.metadata.common.UnavailableException;
+import carpool.metadata.common.UserError;
+import carpool.metadata.jobs.Job;
+import carpool.metadata.jobs.JobRecord;
+import carpool.metadata.jobs.JobRecord.State;
+import carpool.metadata.jobs.Night;
+import carpool.metadata.membership.DriverAddress;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -32,9 +32,9 @@ public final class NightWatch {
   private static final Duration PATIENCE = Duration.ofMinutes(3);
 
   /** Every look crosses the link that the jobs need, so a burst of changes gets a single one. */
-  private static final long LEAST_PAUSE_MILLIS = 100;
+  private static final long MIN_PAUSE_MILLIS = 100;
 
-  private static final long MOST_PAUSE_MILLIS = 2000;
+  private static final long MAX_PAUSE_MILLIS = 2000;
 
   private final LocalPool local;
   private final Pool pool;
@@ -72,8 +72,8 @@ public final class NightWatch {
     try (var watch = pool.journal().watch(changes::release)) {
       while (!unfinished.isEmpty() || failed + cancelled == 0 && !outputsAreConfirmed) {
         requireHope();
-        Thread.sleep(LEAST_PAUSE_MILLIS);
-        changes.tryAcquire(MOST_PAUSE_MILLIS, TimeUnit.MILLISECONDS);
+        Thread.sleep(MIN_PAUSE_MILLIS);
+        changes.tryAcquire(MAX_PAUSE_MILLIS, TimeUnit.MILLISECONDS);
         changes.drainPermits();
         try {
           look();

@@ -1,13 +1,13 @@
 package carpool.cli.job;
 
 import carpool.link.RefusedException;
-import carpool.node.StoreClient;
-import carpool.pool.ApplicationSpec;
-import carpool.pool.Job;
-import carpool.pool.JobRecord;
-import carpool.pool.Pool;
-import carpool.pool.StoredFile;
-import carpool.pool.UnavailableException;
+import carpool.metadata.Pool;
+import carpool.metadata.common.UnavailableException;
+import carpool.metadata.jobs.ApplicationSpec;
+import carpool.metadata.jobs.Job;
+import carpool.metadata.jobs.JobRecord;
+import carpool.metadata.spec.StoredFile;
+import carpool.node.store.StoreClient;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

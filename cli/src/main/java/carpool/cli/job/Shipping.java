@@ -3,13 +3,13 @@ package carpool.cli.job;
 import carpool.cli.night.JobOrder;
 import carpool.cli.night.NightOrder;
 import carpool.link.Digest;
-import carpool.node.Uploader;
-import carpool.pool.Job;
-import carpool.pool.Night;
-import carpool.pool.Pool;
-import carpool.pool.StoredFile;
-import carpool.pool.UserError;
-import carpool.pool.jobs.RestartOptions;
+import carpool.metadata.Pool;
+import carpool.metadata.common.UserError;
+import carpool.metadata.jobs.Job;
+import carpool.metadata.jobs.Night;
+import carpool.metadata.jobs.RestartOptions;
+import carpool.metadata.spec.StoredFile;
+import carpool.node.client.Uploader;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.FileVisitOption;
@@ -25,7 +25,7 @@ import java.util.stream.Stream;
 
 /** Stores the files that a night's jobs bring along, and then submits the night. */
 public final class Shipping implements Closeable {
-  private static final long MOST_FILE_BYTES = 512L << 20;
+  private static final long MAX_FILE_BYTES = 512L << 20;
 
   private final Pool pool;
   private final Map<Digest, StoredFile> uploaded = new HashMap<>();
@@ -134,7 +134,7 @@ public final class Shipping implements Closeable {
   }
 
   private StoredFile store(String name, Path file) throws IOException {
-    if (Files.size(file) > MOST_FILE_BYTES) {
+    if (Files.size(file) > MAX_FILE_BYTES) {
       String advice =
           name.endsWith(".jar")
               ? "Put it in a folder on every node, and start the nodes with CARPOOL_CLASSPATH='FOLDER/*'."

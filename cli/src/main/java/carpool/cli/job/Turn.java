@@ -1,8 +1,8 @@
 package carpool.cli.job;
 
 import carpool.cli.text.Progress;
-import carpool.pool.Journal;
-import carpool.pool.Night;
+import carpool.metadata.jobs.Night;
+import carpool.metadata.journal.Journal;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.stream.Collectors;

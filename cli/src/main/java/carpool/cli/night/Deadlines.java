@@ -1,6 +1,6 @@
 package carpool.cli.night;
 
-import carpool.pool.UserError;
+import carpool.metadata.common.UserError;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDateTime;

@@ -1,6 +1,6 @@
 package carpool.cli.night;
 
-import carpool.pool.UserError;
+import carpool.metadata.common.UserError;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;

@@ -2,13 +2,11 @@ package carpool.cli.night;
 
 import static java.util.Objects.requireNonNullElse;
 
-import carpool.cli.job.JobFiles;
-import carpool.cli.job.Programs;
-import carpool.pool.Job;
-import carpool.pool.Names;
-import carpool.pool.Night;
-import carpool.pool.StreamSpec;
-import carpool.pool.UserError;
+import carpool.metadata.common.Names;
+import carpool.metadata.common.UserError;
+import carpool.metadata.jobs.Job;
+import carpool.metadata.jobs.Night;
+import carpool.metadata.jobs.StreamSpec;
 import com.fasterxml.jackson.annotation.JsonPropertyDescription;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;

@@ -1,7 +1,7 @@
 package carpool.cli.night;
 
-import carpool.pool.Job;
-import carpool.pool.jobs.SparkSettings;
+import carpool.metadata.jobs.Job;
+import carpool.metadata.jobs.SparkSettings;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -19,7 +19,7 @@ public record JobOrder(Job job, List<Path> files) {
   /**
    * Gives each Spark setting to those of the jobs that it takes effect in.
    *
-   * @throws carpool.pool.UserError if it would take effect in none
+   * @throws carpool.metadata.common.UserError if it would take effect in none
    */
   public static List<JobOrder> withSettings(List<JobOrder> jobs, Map<String, String> settings) {
     for (String key : settings.keySet()) {

@@ -1,9 +1,7 @@
 package carpool.cli.night;
 
-import carpool.cli.job.JobFiles;
-import carpool.cli.job.Programs;
-import carpool.pool.Job;
-import carpool.pool.UserError;
+import carpool.metadata.common.UserError;
+import carpool.metadata.jobs.Job;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;

@@ -1,9 +1,8 @@
 package carpool.cli.night;
 
-import carpool.cli.job.Programs;
-import carpool.pool.Job;
-import carpool.pool.UserError;
-import carpool.pool.jobs.MetastoreSettings;
+import carpool.metadata.common.UserError;
+import carpool.metadata.jobs.Job;
+import carpool.metadata.jobs.MetastoreSettings;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.Map;

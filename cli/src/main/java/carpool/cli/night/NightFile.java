@@ -2,14 +2,12 @@ package carpool.cli.night;
 
 import static java.util.Objects.requireNonNullElse;
 
-import carpool.cli.job.JobFiles;
-import carpool.cli.job.Programs;
 import carpool.cli.setup.TomlFile;
 import carpool.link.Digest;
-import carpool.pool.Json;
-import carpool.pool.UserError;
-import carpool.pool.jobs.RestartOptions;
-import carpool.pool.jobs.SparkSettings;
+import carpool.metadata.common.Json;
+import carpool.metadata.common.UserError;
+import carpool.metadata.jobs.RestartOptions;
+import carpool.metadata.jobs.SparkSettings;
 import com.fasterxml.jackson.annotation.JsonPropertyDescription;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;

@@ -1,14 +1,14 @@
 package carpool.cli.night;
 
-import carpool.pool.UserError;
-import carpool.pool.jobs.RestartOptions;
+import carpool.metadata.common.UserError;
+import carpool.metadata.jobs.RestartOptions;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 
 /**
- * A night as the user described it. See {@link carpool.pool.Night} for the fields.
+ * A night as the user described it. See {@link carpool.metadata.jobs.Night} for the fields.
  *
  * @param jobs each after those that it needs
  */

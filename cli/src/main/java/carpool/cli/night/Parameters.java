@@ -1,8 +1,8 @@
 package carpool.cli.night;
 
-import carpool.pool.ApplicationSpec;
-import carpool.pool.Job;
-import carpool.pool.UserError;
+import carpool.metadata.common.UserError;
+import carpool.metadata.jobs.ApplicationSpec;
+import carpool.metadata.jobs.Job;
 import java.time.LocalDate;
 import java.time.format.DateTimeParseException;
 import java.util.List;

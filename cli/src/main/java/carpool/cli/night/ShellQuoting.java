@@ -1,7 +1,7 @@
 package carpool.cli.night;
 
 import carpool.cli.night.Parameters.Value;
-import carpool.pool.UserError;
+import carpool.metadata.common.UserError;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 

@@ -3,8 +3,8 @@ package carpool.cli.output;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
 import carpool.cli.host.Folders;
-import carpool.node.OutputList;
-import carpool.pool.DurableFiles;
+import carpool.metadata.common.DurableFiles;
+import carpool.node.client.OutputList;
 import com.sun.jna.Function;
 import com.sun.jna.Platform;
 import java.io.IOException;

@@ -4,8 +4,8 @@ import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
 import carpool.cli.host.Folders;
-import carpool.pool.DurableFiles;
-import carpool.pool.UserError;
+import carpool.metadata.common.DurableFiles;
+import carpool.metadata.common.UserError;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;

@@ -3,8 +3,8 @@ package carpool.cli.output;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
 import carpool.cli.host.Folders;
-import carpool.node.OutputList;
-import carpool.pool.UserError;
+import carpool.metadata.common.UserError;
+import carpool.node.client.OutputList;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -3,11 +3,11 @@ package carpool.cli.plan;
 import static java.util.Comparator.comparingDouble;
 
 import carpool.cli.text.Units;
+import carpool.metadata.common.Json;
 import carpool.planner.Excess;
 import carpool.planner.Plan;
 import carpool.planner.Resource;
 import carpool.planner.Setting;
-import carpool.pool.Json;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.node.ArrayNode;

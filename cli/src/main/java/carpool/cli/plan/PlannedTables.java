@@ -2,9 +2,9 @@ package carpool.cli.plan;
 
 import carpool.coding.Family;
 import carpool.link.MalformedException;
+import carpool.metadata.common.Json;
+import carpool.metadata.common.UserError;
 import carpool.planner.Plan;
-import carpool.pool.Json;
-import carpool.pool.UserError;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

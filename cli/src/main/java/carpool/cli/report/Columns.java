@@ -1,7 +1,7 @@
 package carpool.cli.report;
 
-import carpool.pool.Json;
-import carpool.pool.Table;
+import carpool.metadata.catalog.Table;
+import carpool.metadata.common.Json;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.nio.charset.StandardCharsets;
 import java.util.List;

@@ -1,14 +1,13 @@
 package carpool.cli.report;
 
-import carpool.cli.doctor.Answers;
 import carpool.cli.text.TextTable;
 import carpool.cli.text.Units;
 import carpool.link.PoolSecret;
 import carpool.link.TcpCalls;
+import carpool.metadata.spec.NodeSpec;
+import carpool.metadata.spec.PoolSpec;
 import carpool.node.checkup.CheckupClient;
 import carpool.node.checkup.DiskStatus;
-import carpool.pool.NodeSpec;
-import carpool.pool.PoolSpec;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;

@@ -1,10 +1,10 @@
 package carpool.cli.report;
 
 import carpool.cli.text.Units;
-import carpool.pool.Forecast;
-import carpool.pool.Job;
-import carpool.pool.Json;
-import carpool.pool.PastRun;
+import carpool.metadata.common.Json;
+import carpool.metadata.jobs.Job;
+import carpool.metadata.journal.Forecast;
+import carpool.metadata.journal.PastRun;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.List;
 import java.util.Map;

@@ -1,7 +1,7 @@
 package carpool.cli.report;
 
-import carpool.pool.FailureDomains;
-import carpool.pool.PoolSpec;
+import carpool.metadata.spec.FailureDomains;
+import carpool.metadata.spec.PoolSpec;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Collectors;

@@ -2,12 +2,12 @@ package carpool.cli.report;
 
 import carpool.cli.text.TextTable;
 import carpool.cli.text.Units;
-import carpool.pool.Figures;
-import carpool.pool.JobRecord;
-import carpool.pool.Json;
-import carpool.pool.StageReport;
-import carpool.pool.StoredFile;
-import carpool.pool.jobs.WriteLog;
+import carpool.metadata.common.Json;
+import carpool.metadata.jobs.JobRecord;
+import carpool.metadata.jobs.WriteLog;
+import carpool.metadata.metrics.CostMetrics;
+import carpool.metadata.metrics.StageReport;
+import carpool.metadata.spec.StoredFile;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.List;
@@ -45,7 +45,7 @@ public record NightReport(List<JobRecord> jobs) {
               (counter, total) ->
                   remarks.append("%s counted %s: %d%n".formatted(name, counter, total)));
     }
-    Figures total = total();
+    CostMetrics total = total();
     addRow(table, "all", "", "", total, "");
     return table
         + "\n%s maps run and %s reused; %d nodes both mapped and reduced; %s sent to copy outputs.\n"
@@ -58,7 +58,7 @@ public record NightReport(List<JobRecord> jobs) {
         + remarks;
   }
 
-  private static String countedOnce(Figures total) {
+  private static String countedOnce(CostMetrics total) {
     if (total.unicastCopies().shuffleBytes() == 0) {
       return "";
     }
@@ -67,8 +67,8 @@ public record NightReport(List<JobRecord> jobs) {
             Units.bytes(total.countedShuffleBytes()), Units.bytes(total.countedComputedBytes()));
   }
 
-  public Figures total() {
-    return jobs.stream().map(JobRecord::figures).reduce(Figures.NONE, Figures::plus);
+  public CostMetrics total() {
+    return jobs.stream().map(JobRecord::figures).reduce(CostMetrics.NONE, CostMetrics::plus);
   }
 
   private static void addRow(TextTable table, StageReport stage) {
@@ -83,7 +83,7 @@ public record NightReport(List<JobRecord> jobs) {
   }
 
   private static void addRow(
-      TextTable table, String name, String state, String time, Figures figures, String remark) {
+      TextTable table, String name, String state, String time, CostMetrics figures, String remark) {
     table.row(
         name,
         state,
@@ -128,7 +128,7 @@ public record NightReport(List<JobRecord> jobs) {
     }
   }
 
-  private static ObjectNode put(ObjectNode json, Figures figures) {
+  private static ObjectNode put(ObjectNode json, CostMetrics figures) {
     ObjectNode mapSeconds = json.putObject("map_seconds");
     figures.mapMillis().forEach((nodeClass, millis) -> mapSeconds.put(nodeClass, millis / 1000.0));
     return json.put("shuffle_bytes", figures.shuffleBytes())

@@ -1,11 +1,11 @@
 package carpool.cli.report;
 
-import carpool.pool.JobRecord;
-import carpool.pool.StageReport;
-import carpool.pool.StageSize;
-import carpool.pool.StoredFile;
-import carpool.pool.Table;
-import carpool.pool.UserError;
+import carpool.metadata.catalog.Table;
+import carpool.metadata.common.UserError;
+import carpool.metadata.jobs.JobRecord;
+import carpool.metadata.metrics.StageReport;
+import carpool.metadata.metrics.StageSize;
+import carpool.metadata.spec.StoredFile;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;

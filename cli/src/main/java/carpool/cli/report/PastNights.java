@@ -2,12 +2,12 @@ package carpool.cli.report;
 
 import carpool.cli.text.TextTable;
 import carpool.cli.text.Units;
-import carpool.pool.Figures;
-import carpool.pool.History;
-import carpool.pool.JobRecord;
-import carpool.pool.JobRecord.State;
-import carpool.pool.Json;
-import carpool.pool.Night;
+import carpool.metadata.common.Json;
+import carpool.metadata.jobs.JobRecord;
+import carpool.metadata.jobs.JobRecord.State;
+import carpool.metadata.jobs.Night;
+import carpool.metadata.journal.History;
+import carpool.metadata.metrics.CostMetrics;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.time.Instant;
@@ -58,7 +58,7 @@ public record PastNights(List<Entry> nights) {
       return jobs.size() == night.jobs().size();
     }
 
-    private Figures total() {
+    private CostMetrics total() {
       return new NightReport(jobs).total();
     }
   }
@@ -85,7 +85,7 @@ public record PastNights(List<Entry> nights) {
             ">GAIN");
     for (Entry entry : nights) {
       Night night = entry.night();
-      Figures total = entry.total();
+      CostMetrics total = entry.total();
       table.row(
           night.id().substring(0, Math.min(SHORT_ID_CHARS, night.id().length())),
           night.name().isEmpty() ? firstJobs(night) : night.name(),

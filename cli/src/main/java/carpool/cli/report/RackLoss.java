@@ -1,6 +1,6 @@
 package carpool.cli.report;
 
-import carpool.pool.PoolSpec;
+import carpool.metadata.spec.PoolSpec;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;

@@ -1,6 +1,6 @@
 package carpool.cli.report;
 
-import carpool.pool.Pool;
+import carpool.metadata.Pool;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies.SnakeCaseStrategy;
 import com.fasterxml.jackson.databind.annotation.JsonNaming;
 import java.util.Comparator;

@@ -1,7 +1,7 @@
 package carpool.cli.setup;
 
 import carpool.coding.LargeTables;
-import carpool.pool.UserError;
+import carpool.metadata.common.UserError;
 
 /** The value of {@code load --chunk-size}. */
 public record ChunkSize(long bytes) {
@@ -9,10 +9,10 @@ public record ChunkSize(long bytes) {
   private static final int CHUNKS_IN_A_LOADER = 36;
 
   public ChunkSize {
-    if (bytes < LargeTables.LEAST_CHUNK_BYTES || bytes > LargeTables.MOST_CHUNK_BYTES) {
+    if (bytes < LargeTables.MIN_CHUNK_BYTES || bytes > LargeTables.MAX_CHUNK_BYTES) {
       throw new UserError(
           "use a size from %dm to %dm."
-              .formatted(LargeTables.LEAST_CHUNK_BYTES >> 20, LargeTables.MOST_CHUNK_BYTES >> 20));
+              .formatted(LargeTables.MIN_CHUNK_BYTES >> 20, LargeTables.MAX_CHUNK_BYTES >> 20));
     }
   }
 

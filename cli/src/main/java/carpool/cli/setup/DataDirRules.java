@@ -1,7 +1,7 @@
 package carpool.cli.setup;
 
-import carpool.pool.NodeSpec;
-import carpool.pool.UserError;
+import carpool.metadata.common.UserError;
+import carpool.metadata.spec.NodeSpec;
 import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import java.util.List;

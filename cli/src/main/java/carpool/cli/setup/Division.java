@@ -2,8 +2,8 @@ package carpool.cli.setup;
 
 import carpool.coding.Member;
 import carpool.coding.Pods;
+import carpool.metadata.common.UserError;
 import carpool.planner.Planner;
-import carpool.pool.UserError;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
@@ -37,7 +37,7 @@ record Division(Integer pods, boolean keepHostsTogether) {
       return named(nodes);
     }
     int count = pods == null ? planned.orElse(Pods.usualCount(nodes.size())) : pods;
-    int most = nodes.size() / Pods.LEAST_NODES;
+    int most = nodes.size() / Pods.MIN_NODES;
     if (count < 1 || count > most) {
       throw new UserError(
           "%d nodes make from 1 to %d pods (a pod keeps everything twice), not %d."
@@ -63,7 +63,7 @@ record Division(Integer pods, boolean keepHostsTogether) {
     int[] podOf = nodes.stream().mapToInt(NodeRequest::pod).toArray();
     long count = Arrays.stream(podOf).distinct().count();
     for (int pod = 0; pod < count; pod++) {
-      if (IntStream.of(podOf).filter(Integer.valueOf(pod)::equals).count() < Pods.LEAST_NODES) {
+      if (IntStream.of(podOf).filter(Integer.valueOf(pod)::equals).count() < Pods.MIN_NODES) {
         throw new UserError(
             "number the pods from 0 and give each at least 2 nodes: pod " + pod + " has fewer.");
       }

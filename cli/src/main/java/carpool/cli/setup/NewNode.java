@@ -2,9 +2,9 @@ package carpool.cli.setup;
 
 import static java.util.Objects.requireNonNullElse;
 
-import carpool.pool.NodeSpec;
-import carpool.pool.PoolSpec;
-import carpool.pool.UserError;
+import carpool.metadata.common.UserError;
+import carpool.metadata.spec.NodeSpec;
+import carpool.metadata.spec.PoolSpec;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.Comparator;

@@ -4,12 +4,12 @@ import static java.util.Objects.requireNonNullElse;
 
 import carpool.cli.host.LinkRate;
 import carpool.cli.plan.Advice;
+import carpool.metadata.common.UserError;
 import carpool.planner.Hardware;
 import carpool.planner.Machine;
 import carpool.planner.Network;
 import carpool.planner.Speeds;
 import carpool.planner.Workload;
-import carpool.pool.UserError;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonPropertyDescription;
 import java.nio.file.Path;
@@ -35,7 +35,7 @@ record NightRequest(
     double coreSpeed,
     int loaders) {
   private static final Pattern DURATION = Pattern.compile("(\\d{1,6}(?:\\.\\d+)?) ?([smh])");
-  private static final double MOST_TABLE_BYTES = 1e17;
+  private static final double MAX_TABLE_BYTES = 1e17;
   private static final int MIN_MTU = 576;
 
   /** A pool file's {@code [night]}. */
@@ -91,7 +91,7 @@ record NightRequest(
       Workload workload =
           sizes == null ? inline.toWorkload() : Sizes.read(poolFile.resolveSibling(sizes));
       if (workload.tableBytes().values().stream()
-          .anyMatch(bytes -> bytes * factor > MOST_TABLE_BYTES)) {
+          .anyMatch(bytes -> bytes * factor > MAX_TABLE_BYTES)) {
         throw new UserError("that makes a table of over 100 PB: check its size and the scale.");
       }
       return new NightRequest(

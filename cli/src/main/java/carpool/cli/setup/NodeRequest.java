@@ -2,9 +2,9 @@ package carpool.cli.setup;
 
 import static java.util.Objects.requireNonNullElse;
 
+import carpool.metadata.common.UserError;
+import carpool.metadata.spec.NodeSpec;
 import carpool.planner.Machine;
-import carpool.pool.NodeSpec;
-import carpool.pool.UserError;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Function;
@@ -77,7 +77,9 @@ record NodeRequest(
     return new NodeRequest(name, nodeClass, size, host, address, port, dir, pod, rack, dirs);
   }
 
-  /** What {@link carpool.pool.PoolSpec#failureDomain} will say of each of a pool's nodes. */
+  /**
+   * What {@link carpool.metadata.spec.PoolSpec#failureDomain} will say of each of a pool's nodes.
+   */
   static Function<NodeRequest, String> failureDomains(List<NodeRequest> nodes) {
     boolean hasSeveralRacks = nodes.stream().map(NodeRequest::rack).distinct().count() > 1;
     return hasSeveralRacks ? NodeRequest::rack : NodeRequest::hostName;

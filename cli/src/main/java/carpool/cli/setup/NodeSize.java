@@ -1,6 +1,6 @@
 package carpool.cli.setup;
 
-import carpool.pool.UserError;
+import carpool.metadata.common.UserError;
 import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -11,12 +11,12 @@ public record NodeSize(int cores, long memoryBytes, long diskBytes) {
   static final long GIB = 1L << 30;
 
   /** Spark refuses a heap much smaller than this leaves it. */
-  static final long LEAST_MEMORY_BYTES = 700 * MIB;
+  static final long MIN_MEMORY_BYTES = 700 * MIB;
 
   private static final Pattern BYTES = Pattern.compile("(\\d{1,7}(?:\\.\\d+)?) ?([kmgt])i?b?");
 
   public NodeSize {
-    if (cores < 1 || memoryBytes < LEAST_MEMORY_BYTES) {
+    if (cores < 1 || memoryBytes < MIN_MEMORY_BYTES) {
       throw new UserError("a node needs at least 1 core and 700m of memory.");
     }
   }
@@ -27,7 +27,7 @@ public record NodeSize(int cores, long memoryBytes, long diskBytes) {
 
   NodeSize withMemoryScaled(double factor) {
     long scaledBytes = (long) (memoryBytes * factor) / MIB * MIB;
-    return new NodeSize(cores, Math.max(LEAST_MEMORY_BYTES, scaledBytes), diskBytes);
+    return new NodeSize(cores, Math.max(MIN_MEMORY_BYTES, scaledBytes), diskBytes);
   }
 
   /**

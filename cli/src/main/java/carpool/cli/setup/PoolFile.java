@@ -3,8 +3,8 @@ package carpool.cli.setup;
 import static java.util.Objects.requireNonNullElse;
 
 import carpool.cli.host.LinkRate;
+import carpool.metadata.common.UserError;
 import carpool.planner.Speeds;
-import carpool.pool.UserError;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonPropertyDescription;
 import java.nio.file.Path;
@@ -88,8 +88,8 @@ public final class PoolFile {
       List<NodeRequest> requests = new ArrayList<>();
       classes.forEach(
           (name, nodeClass) -> {
-            if (nodeClass.count() > PoolRequest.MOST_NODES) {
-              throw new UserError("a pool has at most " + PoolRequest.MOST_NODES + " nodes.");
+            if (nodeClass.count() > PoolRequest.MAX_NODES) {
+              throw new UserError("a pool has at most " + PoolRequest.MAX_NODES + " nodes.");
             }
             for (int number = 1; number <= nodeClass.count(); number++) {
               requests.add(

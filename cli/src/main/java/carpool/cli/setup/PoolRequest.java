@@ -1,10 +1,10 @@
 package carpool.cli.setup;
 
 import carpool.cli.plan.Advice;
+import carpool.metadata.common.UserError;
+import carpool.metadata.spec.NodeSpec;
+import carpool.metadata.spec.PoolSpec;
 import carpool.planner.Plan;
-import carpool.pool.NodeSpec;
-import carpool.pool.PoolSpec;
-import carpool.pool.UserError;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -25,7 +25,7 @@ import java.util.stream.IntStream;
 public final class PoolRequest {
   private static final int NODES_PER_SUBNET = 250;
   private static final int SUBNETS = 4;
-  static final int MOST_NODES = NODES_PER_SUBNET * SUBNETS;
+  static final int MAX_NODES = NODES_PER_SUBNET * SUBNETS;
 
   private final List<NodeRequest> nodes;
   private final String externalZooKeeper;
@@ -44,10 +44,10 @@ public final class PoolRequest {
       boolean multicast,
       Division division,
       NightRequest night) {
-    if (nodes.size() < 2 || nodes.size() > MOST_NODES) {
+    if (nodes.size() < 2 || nodes.size() > MAX_NODES) {
       throw new UserError(
           "a pool has from 2 nodes (everything is kept twice) to %d, not %d."
-              .formatted(MOST_NODES, nodes.size()));
+              .formatted(MAX_NODES, nodes.size()));
     }
     if (nodes.stream().map(node -> node.address() == null).distinct().count() > 1) {
       throw new UserError(
@@ -201,8 +201,8 @@ public final class PoolRequest {
 
   /** For a node that joins the local pool of {@code peer}. */
   static String loopbackAddress(NodeSpec peer, int id) {
-    if (id >= MOST_NODES) {
-      throw new UserError("a pool on one host can have had at most " + MOST_NODES + " nodes.");
+    if (id >= MAX_NODES) {
+      throw new UserError("a pool on one host can have had at most " + MAX_NODES + " nodes.");
     }
     byte[] address = peer.socketAddress().getAddress().getAddress();
     return loopbackAddress(address[1] & 0xFF, (address[2] & 0xFF) / SUBNETS * SUBNETS, id);

@@ -1,9 +1,9 @@
 package carpool.cli.setup;
 
 import carpool.coding.Pair;
-import carpool.pool.NodeSpec;
-import carpool.pool.PoolSpec;
-import carpool.pool.UserError;
+import carpool.metadata.common.UserError;
+import carpool.metadata.spec.NodeSpec;
+import carpool.metadata.spec.PoolSpec;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

@@ -2,10 +2,10 @@ package carpool.cli.setup;
 
 import static java.util.Objects.requireNonNullElse;
 
+import carpool.metadata.common.UserError;
 import carpool.planner.BlockSizes;
 import carpool.planner.Spills;
 import carpool.planner.Workload;
-import carpool.pool.UserError;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonPropertyDescription;
 import java.nio.file.Path;
@@ -21,7 +21,7 @@ public record Sizes(Map<String, String> tables, Map<String, Job> jobs) {
   private static final double MAPPED_BYTES_PER_CPU_SECOND = 10e6;
 
   private static final double REDUCED_BYTES_PER_CPU_SECOND = 7e6;
-  private static final int MOST_JOBS = 1_000;
+  private static final int MAX_JOBS = 1_000;
 
   public Sizes {
     tables = requireNonNullElse(tables, Map.of());
@@ -44,8 +44,8 @@ public record Sizes(Map<String, String> tables, Map<String, Job> jobs) {
     tables.forEach(
         (name, size) -> tableBytes.put(name.toLowerCase(Locale.ROOT), NodeSize.parseBytes(size)));
     long count = jobs.values().stream().mapToLong(Job::count).sum();
-    if (count < 1 || count > MOST_JOBS) {
-      throw new UserError("describe from 1 to " + MOST_JOBS + " jobs, not " + count + ".");
+    if (count < 1 || count > MAX_JOBS) {
+      throw new UserError("describe from 1 to " + MAX_JOBS + " jobs, not " + count + ".");
     }
     List<Workload.Job> all = new ArrayList<>();
     jobs.forEach(

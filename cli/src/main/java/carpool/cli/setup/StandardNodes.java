@@ -1,6 +1,6 @@
 package carpool.cli.setup;
 
-import carpool.pool.UserError;
+import carpool.metadata.common.UserError;
 import com.sun.management.OperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;

@@ -1,6 +1,6 @@
 package carpool.cli.setup;
 
-import carpool.pool.UserError;
+import carpool.metadata.common.UserError;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;

@@ -1,12 +1,12 @@
 package carpool.cli.setup;
 
 import carpool.coding.Family;
+import carpool.metadata.common.UserError;
 import carpool.planner.Hardware;
 import carpool.planner.Plan;
 import carpool.planner.Planner;
 import carpool.planner.Setting;
 import carpool.planner.Workload;
-import carpool.pool.UserError;
 import java.nio.file.FileSystems;
 import java.nio.file.Path;
 import java.nio.file.PathMatcher;

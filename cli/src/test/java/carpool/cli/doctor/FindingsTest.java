@@ -2,9 +2,10 @@ package carpool.cli.doctor;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import carpool.cli.report.Answers;
+import carpool.metadata.spec.NodeSpec;
 import carpool.node.checkup.FramePath;
 import carpool.node.checkup.Machine;
-import carpool.pool.NodeSpec;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;

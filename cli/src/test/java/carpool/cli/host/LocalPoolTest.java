@@ -4,11 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import carpool.cli.text.Progress;
+import carpool.metadata.common.UserError;
+import carpool.metadata.spec.NodeFolder;
+import carpool.metadata.spec.NodeSpec;
+import carpool.metadata.spec.PoolSpec;
 import carpool.node.Daemon;
-import carpool.pool.NodeFolder;
-import carpool.pool.NodeSpec;
-import carpool.pool.PoolSpec;
-import carpool.pool.UserError;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -211,7 +211,8 @@ class LocalPoolTest {
     Files.writeString(dir.resolve("pool/link"), "100mbit\n");
     String idle = "echo; sleep 600; :";
     Process anchor = startUnrecorded("env", ShapedLink.ANCHOR_MARK, "sh", "-c", idle);
-    Process doorman = startUnrecorded("sh", "-c", idle, Doorman.class.getName(), "pool", "0");
+    Process doorman =
+        startUnrecorded("sh", "-c", idle, DashboardProxy.class.getName(), "pool", "0");
     Process stranger = startUnrecorded("sh", "-c", idle);
     try {
       assertThat(pool("pool").link().isOpen()).isTrue();

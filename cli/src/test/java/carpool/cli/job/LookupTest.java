@@ -3,7 +3,7 @@ package carpool.cli.job;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import carpool.pool.Night;
+import carpool.metadata.jobs.Night;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;

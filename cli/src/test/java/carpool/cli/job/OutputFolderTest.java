@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import carpool.cli.host.Folders;
-import carpool.node.OutputList;
-import carpool.pool.UserError;
+import carpool.metadata.common.UserError;
+import carpool.node.client.OutputList;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -2,11 +2,11 @@ package carpool.cli.job;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import carpool.metadata.jobs.Job;
+import carpool.metadata.jobs.Night;
+import carpool.metadata.jobs.RestartOptions;
+import carpool.metadata.spec.StoredFile;
 import carpool.node.TwoNodes;
-import carpool.pool.Job;
-import carpool.pool.Night;
-import carpool.pool.StoredFile;
-import carpool.pool.jobs.RestartOptions;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;

@@ -3,9 +3,9 @@ package carpool.cli.night;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import carpool.pool.Job;
-import carpool.pool.StreamSpec;
-import carpool.pool.UserError;
+import carpool.metadata.common.UserError;
+import carpool.metadata.jobs.Job;
+import carpool.metadata.jobs.StreamSpec;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;

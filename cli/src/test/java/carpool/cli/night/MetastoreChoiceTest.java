@@ -3,8 +3,8 @@ package carpool.cli.night;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import carpool.pool.ApplicationSpec;
-import carpool.pool.Job;
+import carpool.metadata.jobs.ApplicationSpec;
+import carpool.metadata.jobs.Job;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -3,6 +3,7 @@ package carpool.cli.plan;
 import carpool.cli.host.LinkRate;
 import carpool.cli.setup.Sizes;
 import carpool.coding.Pods;
+import carpool.metadata.common.Json;
 import carpool.planner.Calibration;
 import carpool.planner.Forecast;
 import carpool.planner.Hardware;
@@ -11,7 +12,6 @@ import carpool.planner.Network;
 import carpool.planner.Plan;
 import carpool.planner.Setting;
 import carpool.planner.Workload;
-import carpool.pool.Json;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -99,8 +99,8 @@ record MeasuredRun(int line, JsonNode json, Workload workload) {
     Hardware hardware =
         new Hardware(nodes, new Network(link, true), json.path("host_cores").asInt(HOST_CORES), 1);
     int coding = json.get("coding").asInt(Setting.AUTO);
-    int copies = json.path("copies").asInt(coding == Setting.AUTO ? Setting.MOST_COPIES : coding);
-    Setting setting = new Setting(Math.max(Setting.LEAST_COPIES, copies), coding);
+    int copies = json.path("copies").asInt(coding == Setting.AUTO ? Setting.MAX_COPIES : coding);
+    Setting setting = new Setting(Math.max(Setting.MIN_COPIES, copies), coding);
     int[] podOf = hardware.divide(json.path("pods").asInt(Pods.usualCount(nodes.size())));
     return Forecast.of(hardware, workload, podOf, setting, calibration).night();
   }

@@ -20,10 +20,13 @@ import org.apache.commons.math3.optim.nonlinear.scalar.GoalType;
 import org.apache.commons.math3.optim.nonlinear.scalar.ObjectiveFunction;
 import org.apache.commons.math3.optim.nonlinear.scalar.noderiv.BOBYQAOptimizer;
 
-/** {@code tools/plan-check}: fits the planner to some measured runs, and holds it to the others. */
+/**
+ * {@code benchmarks/bin/plan-check}: fits the planner to some measured runs, and holds it to the
+ * others.
+ */
 public final class PlanCheck {
-  private static final double MOST_BYTES_ERROR = 0.10;
-  private static final double MOST_TIME_ERROR = 0.25;
+  private static final double MAX_BYTES_ERROR = 0.10;
+  private static final double MAX_TIME_ERROR = 0.25;
   private static final String RESOURCE =
       "planner/src/main/resources/carpool/planner/calibration.properties";
 
@@ -73,8 +76,8 @@ public final class PlanCheck {
 
   boolean isPredicted(MeasuredRun run) {
     Plan.Night night = run.predict(calibration);
-    return Math.abs(run.error("link_bytes", night.linkBytes())) <= MOST_BYTES_ERROR
-        && Math.abs(run.error("seconds", night.seconds())) <= MOST_TIME_ERROR;
+    return Math.abs(run.error("link_bytes", night.linkBytes())) <= MAX_BYTES_ERROR
+        && Math.abs(run.error("seconds", night.seconds())) <= MAX_TIME_ERROR;
   }
 
   private String use(MeasuredRun run) {
@@ -135,7 +138,7 @@ public final class PlanCheck {
     calibration = Calibration.of(values);
     var text =
         new StringBuilder(
-            "# Written by tools/plan-check, from these lines of benchmarks/results.jsonl.\n");
+            "# Written by benchmarks/bin/plan-check, from these lines of benchmarks/results.jsonl.\n");
     text.append(lines.stream().map(String::valueOf).collect(joining(",", "fitted_to=", "\n")));
     for (int i = 0; i < count; i++) {
       text.append(String.format(Locale.ROOT, "%s=%.4f\n", Calibration.KEYS.get(i), values[i]));

@@ -2,6 +2,7 @@ package carpool.cli.plan;
 
 import carpool.cli.setup.Sizes;
 import carpool.coding.Family;
+import carpool.metadata.common.Json;
 import carpool.planner.Calibration;
 import carpool.planner.Forecast;
 import carpool.planner.Hardware;
@@ -9,15 +10,14 @@ import carpool.planner.Machine;
 import carpool.planner.Network;
 import carpool.planner.Plan;
 import carpool.planner.Setting;
-import carpool.pool.Json;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
 
 /**
  * Prints what the planner expects one mirrored pod on an unlimited link to read and write, for
- * {@code tools/disk-check}. That tool cannot ask {@code carpool plan}, because its nodes have less
- * memory than a pool file allows.
+ * {@code benchmarks/bin/disk-check}. That tool cannot ask {@code carpool plan}, because its nodes
+ * have less memory than a pool file allows.
  */
 public final class PlannedDiskUse {
   private PlannedDiskUse() {}

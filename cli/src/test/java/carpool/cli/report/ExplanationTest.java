@@ -2,14 +2,14 @@ package carpool.cli.report;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import carpool.pool.Figures;
-import carpool.pool.Forecast;
-import carpool.pool.Job;
-import carpool.pool.JobRecord;
-import carpool.pool.Night;
-import carpool.pool.Output;
-import carpool.pool.PastRun;
-import carpool.pool.StageReport;
+import carpool.metadata.jobs.Job;
+import carpool.metadata.jobs.JobRecord;
+import carpool.metadata.jobs.Night;
+import carpool.metadata.jobs.Output;
+import carpool.metadata.journal.Forecast;
+import carpool.metadata.journal.PastRun;
+import carpool.metadata.metrics.CostMetrics;
+import carpool.metadata.metrics.StageReport;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -58,7 +58,7 @@ class ExplanationTest {
   }
 
   private static Map<String, PastRun> ranAs(Job job) {
-    var stage = new StageReport("id", "scans by parcel", 3, null, 1, Figures.NONE, 1, null);
+    var stage = new StageReport("id", "scans by parcel", 3, null, 1, CostMetrics.NONE, 1, null);
     JobRecord record =
         JobRecord.queued(job, "night")
             .withState(JobRecord.State.COMPLETE)

@@ -2,8 +2,8 @@ package carpool.cli.report;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import carpool.pool.Job;
-import carpool.pool.Night;
+import carpool.metadata.jobs.Job;
+import carpool.metadata.jobs.Night;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

@@ -3,8 +3,8 @@ package carpool.cli.setup;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import carpool.pool.NodeSpec;
-import carpool.pool.PoolSpec;
+import carpool.metadata.spec.NodeSpec;
+import carpool.metadata.spec.PoolSpec;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -5,10 +5,10 @@ import static carpool.cli.setup.NodeSize.MIB;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import carpool.pool.Crew;
-import carpool.pool.NodeSpec;
-import carpool.pool.PoolSpec;
-import carpool.pool.UserError;
+import carpool.metadata.common.UserError;
+import carpool.metadata.spec.NodeSpec;
+import carpool.metadata.spec.PoolSpec;
+import carpool.metadata.spec.SharedExecutor;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -34,20 +34,21 @@ class PoolRequestTest {
         .isBetween(12 * GIB, 14 * GIB);
     assertThat(standard("2,10,3", 4 * GIB).nodes())
         .allMatch(node -> node.memoryBytes() == 700 * MIB);
-    assertThat(new Crews(standard("2,10,3", 4 * GIB), 4 * GIB, 2).fit()).isFalse();
+    assertThat(new SharedExecutors(standard("2,10,3", 4 * GIB), 4 * GIB, 2).fit()).isFalse();
   }
 
   @Test
   void nodesShareExecutorsOnlyWhereTheHostIsTooSmall() {
-    assertThat(new Crews(standard("2,10,3", 24 * GIB), 24 * GIB, 2).areNeeded()).isFalse();
+    assertThat(new SharedExecutors(standard("2,10,3", 24 * GIB), 24 * GIB, 2).areNeeded())
+        .isFalse();
 
     PoolSpec large = standard("80,400,120", 125 * GIB);
-    Crews crews = new Crews(large, 125 * GIB, 32);
+    SharedExecutors crews = new SharedExecutors(large, 125 * GIB, 32);
 
     assertThat(crews.areNeeded()).isTrue();
     assertThat(crews.plan(Path.of("pool")))
         .hasSizeGreaterThan(1)
-        .flatExtracting(Crew::pods)
+        .flatExtracting(SharedExecutor::pods)
         .containsExactlyElementsOf(large.pods());
   }
 
@@ -55,7 +56,7 @@ class PoolRequestTest {
   void theSharedDriverOfOnePodHasAHeapOfAtMostTwoGigabytes() {
     PoolSpec spec = standard("2,10,3", 125 * GIB);
 
-    assertThat(new Crews(spec, 125 * GIB, 32).plan(Path.of("pool")))
+    assertThat(new SharedExecutors(spec, 125 * GIB, 32).plan(Path.of("pool")))
         .singleElement()
         .satisfies(crew -> assertThat(crew.driverHeapBytes()).isBetween(GIB, 2_000_000_000L));
   }

@@ -5,10 +5,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import carpool.cli.report.KeeperLoss;
 import carpool.cli.report.RackLoss;
-import carpool.pool.Json;
-import carpool.pool.NodeSpec;
-import carpool.pool.PoolSpec;
-import carpool.pool.UserError;
+import carpool.metadata.common.Json;
+import carpool.metadata.common.UserError;
+import carpool.metadata.spec.NodeSpec;
+import carpool.metadata.spec.PoolSpec;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

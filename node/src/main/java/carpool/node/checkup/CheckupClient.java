@@ -2,7 +2,7 @@ package carpool.node.checkup;
 
 import carpool.link.Calls;
 import carpool.link.Meter;
-import carpool.pool.Json;
+import carpool.metadata.common.Json;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;

@@ -1,6 +1,6 @@
 package carpool.node.checkup;
 
-import carpool.link.MulticastProbe;
+import carpool.link.udp.MulticastProbe;
 import java.io.IOException;
 import java.util.List;
 import java.util.stream.Stream;

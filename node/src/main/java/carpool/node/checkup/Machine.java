@@ -1,6 +1,6 @@
 package carpool.node.checkup;
 
-import carpool.node.Volume;
+import carpool.node.store.Volume;
 import com.sun.management.UnixOperatingSystemMXBean;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;

@@ -21,8 +21,8 @@ final class ByteCodec implements AutoCloseable {
   private static final int RAW = 8;
   private static final int ZSTD = 9;
 
-  private static final int LEAST_TAGGED_BYTES = 8;
-  private static final int LEAST_COMPRESSED_TEXT_BYTES = 96;
+  private static final int MIN_TAGGED_BYTES = 8;
+  private static final int MIN_COMPRESSED_TEXT_BYTES = 96;
 
   /** Each byte repeats the multiplier's lowest. */
   private static final long EVERY_BYTE = 0x0101010101010101L;
@@ -36,7 +36,7 @@ final class ByteCodec implements AutoCloseable {
   private ZstdDecompressCtx decompressor;
 
   void writeText(byte[] text, int length, Output out) {
-    if (length >= LEAST_COMPRESSED_TEXT_BYTES) {
+    if (length >= MIN_COMPRESSED_TEXT_BYTES) {
       if (textCompressor == null) {
         textCompressor = newCompressor();
       }
@@ -49,7 +49,7 @@ final class ByteCodec implements AutoCloseable {
 
   /** Every byte of the plane must lie in {@code least..greatest}, as unsigned. */
   void writePlane(byte[] plane, int length, int least, int greatest, Output out) {
-    if (length < LEAST_TAGGED_BYTES) {
+    if (length < MIN_TAGGED_BYTES) {
       writeRaw(plane, length, out);
       return;
     }
@@ -74,7 +74,7 @@ final class ByteCodec implements AutoCloseable {
   }
 
   void read(Input in, byte[] target, int length) {
-    int tag = length < LEAST_TAGGED_BYTES ? RAW : in.u8();
+    int tag = length < MIN_TAGGED_BYTES ? RAW : in.u8();
     if (tag == RAW) {
       System.arraycopy(in.bytes(), in.take(length), target, 0, length);
     } else if (tag == ZSTD) {
@@ -104,7 +104,7 @@ final class ByteCodec implements AutoCloseable {
   }
 
   private static void writeRaw(byte[] source, int length, Output out) {
-    if (length >= LEAST_TAGGED_BYTES) {
+    if (length >= MIN_TAGGED_BYTES) {
       out.u8(RAW);
     }
     out.raw(source, length);

@@ -7,13 +7,13 @@ package carpool.spark.columnar;
  */
 final class CommonDivisor {
   /** With fewer values, a divisor is chance and costs as much as it saves. */
-  private static final int LEAST_VALUES = 4;
+  private static final int MIN_VALUES = 4;
 
   private CommonDivisor() {}
 
   /** The greatest divisor of every {@code value - least}, or 1 if it is not worth having. */
   static long find(long[] values, int count, long least, long range) {
-    if (count < LEAST_VALUES || range < 0) {
+    if (count < MIN_VALUES || range < 0) {
       return 1;
     }
     long divisor = range;

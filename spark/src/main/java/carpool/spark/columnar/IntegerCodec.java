@@ -21,7 +21,7 @@ final class IntegerCodec {
   private static final int HAS_DIVISOR = 4;
 
   /** Fewer residuals than this are bit-packed whole: planes would not pay for their tags. */
-  private static final int LEAST_FOR_PLANES = 128;
+  private static final int MIN_FOR_PLANES = 128;
 
   /** The widest residual that one unaligned word always holds. */
   private static final int MAX_PACKED_BITS = 56;
@@ -116,7 +116,7 @@ final class IntegerCodec {
       anyStep |= step;
     }
     boolean stepsWin;
-    if (count < LEAST_FOR_PLANES) {
+    if (count < MIN_FOR_PLANES) {
       // Packed whole, every residual is as wide as the widest, and the first value is extra.
       stepsWin = Buffers.bits(anyStep) * count + 16 < Buffers.bits(greatest) * (count - 1);
     } else {
@@ -185,7 +185,7 @@ final class IntegerCodec {
   }
 
   private static boolean isPackedWhole(int count, int bits) {
-    return count < LEAST_FOR_PLANES && bits <= MAX_PACKED_BITS;
+    return count < MIN_FOR_PLANES && bits <= MAX_PACKED_BITS;
   }
 
   private static void pack(long[] values, int count, int bits, Output out) {

@@ -23,8 +23,8 @@ final class StringCodec {
   private static final int SAME_LENGTH = 64;
   private static final int PLANES = 128;
 
-  private static final int LEAST_FOR_DICTIONARY = 3;
-  private static final int LEAST_FOR_PLANES = 8;
+  private static final int MIN_FOR_DICTIONARY = 3;
+  private static final int MIN_FOR_PLANES = 8;
 
   /** Longer strings are likelier to be prose, whose repeats planes would hide from zstd. */
   private static final int MAX_PLANES = 40;
@@ -42,7 +42,7 @@ final class StringCodec {
 
   /** Writes at least one string. */
   void write(byte[] bytes, long[] spans, int count, Output out) {
-    if (count >= LEAST_FOR_DICTIONARY && dictionary.build(bytes, spans, count)) {
+    if (count >= MIN_FOR_DICTIONARY && dictionary.build(bytes, spans, count)) {
       out.u8(DICTIONARY);
       out.varint(dictionary.size());
       writeDistinct(bytes, dictionary.entries(), dictionary.size(), out);
@@ -88,7 +88,7 @@ final class StringCodec {
       out.u8(TEXT);
       integers.write(lengths, count, out);
       writeText(bytes, spans, count, total, out);
-    } else if (count < LEAST_FOR_PLANES || first > MAX_PLANES) {
+    } else if (count < MIN_FOR_PLANES || first > MAX_PLANES) {
       out.u8(SAME_LENGTH + first);
       writeText(bytes, spans, count, total, out);
     } else {

@@ -27,7 +27,7 @@ final class EncodingTrials {
   private static final int SAMPLE_VALUES = 2048;
 
   /** Fewer values are written plain: trials would cost more than they could save. */
-  private static final int LEAST_VALUES = 16;
+  private static final int MIN_VALUES = 16;
 
   /** A dictionary page's header, and its mention in the footer. */
   private static final int DICTIONARY_OVERHEAD_BYTES = 24;
@@ -42,7 +42,7 @@ final class EncodingTrials {
 
   Choice choose(Values values) {
     Choice best = Choice.of(Encoding.PLAIN);
-    if (values.count() < LEAST_VALUES || values.typeName() == PrimitiveTypeName.BOOLEAN) {
+    if (values.count() < MIN_VALUES || values.typeName() == PrimitiveTypeName.BOOLEAN) {
       return best;
     }
     List<Choice> rivals = new ArrayList<>();

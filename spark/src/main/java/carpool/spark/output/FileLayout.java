@@ -1,6 +1,6 @@
 package carpool.spark.output;
 
-import carpool.node.OutputList;
+import carpool.node.client.OutputList;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.OutputStream;

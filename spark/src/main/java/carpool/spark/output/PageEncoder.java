@@ -18,7 +18,7 @@ final class PageEncoder {
   private static final int MINIBLOCK = DELTA_BLOCK / MINIBLOCKS;
 
   /** Shorter runs stay bit-packed: zstd shrinks them, and their headers would only be noise. */
-  private static final int LEAST_RUN = 64;
+  private static final int MIN_RUN = 64;
 
   private final PageBuffer page;
   private final long[] deltas = new long[DELTA_BLOCK];
@@ -100,7 +100,7 @@ final class PageEncoder {
       while (end < count && values[end] == values[start]) {
         end++;
       }
-      if (end - start >= LEAST_RUN) {
+      if (end - start >= MIN_RUN) {
         packedGroups(values, unwritten, start, bits);
         page.varint((long) (end - start) << 1);
         page.fixed(values[start], (bits + 7) / Byte.SIZE);

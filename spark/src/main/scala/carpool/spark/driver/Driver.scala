@@ -9,10 +9,18 @@ import scala.concurrent.{Await, ExecutionContext, Future}
 import scala.concurrent.duration.Duration
 
 import carpool.link.Calls
-import carpool.node.{ExitStatus, MulticastCheck, StoreClient}
-import carpool.pool._
-import carpool.spark.Failures
-import carpool.spark.scheduler.HealthMonitor
+import carpool.metadata.Pool
+import carpool.metadata.client.FencedException
+import carpool.metadata.common.UnavailableException
+import carpool.metadata.journal.Attempt
+import carpool.metadata.membership.DriverAddress
+import carpool.metadata.spec.{NodeSpec, SparkSite}
+import carpool.node.client.MulticastCheck
+import carpool.node.process.ExitStatus
+import carpool.node.store.StoreClient
+import carpool.spark.common.Failures
+import carpool.spark.host.ProgramPlaces
+import carpool.spark.night.{CrashSuspectQueue, Leader, NightRunner}
 import org.apache.spark.carpool.BlockFolders
 import org.apache.spark.internal.Logging
 import org.apache.spark.scheduler.carpool.PinnedCluster
@@ -30,13 +38,13 @@ final class Driver(
   private val threads = ExecutionContext.fromExecutor(Executors.newCachedThreadPool())
   private val blockFolders = new BlockFolders(session.sparkContext)
 
-  private[driver] val turns = new Turns
+  private[spark] val turns = new CrashSuspectQueue
   val store = new StoreClient(calls)
 
   /** The node that it runs on, unless it is a crew's. */
   val home: Option[NodeSpec] = Some(site).collect { case node: NodeSpec => node }
 
-  private[driver] val programPlaces = new ProgramPlaces(pool, home, giveUpSeat)
+  private[spark] val programPlaces = new ProgramPlaces(pool, home, giveUpSeat)
 
   val multicast: MulticastCheck = home
     .map(MulticastCheck.inPodOf(_, () => pool.spec, pool.secret))
@@ -52,13 +60,13 @@ final class Driver(
       new DriverAddress(attempt.epoch, home.fold(DriverAddress.CREW)(_.id), url, ready)
     )
     attempts.foreach { case (_, attempt) => publish(attempt, ready = false) }
-    val clusters = attempts.map { case (pod, attempt) => new Cluster(this, pod, attempt) }
+    val clusters = attempts.map { case (pod, attempt) => new PodContext(this, pod, attempt) }
     clusters.foreach(new HealthMonitor(_).start())
     val runners = clusters.map(new NightRunner(_))
-    new Lookout(this, clusters.zip(runners)).serve(url)
+    new DriverStatusServer(this, clusters.zip(runners)).serve(url)
     clusters
       .lazyZip(runners)
-      .map((cluster, runner) => background(PodStartup.await(cluster, runner)))
+      .map((podContext, runner) => background(PodStartup.await(podContext, runner)))
       .foreach(Await.result(_, Duration.Inf))
     runners.head.warmUp()
     runners.foreach(_.serve())
@@ -72,7 +80,7 @@ final class Driver(
   def background[T](body: => T): Future[T] = Future {
     try body
     catch {
-      case e @ (_: FencedException | _: UnavailableException) => Cluster.abandon(e)
+      case e @ (_: FencedException | _: UnavailableException) => PodContext.abandon(e)
       case e: StackOverflowError => throw new IllegalStateException("the query is too deep", e)
     }
   }(threads)
@@ -91,20 +99,20 @@ final class Driver(
 
   private def endForItsDisk(reason: String): Unit = {
     giveUpSeat(reason)
-    Cluster.abandon(new IOException(reason))
+    PodContext.abandon(new IOException(reason))
   }
 
   /** From any thread. Runs `body` on a thread of its own, again and again. */
   def every(millis: Long)(body: => Unit): Unit = {
     val guarded: Runnable = () =>
       try body
-      catch { case e: Throwable => Cluster.abandon(e) }
+      catch { case e: Throwable => PodContext.abandon(e) }
     Executors
       .newSingleThreadScheduledExecutor()
       .scheduleWithFixedDelay(guarded, 0, millis, TimeUnit.MILLISECONDS)
   }
 }
 
-private object Driver {
+private[spark] object Driver {
   private val ScratchCheckMillis = 500L
 }

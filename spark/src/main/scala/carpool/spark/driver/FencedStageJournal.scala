@@ -4,10 +4,11 @@ import scala.jdk.CollectionConverters._
 import scala.jdk.OptionConverters._
 
 import carpool.link.{Digest, WireReader, WireWriter}
-import carpool.pool.Attempt
+import carpool.metadata.journal.Attempt
+import carpool.spark.stage.StageJournal
 
 /** Keeps stages' checksums in ZooKeeper, under the fence of one driver's attempt. */
-private final class FencedStageJournal(attempt: Attempt, podId: Int) extends StageJournal {
+private[spark] final class FencedStageJournal(attempt: Attempt, podId: Int) extends StageJournal {
   private val keyPrefix = s"$podId-"
 
   override def checksums(stage: Digest): Option[Seq[Digest]] =

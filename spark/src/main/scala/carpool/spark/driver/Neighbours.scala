@@ -3,10 +3,10 @@ package carpool.spark.driver
 import scala.jdk.CollectionConverters._
 import scala.util.hashing.MurmurHash3
 
-import carpool.pool.{NodeSpec, PoolSpec}
+import carpool.metadata.spec.{NodeSpec, PoolSpec}
 
 /** A pod in too few failure domains to keep an output twice after losing one asks others to. */
-private object Neighbours {
+private[spark] object Neighbours {
   private val EnoughDomains = 3
   private val Most = 6
 

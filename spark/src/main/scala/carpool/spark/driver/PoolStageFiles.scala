@@ -6,19 +6,23 @@ import java.util.concurrent.{CompletableFuture, CompletionException}
 import scala.jdk.CollectionConverters._
 
 import carpool.link.{Digest, RefusedException}
-import carpool.node.StoreClient
-import carpool.pool.{Holding, Holdings, StoredFile, Table}
+import carpool.metadata.{BlobReference, BlobReferences}
+import carpool.metadata.catalog.Table
+import carpool.metadata.spec.StoredFile
+import carpool.node.store.StoreClient
 import carpool.shuffle.coordinator.Part
 import carpool.shuffle.health.StageFailure
-import carpool.shuffle.health.StageFailure.Blame
+import carpool.shuffle.health.StageFailure.FailureKind
 import carpool.shuffle.protocol.PartitionHandle
+import carpool.spark.stage.StageFiles
 import carpool.spark.task.LocalNode
 
 /** Finds files in the pool's catalog, and copies them through the nodes' daemons. */
-private final class PoolStageFiles(holdings: Holdings, store: StoreClient) extends StageFiles {
+private[spark] final class PoolStageFiles(holdings: BlobReferences, store: StoreClient)
+    extends StageFiles {
   override def tables(): Seq[Table] = holdings.tables.asScala.toSeq
 
-  override def all(): Seq[Holding] = holdings.all.asScala.toSeq
+  override def all(): Seq[BlobReference] = holdings.all.asScala.toSeq
 
   override def openLocal(node: Int, partition: PartitionHandle): InputStream =
     LocalNode.of(node).exchange.open(partition)
@@ -31,8 +35,8 @@ private final class PoolStageFiles(holdings: Holdings, store: StoreClient) exten
     val file = new StoredFile("output", part.digest, part.bytes, part.rows, sources)
     store.copy(node, file).exceptionally { failure =>
       val blame = failure.getCause match {
-        case refused: RefusedException if refused.code == StoreClient.GONE => Blame.INPUT
-        case _ => Blame.NODE
+        case refused: RefusedException if refused.code == StoreClient.GONE => FailureKind.INPUT
+        case _ => FailureKind.NODE
       }
       throw new CompletionException(StageFailure.of(failure, blame))
     }

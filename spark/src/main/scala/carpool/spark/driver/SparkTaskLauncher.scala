@@ -2,14 +2,15 @@ package carpool.spark.driver
 
 import scala.concurrent.{ExecutionContext, Future}
 
-import carpool.spark.Settings
+import carpool.spark.common.Settings
+import carpool.spark.stage.{LaunchedTasks, TaskLauncher}
 import carpool.spark.task.TaskRDD
 import org.apache.spark.SparkContext
 import org.apache.spark.rdd.RDD
 import org.apache.spark.scheduler.carpool.{PinnedCluster, Pins}
 
 /** Submits tasks as one Spark job, in which each task is pinned to its node. */
-private final class SparkTaskLauncher(sc: SparkContext)(implicit onLoop: ExecutionContext)
+private[spark] final class SparkTaskLauncher(sc: SparkContext)(implicit onLoop: ExecutionContext)
     extends TaskLauncher {
 
   override def launch[T](title: String, tasks: RDD[T], pins: Pins)(

@@ -42,10 +42,10 @@ private final class Estimator(process: OneProcess, sharesOf: Stage => Shares) {
 
 private object Estimator {
   private val BytesOfATable = 16e6
-  private val LeastChunks = 3.0
+  private val MinChunks = 3.0
 
   private def shareOf(table: Snapshot): Double =
-    math.min(1, math.max(BytesOfATable / table.bytes, LeastChunks / table.chunks.size))
+    math.min(1, math.max(BytesOfATable / table.bytes, MinChunks / table.chunks.size))
 
   private def tablesOf(stages: Seq[Stage]) =
     stages.flatMap(_.lineage).flatMap(_.scans).map(_.snapshot)

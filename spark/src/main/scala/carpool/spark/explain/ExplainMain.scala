@@ -5,8 +5,11 @@ import java.nio.file.{Files, Path}
 import scala.jdk.CollectionConverters._
 import scala.util.Using
 
-import carpool.pool.{Forecast, Json, Pool}
-import carpool.spark.{CommandMain, OneProcess}
+import carpool.metadata.Pool
+import carpool.metadata.common.Json
+import carpool.metadata.journal.Forecast
+import carpool.spark.OneProcess
+import carpool.spark.process.CommandMain
 
 /** `POOLDIR REQUEST ANSWER`: reads a `Forecast.Request` from one file, and answers in the other. */
 object ExplainMain {

@@ -7,12 +7,18 @@ import scala.jdk.OptionConverters._
 import scala.util.control.NonFatal
 
 import carpool.coding.Family
-import carpool.node.MulticastCheck
+import carpool.metadata.Pool
+import carpool.metadata.common.UserError
+import carpool.metadata.jobs.{Decisions, Job}
+import carpool.metadata.journal.Forecast
+import carpool.metadata.spec.{NodeSpec, SharedExecutor}
+import carpool.node.client.MulticastCheck
 import carpool.planner.Prices
-import carpool.pool.{Crew, Decisions, Forecast, Job, NodeSpec, Pool, UserError}
-import carpool.spark.{Failures, OneProcess}
+import carpool.spark.OneProcess
 import carpool.spark.columnar.Shares
-import carpool.spark.driver.{
+import carpool.spark.common.Failures
+import carpool.spark.plan.{JobPlan, Snapshot, Stage, StageBroadcast}
+import carpool.spark.stage.{
   CodingRules,
   Destinations,
   ExpectedOutput,
@@ -20,7 +26,6 @@ import carpool.spark.driver.{
   PartCopies,
   ShareRules
 }
-import carpool.spark.plan.{JobPlan, Snapshot, Stage, StageBroadcast}
 
 /**
  * Plans a job as a driver would, and applies a driver's rules to a sample of it. It speaks for the
@@ -129,7 +134,7 @@ private final class Forecaster(pool: Pool, poolDir: Path, process: OneProcess, f
   private def broadcastsTo(stage: Stage, nodes: Seq[NodeSpec]): Seq[Forecast.Shuffle] =
     stage.plan.collect { case StageBroadcast(rows, _, _) =>
       val copies =
-        if (Crew.serves(poolDir, nodes.head.pod)) 1
+        if (SharedExecutor.serves(poolDir, nodes.head.pod)) 1
         else if (nodes.forall(_.isOnLoopback)) nodes.size
         else nodes.size - 1
       val estimate = estimator.of(rows)

@@ -4,7 +4,7 @@ import java.nio.file.{Files, Path}
 
 import scala.collection.mutable
 
-import carpool.pool.StoredFile
+import carpool.metadata.spec.StoredFile
 import carpool.spark.{OneProcess, Reference}
 import carpool.spark.columnar.Shares
 import carpool.spark.plan.{Snapshot, Stage}

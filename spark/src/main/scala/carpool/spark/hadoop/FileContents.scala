@@ -7,7 +7,7 @@ import org.apache.hadoop.conf.Configuration
 import org.apache.hadoop.fs.{FileStatus, Path}
 
 import carpool.link.Digest
-import carpool.pool.UserError
+import carpool.metadata.common.UserError
 
 /** Takes the digests of files. It reads a file again unless that cannot have changed. Thread-safe. */
 final class FileContents {

@@ -7,9 +7,8 @@ import scala.util.control.NonFatal
 import org.apache.hadoop.fs.UnsupportedFileSystemException
 import org.apache.hadoop.security.AccessControlException
 
-import carpool.pool.UserError
-import carpool.spark.Failures
-import carpool.spark.load.ReadErrors
+import carpool.metadata.common.UserError
+import carpool.spark.common.Failures
 
 /** What `load` and `get` share when they use a Hadoop file system. */
 private[spark] object FileSystems {

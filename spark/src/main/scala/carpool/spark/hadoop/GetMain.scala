@@ -8,11 +8,13 @@ import scala.util.Using
 import org.apache.hadoop.conf.Configuration
 import org.apache.hadoop.fs.{Path => HadoopPath}
 
-import carpool.node.{Download, PackedText, ParentCommand, StoreClient}
-import carpool.pool.{JobRecord, Output, Pool}
-import carpool.shuffle.worker.Folders
-import carpool.spark.CommandMain
-import carpool.spark.load.Progress
+import carpool.metadata.Pool
+import carpool.metadata.jobs.{JobRecord, Output}
+import carpool.node.client.{Download, PackedText}
+import carpool.node.process.ParentCommand
+import carpool.node.store.StoreClient
+import carpool.shuffle.worker.storage.Folders
+import carpool.spark.process.{CommandMain, Progress}
 
 /** `POOLDIR JOB URI [NIGHT_ID NIGHT_AS_WRITTEN]`: `carpool get` to a Hadoop file system. Only a few files are local at once. */
 object GetMain {

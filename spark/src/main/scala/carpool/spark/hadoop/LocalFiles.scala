@@ -5,7 +5,7 @@ import java.nio.file.{Files, Path => LocalPath}
 
 import org.apache.hadoop.fs.{FSDataInputStream, FileStatus, LocalFileSystem, Path}
 
-import carpool.pool.UserError
+import carpool.metadata.common.UserError
 
 /** Hadoop's local file system, less two of its habits. */
 final class LocalFiles extends LocalFileSystem {

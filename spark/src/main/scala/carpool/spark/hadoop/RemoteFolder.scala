@@ -15,10 +15,10 @@ import org.apache.hadoop.fs.{CreateFlag, FileStatus, Path}
 import org.apache.hadoop.fs.permission.{AclUtil, FsPermission}
 
 import carpool.link.Digest
-import carpool.node.OutputList
-import carpool.node.OutputList.SUCCESS
-import carpool.pool.UserError
-import carpool.spark.programs.{StagingFolder, WriteRecorder}
+import carpool.metadata.common.UserError
+import carpool.node.client.OutputList
+import carpool.node.client.OutputList.SUCCESS
+import carpool.spark.program.compat.{StagingFolder, WriteRecorder}
 
 /**
  * A folder of a Hadoop file system that gets all of a job's files or none. They are written to a

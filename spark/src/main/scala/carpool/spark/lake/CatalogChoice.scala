@@ -4,9 +4,10 @@ import java.nio.file.Files
 
 import scala.jdk.CollectionConverters._
 
-import carpool.pool.{LocalMetastore, UserError}
-import carpool.pool.jobs.MetastoreSettings._
-import carpool.pool.jobs.SparkSettings
+import carpool.metadata.common.UserError
+import carpool.metadata.jobs.MetastoreSettings._
+import carpool.metadata.jobs.SparkSettings
+import carpool.metadata.spec.LocalMetastore
 import org.apache.hadoop.conf.Configuration
 import org.apache.spark.SparkConf
 import org.apache.spark.carpool.Internals

@@ -7,8 +7,9 @@ import java.util.Properties
 import scala.jdk.CollectionConverters._
 import scala.util.control.NonFatal
 
-import carpool.pool.{LocalMetastore, UserError}
-import carpool.pool.jobs.MetastoreSettings.{DATABASE_URL, THRIFT_URIS}
+import carpool.metadata.common.UserError
+import carpool.metadata.jobs.MetastoreSettings.{DATABASE_URL, THRIFT_URIS}
+import carpool.metadata.spec.LocalMetastore
 import org.apache.commons.lang3.exception.ExceptionUtils
 import org.apache.hadoop.conf.Configuration
 import org.apache.hadoop.hive.conf.HiveConf

@@ -3,9 +3,9 @@ package carpool.spark.lake
 import java.sql.SQLNonTransientConnectionException
 import java.util.Locale
 
-import carpool.pool.jobs.WriteLog.Write
-import carpool.spark.programs.Interception.Call
-import carpool.spark.programs.{BytecodePatch, Interception, WriteRecorder}
+import carpool.metadata.jobs.WriteLog.Write
+import carpool.spark.program.compat.{BytecodePatch, Interception, WriteRecorder}
+import carpool.spark.program.compat.Interception.Call
 import org.apache.commons.lang3.exception.ExceptionUtils
 import org.apache.spark.sql.catalyst.catalog._
 import org.apache.thrift.transport.TTransportException

@@ -7,8 +7,8 @@ import java.util.UUID
 import javax.net.ServerSocketFactory
 
 import carpool.link.security.{GatedServerSocket, SameUser}
-import carpool.pool.LocalMetastore
-import carpool.spark.Settings
+import carpool.metadata.spec.LocalMetastore
+import carpool.spark.common.Settings
 import org.apache.commons.lang3.reflect.FieldUtils
 import org.apache.derby.drda.NetworkServerControl
 

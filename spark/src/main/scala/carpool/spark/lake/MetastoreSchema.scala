@@ -8,9 +8,10 @@ import javax.jdo.JDOHelper
 import scala.jdk.CollectionConverters._
 import scala.util.Using
 
-import carpool.pool.jobs.MetastoreSettings.DATABASE_URL
-import carpool.pool.{DurableFiles, LocalMetastore}
-import carpool.shuffle.worker.Folders
+import carpool.metadata.common.DurableFiles
+import carpool.metadata.jobs.MetastoreSettings.DATABASE_URL
+import carpool.metadata.spec.LocalMetastore
+import carpool.shuffle.worker.storage.Folders
 import org.apache.hadoop.hive.conf.HiveConf
 import org.apache.hadoop.hive.conf.HiveConf.ConfVars
 import org.apache.hadoop.hive.metastore.HiveMetaStoreClient

@@ -2,11 +2,11 @@ package carpool.spark.lake
 
 import scala.util.control.NonFatal
 
-import carpool.pool.UserError
-import carpool.pool.security.Redactor
+import carpool.metadata.common.UserError
+import carpool.metadata.jobs.Redactor
 import carpool.spark.plan.SqlText
 import carpool.spark.plan.SqlText.Statement
-import carpool.spark.programs.WriteRecorder
+import carpool.spark.program.compat.WriteRecorder
 import org.apache.commons.lang3.StringUtils
 import org.apache.commons.lang3.exception.ExceptionUtils
 import org.apache.spark.sql.AnalysisException

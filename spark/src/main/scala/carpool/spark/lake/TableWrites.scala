@@ -1,6 +1,6 @@
 package carpool.spark.lake
 
-import carpool.spark.programs.StagedCommitProtocol
+import carpool.spark.program.compat.StagedCommitProtocol
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan
 import org.apache.spark.sql.execution.command.{
   CreateDataSourceTableAsSelectCommand,

@@ -3,12 +3,14 @@ package carpool.spark.load
 import org.apache.hadoop.conf.Configuration
 import org.apache.hadoop.fs.Path
 
-import carpool.pool.{Names, UnavailableException, UserError}
-import carpool.spark.Failures
-import carpool.spark.hadoop.FileSystems
+import carpool.metadata.common.{Names, UnavailableException, UserError}
+import carpool.spark.common.Failures
+import carpool.spark.hadoop.{FileSystems, ReadErrors}
+import carpool.spark.load.format.Units
+import carpool.spark.load.source.Listing
 
 /** `carpool load --all FOLDER`, which loads each folder in it as the table of its name. */
-private object AllTables {
+private[load] object AllTables {
   val AnyName = "*"
 
   /**

@@ -4,9 +4,12 @@ import scala.jdk.CollectionConverters._
 
 import org.apache.hadoop.fs.Path
 
-import carpool.pool.{Table, UserError}
-import carpool.pool.catalog.{AppendCondition, LoadHistory}
+import carpool.metadata.catalog.{AppendCondition, LoadHistory, Table}
+import carpool.metadata.common.UserError
+import carpool.spark.hadoop.ReadErrors
 import carpool.spark.load.MissingFile.{Deleted, DeletedElsewhere, Rewritten}
+import carpool.spark.load.format.{Columns, Units}
+import carpool.spark.load.source.{FileIdentity, FilePlace, FileSelection, LoadedFiles, Source}
 
 /**
  * Decides which files `load --append` adds: those that the table has not had. It refuses the append
@@ -15,7 +18,7 @@ import carpool.spark.load.MissingFile.{Deleted, DeletedElsewhere, Rewritten}
  * @param isConfirmed whether the user has said that the files which seem new have only new rows
  * @param addsAgain whether the user wants all the files added, even those that the table has had
  */
-private final class AppendRules(
+private[load] final class AppendRules(
     val loaded: LoadedFiles,
     isConfirmed: Boolean = false,
     addsAgain: Boolean = false
@@ -222,7 +225,7 @@ private final class AppendRules(
     s"`carpool load --sync $name '${ReadErrors.shown(path.toString)}'`"
 }
 
-private object AppendRules {
+private[load] object AppendRules {
 
   /** `--schema` may spell a partition column in another case than the table does. */
   private def keyOf(partition: String): Seq[(String, String)] =

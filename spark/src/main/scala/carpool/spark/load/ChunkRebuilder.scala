@@ -14,9 +14,11 @@ import org.apache.spark.sql.execution.datasources._
 import org.apache.spark.sql.types.{DataType, StructType}
 
 import carpool.link.Digest
-import carpool.pool.UserError
-import carpool.pool.jobs.RecordedPlan.{Blob, Load}
+import carpool.metadata.common.UserError
+import carpool.metadata.journal.RecordedPlan.{Blob, Load}
 import carpool.spark.hadoop.{FileSystems, LimitedCodec}
+import carpool.spark.load.format.{SourceFormat, Units}
+import carpool.spark.load.source.{CountedSlice, Source, Survey, Workers}
 import carpool.spark.plan.FolderPaths
 
 /**

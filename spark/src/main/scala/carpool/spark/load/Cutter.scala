@@ -9,7 +9,9 @@ import scala.util.Using
 import org.apache.spark.sql.catalyst.InternalRow
 
 import carpool.coding.Cut
-import carpool.pool.{Segment, UserError}
+import carpool.metadata.catalog.Segment
+import carpool.metadata.common.UserError
+import carpool.spark.load.source.{ChunkBuffer, Source, Survey, Workers}
 import org.apache.spark.sql.execution.datasources.PartitionedFile
 
 /** A chunk, encoded and ready to be stored. */

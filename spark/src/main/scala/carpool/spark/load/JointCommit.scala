@@ -1,7 +1,9 @@
 package carpool.spark.load
 
-import carpool.node.Uploader
-import carpool.pool.{CatalogBatch, Pool, UnavailableException, UserError}
+import carpool.metadata.Pool
+import carpool.metadata.catalog.CatalogBatch
+import carpool.metadata.common.{UnavailableException, UserError}
+import carpool.node.client.Uploader
 
 /** Commits the writes of a statement with several INSERTs, once their chunks are confirmed. */
 object JointCommit {

@@ -4,11 +4,12 @@ import java.util.concurrent.CompletableFuture
 
 import scala.util.chaining._
 
-import carpool.pool.Pool
-import carpool.spark.plan.SandboxedFunctions
-import carpool.spark.CommandMain
-import carpool.spark.hadoop.{FileSystems, RecordLimit}
-import carpool.spark.Settings
+import carpool.metadata.Pool
+import carpool.spark.common.Settings
+import carpool.spark.hadoop.{FileSystems, ReadErrors, RecordLimit}
+import carpool.spark.load.source.{SourceLinks, Workers}
+import carpool.spark.plan.sandbox.SandboxedFunctions
+import carpool.spark.process.{CommandMain, Progress}
 import org.apache.spark.sql.classic.SparkSession
 import org.slf4j.LoggerFactory
 

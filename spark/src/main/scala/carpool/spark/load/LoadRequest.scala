@@ -3,8 +3,15 @@ package carpool.spark.load
 import java.nio.file.Path
 
 import carpool.coding.Family
-import carpool.pool.{PartitionFolder, UserError}
-import carpool.pool.catalog.{AppendCondition, Overwrite, ReplacedSegments, Shard, TableDefinition}
+import carpool.metadata.catalog.{
+  AppendCondition,
+  Overwrite,
+  PartitionFolder,
+  ReplacedSegments,
+  Shard,
+  TableDefinition
+}
+import carpool.metadata.common.UserError
 import org.apache.spark.sql.types.StructType
 
 /**
@@ -24,7 +31,7 @@ import org.apache.spark.sql.types.StructType
  * @param definition for a table that this creates or replaces, or `None` to partition it by the
  *   source's `key=value` folders
  * @param columns the table's, if the source has the same ones by position but under other names
- * @param inheritedFolders see [[carpool.pool.Segment]]
+ * @param inheritedFolders see [[carpool.metadata.catalog.Segment]]
  * @param shard with the id of its load, if other processes load the other shards
  * @param syncs whether it also replaces the partitions that differ. It implies `append`.
  * @param deletes see [[SyncPlan]]

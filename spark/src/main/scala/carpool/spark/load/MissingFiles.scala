@@ -7,17 +7,18 @@ import scala.jdk.CollectionConverters._
 
 import org.apache.hadoop.fs.{FileStatus, Path}
 
-import carpool.pool.{PartitionFolder, Segment}
-import carpool.pool.catalog.LoadHistory.SeenFile
-import carpool.pool.catalog.SourceFiles
+import carpool.metadata.catalog.LoadHistory.SeenFile
+import carpool.metadata.catalog.{PartitionFolder, Segment, SourceFiles}
 import carpool.spark.hadoop.{FileSystems, FileVersion}
+import carpool.spark.load.format.Units
+import carpool.spark.load.source.{FileIdentity, FilePlace, Listing, LoadedFiles, Source, SourceRoot}
 
 /**
  * A file that the table has had, and that is not among those of a source.
  *
  * @param root where it would be, unless that is on another machine or file system
  */
-private final case class MissingFile(
+private[load] final case class MissingFile(
     state: MissingFile.State,
     partition: String,
     rootIndex: Int,
@@ -25,7 +26,7 @@ private final case class MissingFile(
     seen: SeenFile
 )
 
-private object MissingFile {
+private[load] object MissingFile {
 
   /** @param rank for a file that was seen in several roots, the state with the lowest counts */
   sealed abstract class State(val rank: Int)
@@ -51,7 +52,7 @@ private object MissingFile {
  *
  * @param source with the identities of its files
  */
-private final class MissingFiles(loaded: LoadedFiles, source: Source) {
+private[load] final class MissingFiles(loaded: LoadedFiles, source: Source) {
   import LoadedFiles.hash
   import MissingFile._
 
@@ -182,7 +183,7 @@ private final class MissingFiles(loaded: LoadedFiles, source: Source) {
   }
 }
 
-private object MissingFiles {
+private[load] object MissingFiles {
 
   /** The files that a segment's rows were read from, if it lists them. */
   def listedIn(segment: Segment): Seq[Path] = entriesIn(segment).map(file => new Path(file.path))

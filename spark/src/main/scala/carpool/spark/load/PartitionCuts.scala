@@ -1,14 +1,14 @@
 package carpool.spark.load
 
 import carpool.coding.Cut
-import carpool.pool.PartitionFolder
+import carpool.metadata.catalog.PartitionFolder
 import carpool.spark.plan.FolderPaths
 
 /**
  * Ends chunks where partitions end, so that a partition can be replaced or dropped without a change
  * to the chunks of any other.
  */
-private object PartitionCuts {
+private[load] object PartitionCuts {
 
   /** Each end costs a chunk. A load may gain this many, or else as many as it has. */
   private val MinAllowedEnds = 64

@@ -4,13 +4,17 @@ import java.nio.file.Path
 
 import scala.jdk.CollectionConverters._
 
-import carpool.node.{ParentCommand, Uploader}
-import carpool.pool.{Pool, Table, UserError}
-import carpool.pool.catalog.SegmentTrim
-import carpool.spark.CommandMain
+import carpool.metadata.Pool
+import carpool.metadata.catalog.{SegmentTrim, Table}
+import carpool.metadata.common.UserError
+import carpool.node.client.Uploader
+import carpool.node.process.ParentCommand
+import carpool.spark.load.format.Units
+import carpool.spark.load.source.Workers
+import carpool.spark.process.CommandMain
 
 /** One `carpool drop` by partition values. The table remembers them, so no load brings them back. */
-private final class PartitionDrop(
+private[load] final class PartitionDrop(
     pool: Pool,
     table: Table,
     filters: Seq[PartitionFilter],

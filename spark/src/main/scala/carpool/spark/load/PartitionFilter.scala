@@ -9,7 +9,9 @@ import org.apache.spark.sql.catalyst.types.DataTypeUtils
 import org.apache.spark.sql.catalyst.util.TypeUtils
 import org.apache.spark.sql.types.{DateType, StringType, StructField}
 
-import carpool.pool.{Table, UserError}
+import carpool.metadata.catalog.Table
+import carpool.metadata.common.UserError
+import carpool.spark.load.format.Columns
 import carpool.spark.plan.FolderPaths
 
 /**
@@ -18,7 +20,11 @@ import carpool.spark.plan.FolderPaths
  *
  * @param isUpperBound whether it stands for the partitions before that one, and not for that one
  */
-private final class PartitionFilter(table: Table, val text: String, val isUpperBound: Boolean) {
+private[load] final class PartitionFilter(
+    table: Table,
+    val text: String,
+    val isUpperBound: Boolean
+) {
   private val partitionColumns = PartitionRemover.columnsOf(table)
 
   /** In the table's order. */

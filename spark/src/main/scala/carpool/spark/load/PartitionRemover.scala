@@ -9,11 +9,15 @@ import scala.util.Using
 import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.types.StructType
 
-import carpool.node.Uploader
-import carpool.node.Uploader.Upload
-import carpool.pool.{Pool, Segment, StoredFile, Table, UserError}
-import carpool.pool.catalog.SegmentTrim
+import carpool.metadata.Pool
+import carpool.metadata.catalog.{Segment, SegmentTrim, Table}
+import carpool.metadata.common.UserError
+import carpool.metadata.spec.StoredFile
+import carpool.node.client.Uploader
+import carpool.node.client.Uploader.Upload
 import carpool.spark.columnar.BlockDecoder
+import carpool.spark.load.format.Columns
+import carpool.spark.load.source.{ChunkBuffer, Workers}
 import carpool.spark.plan.{FolderPaths, Snapshot}
 
 /**
@@ -21,7 +25,7 @@ import carpool.spark.plan.{FolderPaths, Snapshot}
  * has, so only a chunk that straddles a removed and a remaining partition is fetched and stored
  * again. A segment that a program wrote does not, so all its chunks are fetched.
  */
-private final class PartitionRemover(
+private[load] final class PartitionRemover(
     table: Table,
     pool: Pool,
     uploader: Uploader,
@@ -119,7 +123,7 @@ private final class PartitionRemover(
   }
 }
 
-private object PartitionRemover {
+private[load] object PartitionRemover {
 
   /** @param rows how many the removed partitions had in it */
   private final case class TrimmedChunk(

@@ -4,9 +4,11 @@ import scala.jdk.CollectionConverters._
 import scala.jdk.OptionConverters._
 
 import carpool.coding.{Family, Layout, Pair}
-import carpool.node.Volume
+import carpool.metadata.common.UserError
+import carpool.metadata.spec.{FailureDomains, NodeSpec}
+import carpool.node.store.Volume
 import carpool.planner.{Setting, Storage}
-import carpool.pool.{FailureDomains, NodeSpec, UserError}
+import carpool.spark.load.format.Units
 
 /** A live node, and what its disk budget has left. */
 final case class Room(node: NodeSpec, freeBytes: Long, volume: Volume)
@@ -22,7 +24,7 @@ final case class CodeRequest(family: Option[Family] = None, isPlanned: Boolean =
 
 /** Decides how many copies of a table to store, and where. */
 object Placement {
-  private val LeastCopies = Setting.LEAST_COPIES
+  private val MinCopies = Setting.MIN_COPIES
 
   def hasEnoughNodes(coding: Option[Int], nodes: Int): Boolean = nodes >= leastCopies(coding)
 
@@ -30,7 +32,7 @@ object Placement {
   def requireEnoughNodes(coding: Option[Int], liveNodes: Int): Unit = {
     val needed = leastCopies(coding)
     if (liveNodes < needed) {
-      val orLower = if (liveNodes >= LeastCopies) s", or use --coding $liveNodes or less" else ""
+      val orLower = if (liveNodes >= MinCopies) s", or use --coding $liveNodes or less" else ""
       throw new UserError(
         s"$needed copies need $needed nodes, and the pool has $liveNodes up; start more$orLower"
       )
@@ -55,12 +57,12 @@ object Placement {
     requireEnoughNodes(coding, rooms.size)
     val ids = rooms.map(_.node.id).toSet
     val pod = new Candidates(tableBytes, rooms, pairs.filter(_.nodes.asScala.exists(ids(_))))
-    val copies = coding.map(_.max(LeastCopies))
+    val copies = coding.map(_.max(MinCopies))
     val asked = pod.fit(copies, code)
     (if (code.isPlanned) asked.orElse(pod.fit(copies, code.copy(family = None))) else asked) match {
       case Right(layout) => layout
       case Left(reason) =>
-        val fitting = (Setting.MOST_COPIES to LeastCopies by -1).filter { r =>
+        val fitting = (Setting.MAX_COPIES to MinCopies by -1).filter { r =>
           pod.fit(Some(r), CodeRequest()).isRight
         }
         val withoutCode =
@@ -69,7 +71,7 @@ object Placement {
           if (fitting.nonEmpty)
             s"${withoutCode}use --coding ${fitting.mkString(" or ")}, which would fit"
           else
-            s"not even $LeastCopies copies would fit, so give the nodes more disk or drop a table"
+            s"not even $MinCopies copies would fit, so give the nodes more disk or drop a table"
         throw new UserError(s"$reason; $remedy")
     }
   }
@@ -113,18 +115,18 @@ object Placement {
           val layout = storage.choice.of(Family.MIRRORED, Layout.MIRRORED_COPIES).toScala
           layout.toRight(s"the mirrored code needs two pairs of nodes, and $nodes can be used")
         case Some(family) =>
-          val tried = copies.fold(best.fold(LeastCopies)(_.r) to LeastCopies by -1)(r => r to r)
+          val tried = copies.fold(best.fold(MinCopies)(_.r) to MinCopies by -1)(r => r to r)
           tried.flatMap(storage.choice.of(family, _).toScala).headOption.toRight {
             s"the ${family.toString.toLowerCase} code has too many batches for ${tried.last} copies on $nodes"
           }
         case None =>
           best.filter(layout => code.isPlanned || copies.forall(_ == layout.r)).toRight {
-            s"no code keeps ${copies.getOrElse(LeastCopies)} copies of ${Units.bytes(tableBytes)} on " +
+            s"no code keeps ${copies.getOrElse(MinCopies)} copies of ${Units.bytes(tableBytes)} on " +
               s"$nodes: it would have too many batches for a table of that size"
           }
       }
     }
   }
 
-  private def leastCopies(coding: Option[Int]): Int = coding.fold(LeastCopies)(_.max(LeastCopies))
+  private def leastCopies(coding: Option[Int]): Int = coding.fold(MinCopies)(_.max(MinCopies))
 }

@@ -4,8 +4,10 @@ import scala.jdk.CollectionConverters._
 import scala.jdk.OptionConverters._
 
 import carpool.coding.Layout
-import carpool.node.Volume
-import carpool.pool.{NodeSpec, PoolSpec, Segment, Table, UserError}
+import carpool.metadata.catalog.{Segment, Table}
+import carpool.metadata.common.UserError
+import carpool.metadata.spec.{NodeSpec, PoolSpec}
+import carpool.node.store.Volume
 
 /**
  * Decides which pods store a load, and by which layouts.
@@ -86,7 +88,7 @@ final class PodChoice(
       val held = layouts.flatMap(_.heldShares.asScala).toMap
       shared.forall { sharers =>
         val bytes = tableBytes * sharers.flatMap(room => held.get(room.node.id)).map(_.toDouble).sum
-        bytes <= PodChoice.MostOfASharedDisk * sharers.head.volume.freeBytes
+        bytes <= PodChoice.MaxOfASharedDisk * sharers.head.volume.freeBytes
       }
     }
     placed.tail.foldLeft(placed.take(1)) { (taken, next) =>
@@ -157,6 +159,6 @@ final class PodChoice(
     layout.members.asScala.toSeq.map(member => pool.failureDomain(member.node))
 }
 
-private object PodChoice {
-  private val MostOfASharedDisk = 0.5
+private[load] object PodChoice {
+  private val MaxOfASharedDisk = 0.5
 }

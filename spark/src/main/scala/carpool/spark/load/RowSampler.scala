@@ -11,14 +11,15 @@ import org.apache.spark.sql.catalyst.expressions.{
 }
 import org.apache.spark.sql.types.StructType
 
-import carpool.pool.catalog.SourceFiles
+import carpool.metadata.catalog.SourceFiles
+import carpool.spark.load.source.{Source, Survey}
 
 /**
  * Hashes the first, middle and last row of each file outside partition folders, as the [[Cutter]]
  * passes them. A file that later replaces it is taken to repeat its rows if it has one of the three.
  * Thread-safe.
  */
-private final class RowSampler(source: Source, survey: Survey) {
+private[load] final class RowSampler(source: Source, survey: Survey) {
   private val fileOfRow: Map[Long, Path] = for {
     (path, slices) <- survey.slices.groupBy(_.file.toPath)
     // Every daemon holds the catalog in memory.
@@ -42,7 +43,7 @@ private final class RowSampler(source: Source, survey: Survey) {
     hashes.toSeq.sorted.groupMap(it => fileOfRow(it._1))(_._2).view.mapValues(_.distinct).toMap
 }
 
-private object RowSampler {
+private[load] object RowSampler {
 
   /** The function that it returns is for one thread. */
   def newHasher(schema: StructType): InternalRow => Long = {

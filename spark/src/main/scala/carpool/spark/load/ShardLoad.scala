@@ -9,10 +9,15 @@ import scala.util.Using
 import org.apache.spark.sql.types.{DataType, StructType}
 
 import carpool.coding.{Cut, Layout, Reshaping, Shards}
-import carpool.node.{ParentCommand, Resettlement, Uploader}
-import carpool.pool.{Pool, Segment, UserError}
-import carpool.pool.catalog.{LoadRecord, Shard, ShardFiles, ShardMerger, ShardedLoad}
-import carpool.pool.catalog.ShardedLoad.Cutting
+import carpool.metadata.Pool
+import carpool.metadata.catalog.{LoadRecord, Segment, Shard, ShardFiles, ShardMerger, ShardedLoad}
+import carpool.metadata.catalog.ShardedLoad.Cutting
+import carpool.metadata.common.UserError
+import carpool.node.client.Uploader
+import carpool.node.process.ParentCommand
+import carpool.node.repair.Rebalancer
+import carpool.spark.load.format.{ParquetSource, Units}
+import carpool.spark.load.source.{Source, Survey}
 
 /**
  * One `carpool load --shard`. It stores its own files as one stretch of the load's chunks, and
@@ -120,7 +125,7 @@ final class ShardLoad(request: LoadRequest, shard: Shard, id: String, pool: Pool
     val members = layout.members.asScala.map(member => Int.box(member.node)).toSet
     val chunks =
       cuts.map(cut => new Reshaping.Chunk(cut.holders.asScala.filter(members).asJava, cut.rows))
-    Resettlement.withoutLeavers(
+    Rebalancer.withoutLeavers(
       new Reshaping(layout, chunks.asJava),
       pool.spec,
       pool.membership.live
@@ -209,7 +214,7 @@ final class ShardLoad(request: LoadRequest, shard: Shard, id: String, pool: Pool
   private def dropped = new UserError(s"load $id of ${request.table} was dropped meanwhile")
 }
 
-private object ShardLoad {
+private[load] object ShardLoad {
 
   /** A shard fills its batches whatever its size, so unequal shards make unequal units. */
   private val MaxEvenExcess = 1.25

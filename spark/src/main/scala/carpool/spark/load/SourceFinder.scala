@@ -16,10 +16,20 @@ import org.apache.spark.sql.execution.datasources.parquet.ParquetFileFormat
 import org.apache.spark.sql.internal.SQLConf
 import org.apache.spark.sql.types.{Metadata, StringType, StructType}
 
-import carpool.pool.UserError
-import carpool.pool.catalog.FileConventions
-import carpool.spark.hadoop.LimitedCodec
-import carpool.spark.load.Columns.{lower, named}
+import carpool.metadata.catalog.FileConventions
+import carpool.metadata.common.UserError
+import carpool.spark.hadoop.{LimitedCodec, ReadErrors}
+import carpool.spark.load.format.{
+  Columns,
+  FolderValues,
+  JsonSource,
+  NewFiles,
+  Reading,
+  SourceFormat,
+  Wanted
+}
+import carpool.spark.load.format.Columns.{lower, named}
+import carpool.spark.load.source.{EmptyValueIndex, FileSelection, Listing, Source, Workers}
 
 /**
  * Files to load, and what the user has said about them.
@@ -167,7 +177,7 @@ final class SourceFinder(spark: SparkSession, origin: Origin) {
   )
 }
 
-private object SourceFinder {
+private[load] object SourceFinder {
 
   /** A recorded plan that lacks this option is from a load that skipped damaged blocks. */
   private val Defaults = Map(LimitedCodec.SkipsDamageKey -> "false")

@@ -1,5 +1,6 @@
 package carpool.spark.load
 
+import carpool.spark.load.source.Source
 import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.types.StructType
 

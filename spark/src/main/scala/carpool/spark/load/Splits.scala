@@ -4,7 +4,8 @@ import scala.collection.mutable.ArrayBuffer
 import scala.util.Using
 
 import carpool.coding.Cut
-import carpool.pool.StoredFile
+import carpool.metadata.spec.StoredFile
+import carpool.spark.load.source.{ChunkBuffer, Workers}
 import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.types.StructType
 

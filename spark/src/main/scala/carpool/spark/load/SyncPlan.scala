@@ -3,9 +3,13 @@ package carpool.spark.load
 import scala.collection.mutable
 import scala.jdk.CollectionConverters._
 
-import carpool.pool.{PartitionFolder, Segment, UserError}
-import carpool.spark.load.LoadedFiles.stampsIn
+import carpool.metadata.catalog.{PartitionFolder, Segment}
+import carpool.metadata.common.UserError
+import carpool.spark.hadoop.ReadErrors
 import carpool.spark.load.MissingFile.{DeletedElsewhere, Elsewhere, Unnamed}
+import carpool.spark.load.format.Units
+import carpool.spark.load.source.{FileIdentity, FilePlace, LoadedFiles, Source}
+import carpool.spark.load.source.LoadedFiles.stampsIn
 import carpool.spark.plan.FolderPaths
 
 /**
@@ -17,7 +21,7 @@ import carpool.spark.plan.FolderPaths
  *
  * @param deletes whether the user lets it remove rows that did not come from the source's partitions
  */
-private final class SyncPlan(loaded: LoadedFiles, source: Source, deletes: Boolean) {
+private[load] final class SyncPlan(loaded: LoadedFiles, source: Source, deletes: Boolean) {
   import SyncPlan.Slice
 
   private val table = loaded.table.get
@@ -157,7 +161,7 @@ private final class SyncPlan(loaded: LoadedFiles, source: Source, deletes: Boole
     namedFolder.forall(it => !source.scope.isGlob && FolderPaths.prefixes(partition).contains(it))
 }
 
-private object SyncPlan {
+private[load] object SyncPlan {
   private val AnyValue = """([^=]*=)?\*""".r
 
   private final case class Slice(

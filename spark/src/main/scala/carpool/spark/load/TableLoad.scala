@@ -13,12 +13,30 @@ import org.apache.spark.sql.catalyst.util.CharVarcharUtils
 import org.apache.spark.sql.types.{DataType, StructField, StructType}
 
 import carpool.coding.{Chunking, Cut, Family, LargeTables, Layout, MirroredChunking, Stripes}
-import carpool.node.{ParentCommand, RetryWindow, StoreClient, Uploader}
-import carpool.node.Uploader.Upload
-import carpool.pool.{PartitionFolder, Catalog, Lease, Pool, Segment, StoredFile, Table}
-import carpool.pool.{UnavailableException, UserError}
-import carpool.pool.catalog.{AppendCondition, LoadHistory, LoadRecord, SourceFiles, TableDefinition}
+import carpool.metadata.Pool
+import carpool.metadata.catalog.{
+  AppendCondition,
+  Catalog,
+  Lease,
+  LoadHistory,
+  LoadRecord,
+  PartitionFolder,
+  Segment,
+  SourceFiles,
+  Table,
+  TableDefinition
+}
+import carpool.metadata.common.{UnavailableException, UserError}
+import carpool.metadata.spec.StoredFile
+import carpool.node.client.Uploader
+import carpool.node.client.Uploader.Upload
+import carpool.node.process.ParentCommand
+import carpool.node.store.{RetryWindow, StoreClient}
+import carpool.spark.hadoop.ReadErrors
+import carpool.spark.load.format.{ParquetSource, Units}
+import carpool.spark.load.source.{FileSelection, LoadedFiles, Source, Survey, Workers}
 import carpool.spark.plan.Snapshot
+import carpool.spark.process.Progress
 
 /**
  * One `carpool load`: survey, place, cut, upload, commit. Nothing is visible before the commit, and

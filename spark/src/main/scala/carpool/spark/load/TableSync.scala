@@ -2,12 +2,15 @@ package carpool.spark.load
 
 import scala.jdk.CollectionConverters._
 
-import carpool.node.{ParentCommand, Uploader}
-import carpool.pool.{Pool, Table}
-import carpool.pool.catalog.SegmentTrim
+import carpool.metadata.Pool
+import carpool.metadata.catalog.{SegmentTrim, Table}
+import carpool.node.client.Uploader
+import carpool.node.process.ParentCommand
+import carpool.spark.load.format.Units
+import carpool.spark.load.source.{FileSelection, LoadedFiles, Source, Survey}
 
 /** One `carpool load --sync` of a table that exists. It carries out a [[SyncPlan]] in one commit. */
-private final class TableSync(request: LoadRequest, pool: Pool, load: TableLoad)
+private[load] final class TableSync(request: LoadRequest, pool: Pool, load: TableLoad)
     extends FileSelection {
   val loaded: LoadedFiles = load.loaded
 

@@ -2,7 +2,7 @@ package carpool.spark.load
 
 import java.util.concurrent.{CompletableFuture, CompletionException, Executors, Semaphore}
 
-import carpool.pool.StoredFile
+import carpool.metadata.spec.StoredFile
 
 /**
  * Lets encoding go on while earlier chunks cross the link and are synced. It passes them on several
@@ -28,7 +28,7 @@ private[load] final class Uploads(upload: Seq[Chunk] => Seq[StoredFile]) extends
     val place = waiting.size
     val result = results.thenApply[StoredFile](_(place))
     waiting :+= chunk
-    if (waiting.size == MostChunks || waiting.map(_.bytes.length.toLong).sum >= EnoughBytes) flush()
+    if (waiting.size == MaxChunks || waiting.map(_.bytes.length.toLong).sum >= EnoughBytes) flush()
     result
   }
 
@@ -57,8 +57,8 @@ private[load] final class Uploads(upload: Seq[Chunk] => Seq[StoredFile]) extends
   private def throwIfFailed(): Unit = if (failure.isDone) await(failure)
 }
 
-private object Uploads {
+private[load] object Uploads {
   private val ShipmentsInFlight = 3
-  private val MostChunks = 64
+  private val MaxChunks = 64
   private val EnoughBytes = 24 << 20
 }

@@ -1,6 +1,7 @@
 package carpool.spark.plan
 
-import carpool.pool.UserError
+import carpool.metadata.common.UserError
+import carpool.spark.plan.rules.HiddenRandomness
 import org.apache.spark.sql.catalyst.analysis.MultiInstanceRelation
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.normalizer.NormalizeCTEIds
@@ -17,7 +18,7 @@ import org.apache.spark.sql.execution.{ProjectExec, SparkPlan, SparkStrategy}
  * operators give the same rows from the same plan, and equal stages run once, so the readers agree
  * without a copy of the rows being stored. See journal/stock-sql.md.
  */
-private final class CachedTables(session: SparkSession) {
+private[plan] final class CachedTables(session: SparkSession) {
   import CachedTables._
 
   private var entries = List.empty[Entry]
@@ -58,7 +59,7 @@ private final class CachedTables(session: SparkSession) {
     }
 }
 
-private object CachedTables {
+private[plan] object CachedTables {
 
   /** The settings that start so are fixed in an optimised plan, or only choose how it is run. */
   private val InThePlan = Seq(

@@ -9,7 +9,7 @@ import org.apache.spark.sql.execution.{SparkPlan, UnionLoopExec}
  * Gives forms of plans that are equal if Spark would compute those plans only once. Its own canonical
  * form is not enough, since each reader of a table can have its own [[Snapshot]] of the same chunks.
  */
-private final class CanonicalPlans {
+private[plan] final class CanonicalPlans {
   private val snapshots = mutable.Map.empty[String, Snapshot]
 
   def of(plan: SparkPlan): SparkPlan = plan.transformUpWithSubqueries {

@@ -5,9 +5,9 @@ import java.nio.charset.StandardCharsets.UTF_8
 import scala.jdk.CollectionConverters._
 
 import carpool.link.Digest
-import carpool.pool.jobs.PlanChoices
-import carpool.pool.jobs.PlanChoices.Choice
-import carpool.spark.Settings
+import carpool.metadata.jobs.PlanChoices
+import carpool.metadata.jobs.PlanChoices.Choice
+import carpool.spark.common.Settings
 import carpool.spark.task.Router
 import org.apache.spark.SPARK_VERSION
 import org.apache.spark.sql.catalyst.expressions.{BoundReference, ToPrettyString}

@@ -1,6 +1,6 @@
 package carpool.spark.plan
 
-import carpool.pool.{Decisions, Job}
+import carpool.metadata.jobs.{Decisions, Job}
 import org.apache.spark.sql.SparkSession
 
 /**

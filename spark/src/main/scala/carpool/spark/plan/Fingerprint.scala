@@ -8,6 +8,7 @@ import java.util.{HexFormat, UUID}
 import scala.collection.mutable
 import scala.reflect.ClassTag
 
+import carpool.spark.common.Identified
 import org.apache.spark.QueryContext
 import org.apache.spark.broadcast.Broadcast
 import org.apache.spark.rdd.RDD
@@ -48,7 +49,7 @@ object Fingerprint {
  * @param numbers
  *   the ids met so far, numbered in the order of meeting
  */
-private final class PlanWalk(numbers: mutable.Map[Any, Int]) {
+private[plan] final class PlanWalk(numbers: mutable.Map[Any, Int]) {
   private val digest = MessageDigest.getInstance("SHA-256")
 
   def finish(): String = HexFormat.of().formatHex(digest.digest())
@@ -202,7 +203,7 @@ private final class PlanWalk(numbers: mutable.Map[Any, Int]) {
     digest.update(ByteBuffer.allocate(Integer.BYTES).putInt(count).array())
 }
 
-private object PlanWalk {
+private[plan] object PlanWalk {
   private val TrustedPackages = Seq("org.apache.spark.", "scala.", "carpool.")
 
   /**

@@ -6,7 +6,7 @@ import org.apache.spark.sql.catalyst.expressions.{Attribute, Cast, Literal}
 import org.apache.spark.sql.execution.datasources.PartitioningUtils.parsePathFragmentAsSeq
 import org.apache.spark.sql.types.{DataType, StringType, StructType}
 
-/** Writes and reads the path of a [[carpool.pool.PartitionFolder]]. */
+/** Writes and reads the path of a [[carpool.metadata.catalog.PartitionFolder]]. */
 private[spark] object FolderPaths {
   def of(columns: StructType, values: InternalRow): String = columns
     .zip(values.toSeq(columns))

@@ -4,7 +4,8 @@ import java.util.Locale
 
 import scala.collection.mutable
 
-import carpool.pool.{Names, Table, UserError}
+import carpool.metadata.catalog.Table
+import carpool.metadata.common.{Names, UserError}
 import org.apache.spark.sql.catalyst.analysis.NoSuchTableException
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan
 import org.apache.spark.sql.classic.SparkSession
@@ -44,7 +45,7 @@ final class JobCatalog extends DelegatingCatalogExtension {
   }
 }
 
-private object JobCatalog {
+private[plan] object JobCatalog {
   private final class Entry(val snapshot: Snapshot) extends catalog.Table {
     override def name: String = snapshot.table.name
     override def schema: StructType = snapshot.schema

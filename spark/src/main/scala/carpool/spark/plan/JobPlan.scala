@@ -6,9 +6,18 @@ import scala.collection.immutable.BitSet
 import scala.jdk.CollectionConverters._
 import scala.util.Random
 
-import carpool.pool.{Decisions, Job, Table, UserError}
+import carpool.metadata.catalog.Table
+import carpool.metadata.common.UserError
+import carpool.metadata.jobs.{Decisions, Job}
 import carpool.spark.output.ParquetPart
-import carpool.spark.stream.StreamPlan
+import carpool.spark.plan.rules.{
+  DistinctsInQueryOrder,
+  HiddenRandomness,
+  Repeatable,
+  TodaysDate,
+  UserFunctions
+}
+import carpool.spark.plan.sandbox.SqlSandbox
 import carpool.spark.task.PartFormat
 import org.apache.spark.sql.{classic, AnalysisException, SparkSession}
 import org.apache.spark.sql.catalyst.expressions.Alias

@@ -2,10 +2,10 @@ package carpool.spark.plan
 
 import java.util.Locale
 
-import carpool.pool.jobs.MetastoreSettings
-import carpool.pool.jobs.SparkSettings
-import carpool.pool.jobs.SparkSettings.Scope
-import carpool.spark.Settings
+import carpool.metadata.jobs.{MetastoreSettings, SparkSettings}
+import carpool.metadata.jobs.SparkSettings.Scope
+import carpool.spark.common.Settings
+import carpool.spark.plan.sandbox.SqlSandbox
 import org.apache.spark.{Partition, SPARK_VERSION_SHORT, TaskContext}
 import org.apache.spark.carpool.{Internals, SettingsRegistry}
 import org.apache.spark.rdd.RDD
@@ -17,14 +17,14 @@ import org.apache.spark.sql.internal.SQLConf
  * What an SQL or streaming job has `SET`, or was given with `--conf`. Spark reads some settings only as a task runs, so a plan doesn't show
  * them: they are part of each stage's id, and go along with its tasks.
  */
-private final case class JobSettings(values: Map[String, String]) {
+private[plan] final case class JobSettings(values: Map[String, String]) {
   def identity: Seq[(String, String)] = values.toSeq.sorted
 
   def around(rows: RDD[InternalRow]): RDD[InternalRow] =
     if (values.isEmpty) rows else new JobSettings.InForce(rows, values)
 }
 
-private object JobSettings {
+private[plan] object JobSettings {
 
   /** In a session, each of the job's own settings is repeated under this. */
   private val Mark = "carpool.set."

@@ -1,5 +1,6 @@
 package carpool.spark.plan
 
+import carpool.spark.common.Identified
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.catalyst.expressions.{Attribute, AttributeSet}

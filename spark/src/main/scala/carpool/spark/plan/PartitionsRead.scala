@@ -1,7 +1,7 @@
 package carpool.spark.plan
 
 import carpool.link.Digest
-import carpool.pool.StoredFile
+import carpool.metadata.spec.StoredFile
 import org.apache.spark.sql.execution.{CoalesceExec, LeafExecNode, SparkPlan, UnionExec}
 import org.apache.spark.sql.execution.joins.CartesianProductExec
 
@@ -9,7 +9,7 @@ import org.apache.spark.sql.execution.joins.CartesianProductExec
  * Foresees how Spark will divide chunks and earlier stages' partitions among a stage's inputs. Only
  * where those partitions are sent first depends on it, and never which rows a task reads.
  */
-private object PartitionsRead {
+private[plan] object PartitionsRead {
   def by(plan: SparkPlan): IndexedSeq[Seq[Either[StoredFile, (Digest, Int)]]] = plan match {
     case StageScan(stage, _, _) => (0 until stage.partitions).map(p => Seq(Right(stage.id -> p)))
     case scan: ChunkScan => scan.snapshot.chunks.toVector.map(chunk => Seq(Left(chunk)))

@@ -12,7 +12,7 @@ import org.apache.spark.sql.types.{BinaryType, DoubleType, StringType}
  * chunks, rows are drawn by their numbers, so that the bounds do not depend on where the chunks were
  * cut. See journal/recorded-plans.md.
  */
-private object RangeSample {
+private[plan] object RangeSample {
   private val SamplesPerRange = 30
   private val SampledKeyChars = 1024
 

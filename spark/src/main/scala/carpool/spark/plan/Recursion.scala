@@ -25,7 +25,7 @@ import org.apache.spark.sql.execution.{
 import org.apache.spark.sql.execution.exchange.Exchange
 import org.apache.spark.sql.internal.SQLConf
 
-import carpool.pool.UserError
+import carpool.metadata.common.UserError
 import carpool.spark.task.{CountExec, RowsBroadcast}
 
 /**
@@ -118,7 +118,7 @@ final class Recursion(
       val inTurn = RoundRobinPartitioning(plan.conf.defaultNumShufflePartitions)
       val stage = new Stage(cut, Some(inTurn), None, salt)
       val count = gather(CountExec(StageScan(stage, Nil, Nil))).map(_.getLong(0)).sum
-      if (count > MostRowsOfFew) Many(stage, count)
+      if (count > MaxRowsOfFew) Many(stage, count)
       else Few(if (count == 0) Nil else gather(StageScan(stage)))
   }
 
@@ -131,7 +131,7 @@ final class Recursion(
 object Recursion {
 
   /** So many rows go into the plan itself, and Spark may then work out the next level alone. */
-  private val MostRowsOfFew = 100
+  private val MaxRowsOfFew = 100
 
   def isIn(plan: SparkPlan): Boolean =
     plan.collectWithSubqueries { case loop: UnionLoopExec => loop }.nonEmpty
@@ -190,7 +190,7 @@ object Recursion {
 }
 
 /** A level of a recursion that has been run, as the next one reads it. */
-private final case class StagedLevel(stage: Stage, rows: Long, output: Seq[Attribute])
+private[plan] final case class StagedLevel(stage: Stage, rows: Long, output: Seq[Attribute])
     extends LeafNode
     with MultiInstanceRelation {
   override def newInstance(): StagedLevel = copy(output = output.map(_.newInstance()))

@@ -1,5 +1,6 @@
 package carpool.spark.plan
 
+import carpool.spark.plan.rules.{Aggregates, StableSortExec}
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.plans.physical.HashPartitioning
 import org.apache.spark.sql.execution._
@@ -18,7 +19,7 @@ import org.apache.spark.sql.execution.window.{Partial, WindowGroupLimitExec}
  *   can't throw, so one job's mistake can't fail another.
  * @param isPlain whether the job alone would send every row that meets the condition
  */
-private final case class ScanUse(
+private[plan] final case class ScanUse(
     exchange: ShuffleExchangeExec,
     steps: SparkPlan,
     scan: ChunkScan,
@@ -32,7 +33,7 @@ private final case class ScanUse(
   def takesNearlyAllRows: Boolean = isPlain && condition.forall(_.isInstanceOf[IsNotNull])
 }
 
-private object ScanUse extends PredicateHelper {
+private[plan] object ScanUse extends PredicateHelper {
   def in(plan: SparkPlan): Seq[ScanUse] = {
     val exchanges = plan.collect { case exchange: ShuffleExchangeExec => exchange }
     val regrouped = exchanges.flatMap(partialAggregateUnder).flatMap(top => onlyRegroups(top.child))

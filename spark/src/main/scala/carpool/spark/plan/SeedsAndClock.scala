@@ -6,6 +6,7 @@ import java.util.{Locale, SplittableRandom}
 import scala.jdk.CollectionConverters._
 import scala.util.Try
 
+import carpool.spark.plan.rules.WithDate
 import org.antlr.v4.runtime.{CharStreams, Token}
 import org.antlr.v4.runtime.misc.Interval
 import org.apache.spark.sql.SparkSession
@@ -27,7 +28,7 @@ import org.apache.spark.unsafe.types.UTF8String
  *
  * @param session the job's own. Its random functions draw their seeds from `seed` from now on.
  */
-private final class SeedsAndClock(session: SparkSession, seed: Long, now: Instant) {
+private[plan] final class SeedsAndClock(session: SparkSession, seed: Long, now: Instant) {
   import SeedsAndClock._
 
   private val seeds = new SplittableRandom(seed)
@@ -133,7 +134,7 @@ private final class SeedsAndClock(session: SparkSession, seed: Long, now: Instan
   }
 }
 
-private object SeedsAndClock {
+private[plan] object SeedsAndClock {
   private val RandomFunctions =
     Seq("rand", "random", "randn", "randstr", "uniform", "uuid", "shuffle")
 

@@ -37,7 +37,7 @@ final class SharedScans(jobs: Seq[JobPlan]) {
   )
 }
 
-private object SharedScans {
+private[plan] object SharedScans {
 
   /**
    * Plain uses only ever gain by sharing. Any other might send next to nothing by itself, so it

@@ -22,10 +22,10 @@ import org.apache.spark.sql.types._
  * @param isShared tells the operators whose rows must be the same for several readers. Their joins
  *   are left whole, since a reader in a subquery is planned separately and would not have the split.
  */
-private final class SkewedJoins(partitions: Int, isShared: SparkPlan => Boolean) {
+private[plan] final class SkewedJoins(partitions: Int, isShared: SparkPlan => Boolean) {
   import SkewedJoins._
 
-  private val lanes = math.min(partitions, MostLanes)
+  private val lanes = math.min(partitions, MaxLanes)
 
   /** The plan must not have its exchanges yet: a split join is no longer partitioned by its keys. */
   def split(plan: SparkPlan): SparkPlan = plan match {
@@ -79,11 +79,11 @@ private final class SkewedJoins(partitions: Int, isShared: SparkPlan => Boolean)
   }
 }
 
-private object SkewedJoins {
+private[plan] object SkewedJoins {
   private val SamplesPerPartition = 30
 
   /** Bounds the repeats of the other side's rows. */
-  private val MostLanes = 64
+  private val MaxLanes = 64
 
   /** Spark itself drops hints that it does not know, so the same text runs there too. */
   private val Hint = """(?i)/\*\+[^*]*\bSKEW\b""".r

@@ -3,8 +3,10 @@ package carpool.spark.plan
 import scala.collection.mutable
 import scala.util.matching.Regex
 
-import carpool.pool.{Table, UserError}
+import carpool.metadata.catalog.Table
+import carpool.metadata.common.UserError
 import carpool.spark.plan.SqlText.{statementsOf, wordTextsOf, Reference, Statement, Variable}
+import carpool.spark.plan.sandbox.SqlSandbox
 import org.apache.spark.sql.catalyst.{InternalRow, TableIdentifier}
 import org.apache.spark.sql.catalyst.analysis.{
   LocalTempView,
@@ -32,7 +34,11 @@ import org.apache.spark.sql.internal.SQLConf
  * The statements of an SQL job. The last is its query. Those before it only prepare the job's own
  * session: none reads a row, so they can be repeated wherever the job is planned.
  */
-private final class SqlScript(session: SparkSession, tables: Seq[Table], fixed: SeedsAndClock) {
+private[plan] final class SqlScript(
+    session: SparkSession,
+    tables: Seq[Table],
+    fixed: SeedsAndClock
+) {
   import SqlScript._
 
   private val variables = mutable.Map.empty[String, String]
@@ -201,7 +207,7 @@ private final class SqlScript(session: SparkSession, tables: Seq[Table], fixed: 
   }
 }
 
-private object SqlScript {
+private[plan] object SqlScript {
 
   /** As Spark makes it for `CACHE TABLE name AS query`. */
   private def viewOf(cache: CacheTableAsSelect) = CreateViewCommand(

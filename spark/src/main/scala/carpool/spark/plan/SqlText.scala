@@ -3,7 +3,7 @@ package carpool.spark.plan
 import scala.jdk.CollectionConverters._
 import scala.util.matching.Regex
 
-import carpool.pool.UserError
+import carpool.metadata.common.UserError
 import org.antlr.v4.runtime.{CharStreams, Token}
 import org.antlr.v4.runtime.misc.Interval
 import org.apache.spark.sql.catalyst.parser.SqlBaseLexer

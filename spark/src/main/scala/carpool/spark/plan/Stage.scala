@@ -3,9 +3,18 @@ package carpool.spark.plan
 import scala.collection.concurrent.TrieMap
 
 import carpool.link.Digest
-import carpool.pool.{StoredFile, UserError}
+import carpool.metadata.common.UserError
+import carpool.metadata.spec.StoredFile
 import carpool.shuffle.tasks.Reruns
-import carpool.spark.Settings
+import carpool.spark.common.Settings
+import carpool.spark.plan.rules.{
+  GroupSizeLimits,
+  HiddenRandomness,
+  KnownDeterministic,
+  RedundantSteps,
+  TodaysDate,
+  UtcArithmetic
+}
 import carpool.spark.task._
 import carpool.spark.window.CompiledWindows
 import org.apache.spark.broadcast.Broadcast

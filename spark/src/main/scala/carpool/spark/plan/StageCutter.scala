@@ -3,8 +3,9 @@ package carpool.spark.plan
 import scala.collection.mutable
 import scala.util.chaining._
 
+import carpool.metadata.common.UserError
 import carpool.planner.Limits.ENOUGH_PARTITIONS
-import carpool.pool.UserError
+import carpool.spark.plan.rules.UserFunctions
 import org.apache.spark.carpool.EnterFile
 import org.apache.spark.sql.catalyst.expressions.{ScalarSubquery => _, _}
 import org.apache.spark.sql.catalyst.plans.physical._
@@ -17,7 +18,10 @@ import org.apache.spark.util.AccumulatorV2
  *
  * @param shortcut may give something else to read in place of an exchange
  */
-private final class StageCutter(salt: String, shortcut: ShuffleExchangeExec => Option[SparkPlan]) {
+private[plan] final class StageCutter(
+    salt: String,
+    shortcut: ShuffleExchangeExec => Option[SparkPlan]
+) {
   import StageCutter._
 
   private val canonical = new CanonicalPlans
@@ -78,9 +82,9 @@ private final class StageCutter(salt: String, shortcut: ShuffleExchangeExec => O
   }
 }
 
-private object StageCutter {
+private[plan] object StageCutter {
   private val NarrowRangeBytes = 2L << 20
-  private val MostRangesPerPartition = 16
+  private val MaxRangesPerPartition = 16
 
   /** The first few ranges gain the most, and so are worth smaller files. */
   private val FewRangesPerPartition = 4
@@ -129,7 +133,7 @@ private object StageCutter {
     val cores = tables.map(_.cores).maxOption.getOrElse(0)
     val maxRanges = math.max(ENOUGH_PARTITIONS, math.min(RangesPerCore * cores, MaxRanges))
     def ranges(rangeBytes: Long, most: Int) = (bytes / rangeBytes / range.numPartitions).min(most)
-    val factor = ranges(NarrowRangeBytes, MostRangesPerPartition)
+    val factor = ranges(NarrowRangeBytes, MaxRangesPerPartition)
       .max(ranges(NarrowestRangeBytes, FewRangesPerPartition))
       .min(maxRanges / range.numPartitions)
       .max(1)

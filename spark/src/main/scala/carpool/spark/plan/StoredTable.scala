@@ -4,7 +4,8 @@ import scala.collection.immutable.BitSet
 import scala.jdk.CollectionConverters._
 
 import carpool.link.Digest
-import carpool.pool.{StoredFile, Table}
+import carpool.metadata.catalog.Table
+import carpool.metadata.spec.StoredFile
 import carpool.spark.task.PartFormat
 import org.apache.spark.sql.catalyst.analysis.MultiInstanceRelation
 import org.apache.spark.sql.catalyst.expressions._

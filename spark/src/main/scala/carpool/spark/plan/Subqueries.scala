@@ -1,6 +1,6 @@
 package carpool.spark.plan
 
-import carpool.pool.UserError
+import carpool.metadata.common.UserError
 import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.catalyst.expressions.{ScalarSubquery => _, _}
 import org.apache.spark.sql.catalyst.expressions.codegen.{CodegenContext, ExprCode}
@@ -15,7 +15,7 @@ import org.apache.spark.sql.types.DataType
  * of one partition, whose rows the driver fetches and puts in the subquery's place. They can be in
  * an operator's expressions, in the keys of a shuffle, and in the keys of a broadcast.
  */
-private object Subqueries {
+private[plan] object Subqueries {
   type Rewrite = PartialFunction[Expression, Expression]
 
   /** The stages of the subqueries in a plan that has been cut, and in its output's partitioning. */
@@ -87,7 +87,7 @@ private object Subqueries {
  * A subquery's result. Like Spark's, it does not pass for a constant: functions check a constant
  * argument, such as a pattern, as their code is generated, and would fail though no row reaches them.
  */
-private final case class SubqueryValue(value: Literal) extends LeafExpression {
+private[plan] final case class SubqueryValue(value: Literal) extends LeafExpression {
   override def dataType: DataType = value.dataType
   override def nullable: Boolean = true
   override def eval(input: InternalRow): Any = value.value

@@ -1,6 +1,6 @@
 package carpool.spark.reference
 
-import carpool.pool.UserError
+import carpool.metadata.common.UserError
 import org.apache.hadoop.fs.Path
 
 /**

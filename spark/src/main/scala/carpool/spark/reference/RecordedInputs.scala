@@ -6,11 +6,13 @@ import scala.jdk.CollectionConverters._
 
 import carpool.coding.{Layout, Member}
 import carpool.link.Digest
-import carpool.pool.{Output, PartitionFolder, Segment, StoredFile, Table}
-import carpool.pool.catalog.LoadRecord
-import carpool.pool.jobs.RecordedPlan
-import carpool.pool.jobs.RecordedPlan.{Blob, Input, Load, RecordedJob}
-import carpool.spark.load.{ChunkRebuilder, Workers}
+import carpool.metadata.catalog.{LoadRecord, PartitionFolder, Segment, Table}
+import carpool.metadata.jobs.Output
+import carpool.metadata.journal.RecordedPlan
+import carpool.metadata.journal.RecordedPlan.{Blob, Input, Load, RecordedJob}
+import carpool.metadata.spec.StoredFile
+import carpool.spark.load.ChunkRebuilder
+import carpool.spark.load.source.Workers
 import org.apache.spark.sql.SparkSession
 
 /**

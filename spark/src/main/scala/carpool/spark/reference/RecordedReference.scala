@@ -8,14 +8,17 @@ import scala.jdk.CollectionConverters._
 import scala.util.Using
 
 import carpool.link.Digest
-import carpool.pool.jobs.RecordedPlan.RecordedJob
-import carpool.pool.jobs.{PlanChoices, RecordedPlan}
-import carpool.pool.{Decisions, Job, UserError}
-import carpool.shuffle.worker.Folders
+import carpool.metadata.common.UserError
+import carpool.metadata.jobs.{Decisions, Job, PlanChoices}
+import carpool.metadata.journal.RecordedPlan
+import carpool.metadata.journal.RecordedPlan.RecordedJob
+import carpool.shuffle.worker.storage.Folders
+import carpool.spark.{OneProcess, Reference}
 import carpool.spark.hadoop.{FileSystems, RecordLimit}
-import carpool.spark.load.{LoadMain, Workers}
+import carpool.spark.load.LoadMain
+import carpool.spark.load.source.Workers
 import carpool.spark.plan.{Choices, JobPlan, Stage}
-import carpool.spark.{CommandMain, OneProcess, Reference}
+import carpool.spark.process.CommandMain
 import org.apache.spark.sql.SparkSession
 
 /** `PLAN JOB DIR [OLD=NEW]...`: writes what a job gives, from its recorded plan and with no pool. */

@@ -6,7 +6,7 @@ import java.nio.file.{Files, Path}
 
 import scala.jdk.CollectionConverters._
 
-import carpool.shuffle.worker.Folders
+import carpool.shuffle.worker.storage.Folders
 import org.apache.hadoop.fs.{Path => HadoopPath, _}
 import org.apache.hadoop.fs.permission.FsPermission
 import org.apache.hadoop.util.Progressable

@@ -6,7 +6,7 @@ import java.nio.file.{Files, Path}
 import scala.jdk.CollectionConverters._
 import scala.util.Try
 
-import carpool.shuffle.worker.Folders
+import carpool.shuffle.worker.storage.Folders
 
 /** Where this process keeps Unix sockets that no other user can reach. */
 private[spark] object PrivateSockets {

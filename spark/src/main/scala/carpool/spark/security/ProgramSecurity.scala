@@ -1,7 +1,7 @@
 package carpool.spark.security
 
-import carpool.pool.UserError
-import carpool.spark.Settings
+import carpool.metadata.common.UserError
+import carpool.spark.common.Settings
 import org.apache.spark.carpool.ContextCheck
 
 /** Refuses those of a program's settings that would open a port, or weaken one. */

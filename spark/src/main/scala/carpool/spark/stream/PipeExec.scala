@@ -1,6 +1,6 @@
 package carpool.spark.stream
 
-import carpool.pool.StoredFile
+import carpool.metadata.spec.StoredFile
 import carpool.spark.task.{Bindable, BlockSource, RunsExternalCode}
 import org.apache.spark.{InterruptibleIterator, TaskContext}
 import org.apache.spark.rdd.RDD

@@ -18,8 +18,11 @@ import scala.util.{Try, Using}
  * @param folder where it works; a file is left beside it
  * @param environment all that the command gets, but for one variable
  */
-private final class ProcessTree(command: String, folder: Path, environment: Map[String, String])
-    extends AutoCloseable {
+private[spark] final class ProcessTree(
+    command: String,
+    folder: Path,
+    environment: Map[String, String]
+) extends AutoCloseable {
   private val mark = UUID.randomUUID.toString
 
   private val ended = folder.resolveSibling("ended")
@@ -97,7 +100,7 @@ private final class ProcessTree(command: String, folder: Path, environment: Map[
   }
 }
 
-private object ProcessTree {
+private[spark] object ProcessTree {
 
   /**
    * What a descriptor in /proc refers to, and whether it reads or writes. That tells the two ends of

@@ -5,9 +5,10 @@ import java.nio.file.{Files, Path}
 import scala.jdk.CollectionConverters._
 import scala.util.Using
 
-import carpool.pool.security.Redactor
-import carpool.shuffle.worker.Folders
+import carpool.metadata.jobs.Redactor
+import carpool.shuffle.worker.storage.Folders
 import carpool.spark.scratch.CheckedInput
+import carpool.spark.task.{Counters, Lines}
 import org.apache.spark.TaskContext
 import org.apache.spark.sql.catalyst.InternalRow
 
@@ -49,7 +50,7 @@ final case class Script(
   override def toString: String = s"the $role `${redact(command)}`"
 }
 
-private object Script {
+private[spark] object Script {
   private val FirstWord = """(?s)\s*([\w.-]+)([\s;&|<>].*|)""".r
 
   /** A shell prefers its own commands, such as `test`, to any on the PATH, but not to a path. */

@@ -7,9 +7,9 @@ import java.util.concurrent.atomic.{AtomicInteger, AtomicReference}
 
 import scala.util.Using
 
-import carpool.pool.UserError
+import carpool.metadata.common.UserError
 import carpool.spark.scratch.CheckedOutput
-import carpool.spark.task.TaskNotes
+import carpool.spark.task.{Counters, Lines, TaskNotes}
 import org.apache.spark.TaskContext
 import org.apache.spark.scheduler.carpool.Tasks
 import org.apache.spark.sql.catalyst.InternalRow
@@ -18,7 +18,7 @@ import org.apache.spark.sql.catalyst.InternalRow
  * One run of a script. The task's thread feeds it while two others drain its stdout, to a file, and
  * its stderr. So no order of reading and writing can hang it, and Spark's rows stay on one thread.
  */
-private final class ScriptRun(script: Script, tree: ProcessTree, task: TaskContext) {
+private[spark] final class ScriptRun(script: Script, tree: ProcessTree, task: TaskContext) {
   import ScriptRun._
 
   private val process = tree.root
@@ -73,7 +73,7 @@ private final class ScriptRun(script: Script, tree: ProcessTree, task: TaskConte
       tree.close()
       // A daemon that the script left behind would hold them open for ever.
       var seconds = 0
-      while (seconds < MostLingeringSeconds && !pipesAreClosed.await(1, TimeUnit.SECONDS)) {
+      while (seconds < MaxLingeringSeconds && !pipesAreClosed.await(1, TimeUnit.SECONDS)) {
         tree.killStrays()
         seconds += 1
       }
@@ -125,22 +125,22 @@ private final class ScriptRun(script: Script, tree: ProcessTree, task: TaskConte
   }
 }
 
-private object ScriptRun {
+private[spark] object ScriptRun {
   private val TickMillis = 200L
 
   /** As Hadoop's `mapreduce.task.timeout`. */
-  private val MostSilentMinutes = 10
-  private val MostLingeringSeconds = 20
+  private val MaxSilentMinutes = 10
+  private val MaxLingeringSeconds = 20
 
   /** A child that lingers may have lines to come, so ending it quietly could lose them. */
   private def offenceAfter(silentTicks: Int, ticksSinceEnd: Int): Option[String] =
-    if (silentTicks * TickMillis > TimeUnit.MINUTES.toMillis(MostSilentMinutes)) {
-      Some(s"read and wrote nothing for $MostSilentMinutes minutes")
+    if (silentTicks * TickMillis > TimeUnit.MINUTES.toMillis(MaxSilentMinutes)) {
+      Some(s"read and wrote nothing for $MaxSilentMinutes minutes")
     } else if (
-      silentTicks.min(ticksSinceEnd) * TickMillis > TimeUnit.SECONDS.toMillis(MostLingeringSeconds)
+      silentTicks.min(ticksSinceEnd) * TickMillis > TimeUnit.SECONDS.toMillis(MaxLingeringSeconds)
     ) {
       Some(
-        s"ended, but left a process that held its stdout in silence for $MostLingeringSeconds s. " +
+        s"ended, but left a process that held its stdout in silence for $MaxLingeringSeconds s. " +
           "If that has lines to write, `wait` for it. If not, start it with `>/dev/null`"
       )
     } else None

@@ -5,8 +5,9 @@ import java.nio.file.{Files, Path}
 import scala.util.Using
 
 import carpool.link.Digest
-import carpool.pool.{StoredFile, UserError}
-import carpool.spark.plan.Identified
+import carpool.metadata.common.UserError
+import carpool.metadata.spec.StoredFile
+import carpool.spark.common.Identified
 import carpool.spark.scratch.{DamagedFileException, UnpackedFiles}
 import carpool.spark.task.{BlockSource, ChunkSource}
 

@@ -2,7 +2,7 @@ package carpool.spark.tables
 
 import scala.jdk.CollectionConverters._
 
-import carpool.pool.UserError
+import carpool.metadata.common.UserError
 import org.apache.spark.sql.catalyst.catalog.ExternalCatalogUtils.DEFAULT_PARTITION_NAME
 import org.apache.spark.sql.catalyst.expressions.{And, Cast, EqualNullSafe, Expression, Literal}
 import org.apache.spark.sql.catalyst.util.CharVarcharUtils

@@ -4,8 +4,8 @@ import java.util.Locale
 
 import scala.util.chaining._
 
-import carpool.pool.UserError
-import carpool.pool.jobs.MetastoreSettings
+import carpool.metadata.common.UserError
+import carpool.metadata.jobs.MetastoreSettings
 import org.apache.commons.lang3.reflect.FieldUtils
 import org.apache.spark.sql.SparkSession
 import org.apache.spark.sql.catalyst.TableIdentifier

@@ -2,7 +2,7 @@ package carpool.spark.tables
 
 import java.io.IOException
 
-import carpool.pool.UserError
+import carpool.metadata.common.UserError
 import org.apache.hadoop.fs.{FileStatus, FileSystem, Path}
 
 /**

@@ -5,8 +5,8 @@ import java.util.Locale
 
 import scala.jdk.CollectionConverters._
 
-import carpool.pool.{LegacyTables, UserError}
-import carpool.pool.catalog.TableDefinition
+import carpool.metadata.catalog.{LegacyTables, TableDefinition}
+import carpool.metadata.common.UserError
 import carpool.spark.plan.Snapshot
 import org.apache.spark.sql.catalyst.catalog.ExternalCatalogUtils.DEFAULT_PARTITION_NAME
 import org.apache.spark.sql.catalyst.expressions.{Alias, Cast, Expression, If, In, Literal}

@@ -4,7 +4,7 @@ import java.util.Locale
 
 import scala.jdk.CollectionConverters._
 
-import carpool.pool.UserError
+import carpool.metadata.common.UserError
 import org.apache.spark.sql.catalyst.plans.logical.V2WriteCommand
 import org.apache.spark.sql.execution.datasources.v2.DataSourceV2Relation
 

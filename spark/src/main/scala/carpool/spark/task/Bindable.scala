@@ -1,6 +1,6 @@
 package carpool.spark.task
 
-import carpool.pool.StoredFile
+import carpool.metadata.spec.StoredFile
 import org.apache.spark.sql.execution.SparkPlan
 
 /** An operator that names stored files. */

@@ -2,7 +2,7 @@ package carpool.spark.task
 
 import java.io.InputStream
 
-import carpool.pool.StoredFile
+import carpool.metadata.spec.StoredFile
 import carpool.spark.columnar.BlockDecoder
 import org.apache.spark.{InterruptibleIterator, TaskContext}
 import org.apache.spark.scheduler.carpool.Tasks

@@ -7,8 +7,8 @@ import java.util.concurrent.locks.ReentrantLock
 import scala.jdk.CollectionConverters._
 
 import carpool.shuffle.health.StageFailure
-import carpool.shuffle.health.StageFailure.Blame
-import carpool.shuffle.worker.Folders
+import carpool.shuffle.health.StageFailure.FailureKind
+import carpool.shuffle.worker.storage.Folders
 import carpool.spark.columnar.{BlockRuns, ColumnSplit, ShareDivider}
 import org.apache.spark.sql.types.StructType
 
@@ -68,7 +68,10 @@ private final class DividedShare(
       catch {
         case e: IOException =>
           discard()
-          throw new StageFailure(Blame.INPUT, s"a partition's file in $folder cannot be read: $e")
+          throw new StageFailure(
+            FailureKind.INPUT,
+            s"a partition's file in $folder cannot be read: $e"
+          )
       }
     val streams = Iterator
       .unfold(())(_ => Option.when(reader.hasNext)(read() -> ()))

@@ -5,8 +5,8 @@ import java.nio.file.Files
 import java.util.UUID
 import java.util.concurrent.ConcurrentHashMap
 
+import carpool.metadata.spec.NodeSpec
 import carpool.planner.BlockSizes
-import carpool.pool.NodeSpec
 import org.apache.spark.TaskContext
 import org.apache.spark.internal.Logging
 import org.apache.spark.scheduler.carpool.Tasks

@@ -16,12 +16,13 @@ import scala.jdk.CollectionConverters._
 import scala.util.{DynamicVariable, Using}
 
 import carpool.link.{Digest, Meter, RefusedException, UnixCalls}
-import carpool.node.{Jvm, StoreClient}
+import carpool.metadata.spec.{NodeSpec, StoredFile}
+import carpool.node.process.Jvm
+import carpool.node.store.StoreClient
 import carpool.planner.Limits
-import carpool.pool.{NodeSpec, StoredFile}
 import carpool.shuffle.coordinator.Part
 import carpool.shuffle.health.StageFailure
-import carpool.shuffle.health.StageFailure.Blame
+import carpool.shuffle.health.StageFailure.FailureKind
 import carpool.shuffle.protocol.DiskBudget
 import carpool.shuffle.worker.{LocalShuffle, PieceStream}
 
@@ -88,7 +89,7 @@ final class LocalNode private (spec: NodeSpec) {
   watchDisk()
 
   def requireRoom(): Unit =
-    if (isFull) throw new StageFailure(Blame.DISK, s"the disk of ${spec.name} is full")
+    if (isFull) throw new StageFailure(FailureKind.DISK, s"the disk of ${spec.name} is full")
 
   /** Verified. The daemon fetches a chunk that is damaged, or that this node does not hold. */
   def chunk(file: StoredFile): InputStream =
@@ -101,7 +102,10 @@ final class LocalNode private (spec: NodeSpec) {
         intact(file)
       }
       .getOrElse {
-        throw new StageFailure(Blame.NODE, s"${spec.name} can't read ${file.name} from its disk")
+        throw new StageFailure(
+          FailureKind.NODE,
+          s"${spec.name} can't read ${file.name} from its disk"
+        )
       }
 
   private def intact(file: StoredFile): Option[InputStream] =
@@ -109,7 +113,7 @@ final class LocalNode private (spec: NodeSpec) {
 
   private def intact(file: StoredFile, path: Path): Option[InputStream] =
     try {
-      if (file.bytes > LocalNode.MostBytesInMemory)
+      if (file.bytes > LocalNode.MaxBytesInMemory)
         Some(PieceStream.of(path, file.bytes, file.digest))
       else
         Some(LocalNode.read(path))
@@ -140,9 +144,9 @@ final class LocalNode private (spec: NodeSpec) {
     catch {
       case e: CompletionException =>
         val blame = e.getCause match {
-          case refused: RefusedException if refused.code == DiskBudget.FULL => Blame.DISK
-          case refused: RefusedException if refused.code == StoreClient.GONE => Blame.GONE
-          case _ => Blame.NODE
+          case refused: RefusedException if refused.code == DiskBudget.FULL => FailureKind.DISK
+          case refused: RefusedException if refused.code == StoreClient.GONE => FailureKind.GONE
+          case _ => FailureKind.NODE
         }
         throw StageFailure.of(e, blame)
     }
@@ -152,7 +156,7 @@ object LocalNode {
   private val ReadSliceBytes = 1 << 20
 
   /** A larger chunk is read twice instead: once to verify it, and then a window at a time. */
-  private val MostBytesInMemory = 64L << 20
+  private val MaxBytesInMemory = 64L << 20
 
   private val nodes = new ConcurrentHashMap[Int, LocalNode]
   private val working = new DynamicVariable[LocalNode](null)

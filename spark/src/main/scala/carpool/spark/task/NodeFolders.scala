@@ -5,8 +5,8 @@ import java.nio.file.{Files, Path}
 import scala.jdk.CollectionConverters._
 
 import carpool.link.Digest
-import carpool.pool.DataFolder
-import carpool.shuffle.worker.FolderSet
+import carpool.metadata.spec.DataFolder
+import carpool.shuffle.worker.storage.FolderSet
 
 /** The data folders that a node uses, as its tasks see them. Thread-safe. */
 private[task] final class NodeFolders(val all: Seq[DataFolder]) {

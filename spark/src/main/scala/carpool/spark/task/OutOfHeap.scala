@@ -1,6 +1,6 @@
 package carpool.spark.task
 
-import carpool.spark.Failures
+import carpool.spark.common.Failures
 
 /**
  * Tells a task that wants too much heap from an executor that is unfit to go on. Such a task gives

@@ -6,7 +6,6 @@ import java.util.zip.{Deflater, GZIPOutputStream}
 import scala.util.Using
 
 import carpool.spark.output.ParquetPart
-import carpool.spark.stream.{Counters, Lines}
 import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.types.{StringType, StructType}
 

@@ -6,7 +6,6 @@ import java.util.zip.GZIPInputStream
 import scala.util.Using
 
 import carpool.spark.scratch.VerifiedCopy
-import carpool.spark.stream.Lines
 import org.apache.spark.{InterruptibleIterator, Partition, SparkContext, TaskContext}
 import org.apache.spark.paths.SparkPath
 import org.apache.spark.rdd.RDD

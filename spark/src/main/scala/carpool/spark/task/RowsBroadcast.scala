@@ -5,9 +5,9 @@ import java.io.ByteArrayInputStream
 import scala.jdk.CollectionConverters._
 import scala.util.Using
 
-import carpool.pool.UserError
+import carpool.metadata.common.UserError
 import carpool.shuffle.health.StageFailure
-import carpool.shuffle.health.StageFailure.Blame
+import carpool.shuffle.health.StageFailure.FailureKind
 import carpool.spark.columnar.BlockDecoder
 import org.apache.spark.TaskContext
 import org.apache.spark.broadcast.Broadcast
@@ -60,7 +60,7 @@ object RowsBroadcast {
       "an equality and a MERGE hint"
     // A task can be tried on a node with more.
     throw if (TaskContext.get() == null) new UserError(message)
-    else new StageFailure(Blame.MEMORY, message)
+    else new StageFailure(FailureKind.MEMORY, message)
   }
 
   /**

@@ -11,11 +11,11 @@ import scala.util.Using
 
 import carpool.link.Digest
 import carpool.shuffle.health.StageFailure
-import carpool.shuffle.health.StageFailure.Blame
+import carpool.shuffle.health.StageFailure.FailureKind
 import carpool.shuffle.worker.MissingPieceException
-import carpool.spark.Failures
 import carpool.spark.columnar.BlockSizeSample
 import carpool.spark.columnar.codebook.Codebook
+import carpool.spark.common.Failures
 import com.fasterxml.jackson.core.JsonProcessingException
 import org.apache.spark.{Partition, SparkContext, SparkThrowable, TaskContext, TaskKilledException}
 import org.apache.spark.scheduler.carpool.{Subtask, Tasks}
@@ -145,14 +145,14 @@ object TaskRDD extends Logging {
       .causes(failure)
       .collectFirst {
         case known: StageFailure => known
-        case e: MissingPieceException => new StageFailure(Blame.INPUT, e.getMessage)
+        case e: MissingPieceException => new StageFailure(FailureKind.INPUT, e.getMessage)
         case e: IOException if s"$e".contains("No space left") =>
-          new StageFailure(Blame.DISK, s"$e")
+          new StageFailure(FailureKind.DISK, s"$e")
         case e if Failures.causes(e).exists(OutOfHeap.is) =>
-          new StageFailure(Blame.MEMORY, s"${Failures.causes(e).find(OutOfHeap.is).get}")
+          new StageFailure(FailureKind.MEMORY, s"${Failures.causes(e).find(OutOfHeap.is).get}")
         case e @ (_: IOException | _: OutOfMemoryError) if !isAboutAValue(failure) =>
-          new StageFailure(Blame.NODE, s"$e")
+          new StageFailure(FailureKind.NODE, s"$e")
       }
-      .getOrElse(new StageFailure(Blame.JOB, Failures.explain(failure)))
+      .getOrElse(new StageFailure(FailureKind.JOB, Failures.explain(failure)))
   }
 }

@@ -17,7 +17,6 @@ import carpool.spark.columnar.{
 }
 import carpool.spark.columnar.codebook.Codebook
 import carpool.spark.output.ParquetPart
-import carpool.spark.stream.Counters
 import org.apache.spark.TaskContext
 import org.apache.spark.scheduler.carpool.Tasks
 import org.apache.spark.sql.catalyst.InternalRow

@@ -1,6 +1,6 @@
 package carpool.spark.window
 
-import carpool.spark.plan.{GroupSizeLimits, StableSortExec}
+import carpool.spark.plan.rules.{GroupSizeLimits, StableSortExec}
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.catalyst.expressions._

@@ -1,6 +1,6 @@
 package carpool.spark.window
 
-import carpool.spark.plan.StableSortExec
+import carpool.spark.plan.rules.StableSortExec
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.util.UnsafeRowUtils
 import org.apache.spark.sql.execution.SparkPlan

@@ -1,6 +1,6 @@
 package carpool.spark.window
 
-import carpool.pool.UserError
+import carpool.metadata.common.UserError
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.expressions.codegen._
 import org.apache.spark.sql.types.{DataType, DecimalType}

@@ -8,16 +8,22 @@ import scala.concurrent.duration._
 import scala.jdk.CollectionConverters._
 import scala.util.Try
 
-import carpool.node.{StoreClient, TwoNodes}
-import carpool.pool.{Attempt, NodeSpec, Pool, SparkSite}
-import carpool.shuffle.health.{Loop, Pod}
+import carpool.metadata.Pool
+import carpool.metadata.journal.Attempt
+import carpool.metadata.spec.{NodeSpec, SparkSite}
+import carpool.node.TwoNodes
+import carpool.node.store.StoreClient
+import carpool.shuffle.health.{Loop, NodeTracker}
+import carpool.spark.host.ProgramPlaces
+import carpool.spark.night.{CrashLoopGuard, CrashSuspectQueue, Leader, NightContext, NightRunner}
+import carpool.spark.stage.{StageFiles, StageJournal, TaskLauncher}
 import org.apache.spark.sql.SparkSession
 
 /**
  * A driver for the first pod of a pool whose nodes run in this JVM. Unlike a real one it can be closed,
  * and it collects the errors for which a real one would end its process.
  */
-private final class InProcessDriver(
+private[spark] final class InProcessDriver(
     override val poolDir: Path,
     override val session: SparkSession,
     override val tasks: TaskLauncher
@@ -50,8 +56,8 @@ private final class InProcessDriver(
 
   private val calls = pool.newCalls(null)
 
-  override val pod: Pod = new Pod(
-    nodes.map(node => new Pod.Node(node.member, node.name, node.host)).asJava,
+  override val pod: NodeTracker = new NodeTracker(
+    nodes.map(node => new NodeTracker.Node(node.member, node.name, node.host)).asJava,
     attempt.epoch,
     loop,
     calls,
@@ -61,9 +67,9 @@ private final class InProcessDriver(
   override val store = new StoreClient(calls)
   override val stageJournal: StageJournal = new FencedStageJournal(attempt, podId)
   override val files: StageFiles = new PoolStageFiles(pool.holdings, store)
-  override private[driver] val turns = new Turns
-  override private[driver] val quarantine = new Quarantine(this)
-  override private[driver] val programPlaces = new ProgramPlaces(pool, home, sys.error)
+  override private[spark] val turns = new CrashSuspectQueue
+  override private[spark] val crashLoopGuard = new CrashLoopGuard(this)
+  override private[spark] val programPlaces = new ProgramPlaces(pool, home, sys.error)
 
   ask(nodes.foreach(node => pod.setHasExecutor(node.id, true)))
   TwoNodes.await(() => ask(pod.availableMembers.size) == nodes.size)

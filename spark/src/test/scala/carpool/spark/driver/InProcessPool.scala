@@ -5,10 +5,14 @@ import java.nio.file.{Files, Path}
 import scala.jdk.CollectionConverters._
 import scala.util.Using
 
+import carpool.metadata.Pool
+import carpool.metadata.jobs.{Job, JobRecord, Night, Output}
 import carpool.node.TwoNodes
-import carpool.pool.{Job, JobRecord, Night, Output, Pool}
-import carpool.spark.Settings
-import carpool.spark.load._
+import carpool.spark.common.Settings
+import carpool.spark.load.{LoadRequest, Loads, SourceFinder, TableLoad}
+import carpool.spark.load.source.Workers
+import carpool.spark.process.Progress
+import carpool.spark.stage.TaskLauncher
 import carpool.spark.task.LocalNode
 import org.apache.spark.sql.SparkSession
 
@@ -16,7 +20,7 @@ import org.apache.spark.sql.SparkSession
  * Two real nodes and a local Spark in this JVM, with a table `t` of 100 rows: `id` counts from 1, and
  * `k` is `id % 3`. Tasks find their nodes through a static field, so a JVM can have only one.
  */
-private final class InProcessPool(root: Path) extends AutoCloseable {
+private[spark] final class InProcessPool(root: Path) extends AutoCloseable {
   private val dir = root.resolve("pool")
   private val nodes = new TwoNodes(dir)
   private var nights = 0

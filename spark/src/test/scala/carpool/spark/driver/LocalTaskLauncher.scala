@@ -7,6 +7,7 @@ import scala.concurrent.{Future, Promise}
 import scala.concurrent.ExecutionContext.Implicits.global
 import scala.jdk.CollectionConverters._
 
+import carpool.spark.stage.{LaunchedTasks, TaskLauncher}
 import carpool.spark.task.TaskRDD
 import org.apache.spark.rdd.RDD
 import org.apache.spark.scheduler.carpool.Pins
@@ -16,7 +17,7 @@ import org.apache.spark.scheduler.carpool.Pins
  *
  * @param neverStarts says by their title which tasks stay in their queues for ever
  */
-private final class LocalTaskLauncher(neverStarts: String => Boolean = _ => false)
+private[spark] final class LocalTaskLauncher(neverStarts: String => Boolean = _ => false)
     extends TaskLauncher {
   private val launched = new ConcurrentLinkedQueue[String]
 

@@ -2,7 +2,7 @@ package carpool.spark.driver
 
 import scala.jdk.CollectionConverters._
 
-import carpool.pool.{Changes, NodeSpec, PoolSpec}
+import carpool.metadata.spec.{Changes, NodeSpec, PoolSpec}
 import org.assertj.core.api.Assertions.assertThat
 import org.junit.jupiter.api.Test
 

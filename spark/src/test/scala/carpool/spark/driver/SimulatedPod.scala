@@ -5,16 +5,20 @@ import java.util.concurrent.TimeUnit.MILLISECONDS
 import java.util.concurrent.atomic.AtomicInteger
 
 import carpool.link.{Calls, Digest, Meter, UnreachableException}
-import carpool.pool.NodeSpec
-import carpool.shuffle.protocol._
+import carpool.metadata.spec.NodeSpec
 import carpool.shuffle.protocol.ShuffleRequest.BodyCase
+import carpool.shuffle.protocol._
 import carpool.spark.task.Outcome
 import org.apache.spark.{Partition, SparkContext}
 import org.apache.spark.scheduler.carpool.SimulatedExecutor
 
 /** Daemons and executors that do all that they are asked, in real time, until they are killed. */
-private final class SimulatedPod(nodes: Seq[NodeSpec], inputs: Int, shares: Int, taskMillis: Long)
-    extends Calls
+private[spark] final class SimulatedPod(
+    nodes: Seq[NodeSpec],
+    inputs: Int,
+    shares: Int,
+    taskMillis: Long
+) extends Calls
     with AutoCloseable {
 
   /** After this long the real transport gives up a call to a silent node. */

@@ -11,11 +11,15 @@ import scala.util.{Random, Using}
 
 import carpool.coding.{LargeTables, Layout}
 import carpool.link.{Digest, PoolSecret}
+import carpool.metadata.Pool
+import carpool.metadata.catalog.{Segment, Table}
+import carpool.metadata.jobs.{Decisions, Job}
+import carpool.metadata.spec.{NodeSpec, PoolSpec, StoredFile}
+import carpool.metadata.zookeeper.EmbeddedZooKeeper
 import carpool.planner.Prices
-import carpool.pool._
-import carpool.spark.Settings
+import carpool.spark.common.Settings
 import carpool.spark.plan.JobPlan
-import carpool.spark.scheduler.HealthMonitor
+import carpool.spark.stage.{StageOptions, StageRuns}
 import org.apache.hadoop.util.ShutdownHookManager
 import org.apache.spark.scheduler.carpool.PinnedCluster
 import org.apache.spark.sql.SparkSession
@@ -27,7 +31,7 @@ import org.junit.jupiter.api.Test
  * A real driver, with Spark's scheduler and a real ZooKeeper, plans and shuffles one stage in a
  * [[SimulatedPod]]. One large node dies during the maps, and another while frames are sent. With
  * `-Dcarpool.scale=larkspur` it is Larkspur's largest stage, and the figures that it prints are
- * those of `tools/larkspur-stage`. A driver cannot be stopped, so it ends with the test's process.
+ * those of `benchmarks/bin/larkspur-stage`. A driver cannot be stopped, so it ends with the test's process.
  */
 class WideSchedulerTest {
   private val isLarkspur = System.getProperty("carpool.scale") == "larkspur"
@@ -45,44 +49,49 @@ class WideSchedulerTest {
     val nodes = spec.nodes.asScala.toSeq
     val cores = nodes.map(_.cores).sum
     Using.resource(new SimulatedPod(nodes, chunks, cores / 16, taskMillis)) { simulated =>
-      val cluster = startDriver(spec, simulated)
-      import cluster.onLoop
+      val podContext = startDriver(spec, simulated)
+      import podContext.onLoop
       val job =
         new Job("j", Job.SQL, "SELECT *, lag(at) OVER (PARTITION BY id ORDER BY at) FROM t")
       val plan = JobPlan(
-        cluster.session,
+        podContext.session,
         job,
-        cluster.pool.catalog.tables.asScala.toSeq,
+        podContext.pool.catalog.tables.asScala.toSeq,
         read => new Decisions(cores, "", JobPlan.segmentsOf(read))
       )
       val stage = plan.stages.inputs.head
       val (first, second) = (nodes.size - 1, nodes.size - 4)
 
-      val probe = new LoopProbe(cluster)
+      val probe = new LoopProbe(podContext)
       val ready = Future.delegate {
-        val runs = new StageRuns(cluster)
-        runs.claim(Seq(stage), _ => Tactics(0, 0, false, r, new Prices(12.5e9, cores), Seq("j")))
+        val runs = new StageRuns(podContext)
+        runs.claim(
+          Seq(stage),
+          _ => StageOptions(0, 0, false, r, new Prices(12.5e9, cores), Seq("j"))
+        )
         runs.run(stage).ready
       }
       await(simulated.tasksRun.get >= cores / 4)
-      kill(first, simulated, cluster)
+      kill(first, simulated, podContext)
       await(simulated.sending.isDone)
-      kill(second, simulated, cluster)
+      kill(second, simulated, podContext)
       val shuffled = Await.result(ready, patience).exchange
 
       println(s"${simulated.tasksRun} tasks mapped $chunks inputs on ${nodes.size} nodes at r=$r.")
       println(probe.report())
       val holders = Future((0 until cores / 16).flatMap(shuffled.holders(_).asScala).toSet)
       assertFalse(Await.result(holders, 1.minute).exists(Set(first, second).contains(_)))
-      val decided = cluster.attempt.decided(s"0-${shuffled.id.hex}").orElseThrow
+      val decided = podContext.attempt.decided(s"0-${shuffled.id.hex}").orElseThrow
       assertEquals(chunks, decided.length / Digest.BYTES)
     }
   }
 
-  private def kill(node: Int, simulated: SimulatedPod, cluster: Cluster): Unit = {
+  private def kill(node: Int, simulated: SimulatedPod, podContext: PodContext): Unit = {
     val startNanos = System.nanoTime
     simulated.kill(node)
-    await(!CompletableFuture.supplyAsync(() => cluster.pod.isAvailable(node), cluster.loop).join)
+    await(
+      !CompletableFuture.supplyAsync(() => podContext.pod.isAvailable(node), podContext.loop).join
+    )
     println(s"The driver gave up a dead node after ${(System.nanoTime - startNanos) / 1000000} ms.")
   }
 
@@ -120,9 +129,9 @@ class WideSchedulerTest {
     spec
   }
 
-  private def startDriver(spec: PoolSpec, simulated: SimulatedPod): Cluster = {
+  private def startDriver(spec: PoolSpec, simulated: SimulatedPod): PodContext = {
     val dir = Path.of(spec.node(0).dir).getParent
-    Keeper.start(spec, 0, PoolSecret.create(PoolSpec.secretDir(dir)))
+    EmbeddedZooKeeper.start(spec, 0, PoolSecret.create(PoolSpec.secretDir(dir)))
     val pool = Pool.open(dir)
     spec.nodes.forEach(pool.membership.join(_))
     pool.catalog.commit(table(Layout.mirrored(spec.pairsOf(0))))
@@ -138,11 +147,12 @@ class WideSchedulerTest {
     ShutdownHookManager.get.addShutdownHook(() => Runtime.getRuntime.halt(0), Int.MaxValue)
     simulated.startExecutors(session.sparkContext)
     val driver = new Driver(dir, pool, spec.node(0), session, simulated)
-    val cluster = new Cluster(driver, 0, pool.journal.takeOver(0))
-    new HealthMonitor(cluster).start()
-    def available = CompletableFuture.supplyAsync(() => cluster.pod.availableMembers, cluster.loop)
+    val podContext = new PodContext(driver, 0, pool.journal.takeOver(0))
+    new HealthMonitor(podContext).start()
+    def available =
+      CompletableFuture.supplyAsync(() => podContext.pod.availableMembers, podContext.loop)
     await(available.join.size == spec.nodes.size)
-    cluster
+    podContext
   }
 
   private def table(layout: Layout): Table = {
@@ -160,9 +170,9 @@ class WideSchedulerTest {
  * Asks a driver's loop a question every few milliseconds, and keeps the longest time between two
  * answers. That includes the garbage collector's pauses.
  */
-private final class LoopProbe(cluster: Cluster) {
+private[spark] final class LoopProbe(podContext: PodContext) {
   private val threads = ManagementFactory.getThreadMXBean
-  private val loop = CompletableFuture.supplyAsync(() => Thread.currentThread, cluster.loop).join
+  private val loop = CompletableFuture.supplyAsync(() => Thread.currentThread, podContext.loop).join
   private val startNanos = System.nanoTime
   private var answeredNanos = startNanos
   @volatile private var longestNanos = 0L
@@ -171,9 +181,9 @@ private final class LoopProbe(cluster: Cluster) {
 
   private def cpuNanos = threads.getThreadCpuTime(loop.getId)
 
-  cluster.every(5) {
+  podContext.every(5) {
     val cpuBefore = cpuNanos
-    CompletableFuture.runAsync(() => (), cluster.loop).join()
+    CompletableFuture.runAsync(() => (), podContext.loop).join()
     val nowNanos = System.nanoTime
     longestNanos = longestNanos.max(nowNanos - answeredNanos)
     answeredNanos = nowNanos

@@ -2,7 +2,8 @@ package carpool.spark.hadoop
 
 import java.util.{List => JList, Map => JMap}
 
-import carpool.pool.{ApplicationSpec, JobRecord, UserError}
+import carpool.metadata.common.UserError
+import carpool.metadata.jobs.{ApplicationSpec, JobRecord}
 import org.junit.jupiter.api.Assertions.{assertEquals, assertThrows, assertTrue}
 import org.junit.jupiter.api.Test
 

@@ -7,8 +7,8 @@ import java.nio.file.attribute.PosixFilePermissions
 import scala.concurrent.duration.Duration
 import scala.util.Using
 
-import carpool.node.OutputList
-import carpool.pool.UserError
+import carpool.metadata.common.UserError
+import carpool.node.client.OutputList
 import org.apache.hadoop.conf.Configuration
 import org.apache.hadoop.fs.{Path => HadoopPath}
 import org.junit.jupiter.api.Assertions.{assertEquals, assertFalse, assertThrows, assertTrue}

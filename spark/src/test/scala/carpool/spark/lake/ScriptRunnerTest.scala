@@ -4,8 +4,8 @@ import java.nio.file.Files
 
 import scala.collection.mutable
 
-import carpool.pool.UserError
-import carpool.spark.Settings
+import carpool.metadata.common.UserError
+import carpool.spark.common.Settings
 import org.apache.spark.sql.classic.SparkSession
 import org.junit.jupiter.api.Assertions.{assertEquals, assertThrows, assertTrue}
 import org.junit.jupiter.api.Test

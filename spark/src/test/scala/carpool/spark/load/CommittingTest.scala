@@ -3,7 +3,7 @@ package carpool.spark.load
 import org.junit.jupiter.api.Assertions.{assertEquals, assertThrows}
 import org.junit.jupiter.api.Test
 
-import carpool.pool.{UnavailableException, UserError}
+import carpool.metadata.common.{UnavailableException, UserError}
 
 class CommittingTest {
   private val silentPool: AutoCloseable = () => throw new UnavailableException("no answer", null)

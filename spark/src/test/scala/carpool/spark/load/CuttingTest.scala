@@ -21,8 +21,9 @@ import org.junit.jupiter.api.Assertions.{assertEquals, assertThrows, assertTrue}
 import org.junit.jupiter.api.io.TempDir
 
 import carpool.coding.{Chunking, Cut, Layout, Member}
-import carpool.pool.UserError
+import carpool.metadata.common.UserError
 import carpool.spark.columnar.BlockDecoder
+import carpool.spark.load.source.{Source, Survey, Workers}
 
 /** From files to chunks, without a pool. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)

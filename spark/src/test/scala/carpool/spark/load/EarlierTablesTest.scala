@@ -9,7 +9,8 @@ import com.fasterxml.jackson.databind.node.ObjectNode
 import org.junit.jupiter.api.Test
 
 import carpool.link.Digest
-import carpool.pool.{Json, Table}
+import carpool.metadata.catalog.Table
+import carpool.metadata.common.Json
 
 /** Appends and syncs to tables whose records have only the fields that earlier releases wrote. */
 class EarlierTablesTest extends SourceChanges {

@@ -23,8 +23,10 @@ import org.junit.jupiter.api.{AfterAll, BeforeEach, Test, TestInstance}
 import org.junit.jupiter.api.Assertions.{assertEquals, assertThrows}
 import org.junit.jupiter.api.io.TempDir
 
-import carpool.pool.UserError
-import carpool.pool.catalog.SourceFiles
+import carpool.metadata.catalog.SourceFiles
+import carpool.metadata.common.UserError
+import carpool.spark.load.format.ParquetSource
+import carpool.spark.load.source.{Survey, Workers}
 import carpool.spark.plan.FolderPaths
 
 /** Every value of every file arrives, or the load is refused. */

@@ -12,9 +12,13 @@ import org.junit.jupiter.api.{AfterAll, AfterEach, BeforeEach, Test, TestInstanc
 import org.junit.jupiter.api.Assertions.{assertEquals, assertThrows, assertTrue}
 import org.junit.jupiter.api.io.TempDir
 
-import carpool.node.{TwoNodes, Uploader}
-import carpool.pool.{Catalog, CatalogBatch, Job, Night, UserError}
-import carpool.pool.catalog.Shard
+import carpool.metadata.catalog.{Catalog, CatalogBatch, Shard}
+import carpool.metadata.common.UserError
+import carpool.metadata.jobs.{Job, Night}
+import carpool.node.TwoNodes
+import carpool.node.client.Uploader
+import carpool.spark.load.source.Workers
+import carpool.spark.process.Progress
 
 /** A writer's session with ZooKeeper expires between its upload and its commit. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)

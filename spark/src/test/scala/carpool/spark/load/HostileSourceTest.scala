@@ -13,8 +13,9 @@ import org.junit.jupiter.api.{AfterAll, Test, TestInstance}
 import org.junit.jupiter.api.Assertions.{assertEquals, assertThrows}
 import org.junit.jupiter.api.io.TempDir
 
-import carpool.pool.UserError
+import carpool.metadata.common.UserError
 import carpool.spark.hadoop.{LocalFiles, RecordLimit}
+import carpool.spark.load.source.{SourceLinks, Survey, Workers}
 
 /** Sources that someone has made to do harm: huge lines in small files, and links. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)

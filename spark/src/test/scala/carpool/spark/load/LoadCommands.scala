@@ -5,10 +5,14 @@ import java.nio.file.{Files, Path}
 import scala.jdk.CollectionConverters._
 import scala.util.Using
 
-import carpool.node.{StoreClient, TwoNodes}
-import carpool.pool.{Pool, Table}
+import carpool.metadata.Pool
+import carpool.metadata.catalog.Table
+import carpool.node.TwoNodes
+import carpool.node.store.StoreClient
 import carpool.spark.columnar.BlockDecoder
+import carpool.spark.load.source.Workers
 import carpool.spark.plan.Snapshot
+import carpool.spark.process.Progress
 
 /** Runs `carpool load` and `carpool drop` in this JVM, on a pool of two real nodes. */
 final class LoadCommands(dir: Path) extends AutoCloseable {

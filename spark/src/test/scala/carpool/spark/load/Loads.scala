@@ -13,7 +13,8 @@ import org.apache.spark.sql.catalyst.expressions.{Cast, Literal}
 import org.apache.spark.sql.classic.SparkSession
 import org.apache.spark.sql.types.{DataType, StringType, StructType}
 
-import carpool.pool.UserError
+import carpool.metadata.common.UserError
+import carpool.spark.load.source.{Source, Survey, Workers}
 
 /** Reads files as `carpool load` does, without a pool. */
 final class Loads extends AutoCloseable {

@@ -8,6 +8,7 @@ import org.apache.hadoop.fs.s3a.{S3AFileStatus, S3AFileSystem}
 import org.assertj.core.api.Assertions.assertThat
 import org.junit.jupiter.api.Test
 
+import carpool.spark.load.source.Survey
 import carpool.testing.LocalS3
 
 class ObjectStoreLoadTest extends SourceChanges {

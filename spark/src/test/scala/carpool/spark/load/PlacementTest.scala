@@ -8,8 +8,10 @@ import org.junit.jupiter.api.Assertions.{assertEquals, assertThrows}
 import org.junit.jupiter.api.Test
 
 import carpool.coding.{Family, Pairing}
-import carpool.node.Volume
-import carpool.pool.{NodeSpec, Table, UserError}
+import carpool.metadata.catalog.Table
+import carpool.metadata.common.UserError
+import carpool.metadata.spec.NodeSpec
+import carpool.node.store.Volume
 
 class PlacementTest {
   private val MB = 1000000L

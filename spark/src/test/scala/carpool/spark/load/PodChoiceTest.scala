@@ -6,8 +6,10 @@ import org.assertj.core.api.Assertions.{assertThat, assertThatThrownBy}
 import org.junit.jupiter.api.Test
 
 import carpool.coding.{Chunking, Layout}
-import carpool.node.Volume
-import carpool.pool.{NodeSpec, PoolSpec, Segment, Table, UserError}
+import carpool.metadata.catalog.{Segment, Table}
+import carpool.metadata.common.UserError
+import carpool.metadata.spec.{NodeSpec, PoolSpec}
+import carpool.node.store.Volume
 
 /** Pods 0 to 2 have 2, 10 and 3 nodes, and pod 3 has one mid node fewer. Two pods to a host. */
 class PodChoiceTest {

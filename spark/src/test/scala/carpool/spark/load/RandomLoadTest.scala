@@ -9,7 +9,7 @@ import org.junit.jupiter.api.{AfterAll, Test, TestInstance}
 import org.junit.jupiter.api.Assertions.{assertEquals, assertTrue}
 import org.junit.jupiter.api.io.TempDir
 
-import carpool.pool.UserError
+import carpool.metadata.common.UserError
 
 /**
  * Writes random tables in mixed dialects, encodings, units and compressions, and loads and appends
@@ -81,7 +81,7 @@ class RandomLoadTest {
     }
 }
 
-private object RandomLoadTest {
+private[load] object RandomLoadTest {
   private type Row = Seq[Option[String]]
 
   private def pick[T](random: Random, all: Seq[T]): T = all(random.nextInt(all.size))

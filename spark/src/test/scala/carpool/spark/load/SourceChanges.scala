@@ -11,8 +11,11 @@ import org.junit.jupiter.api.{AfterAll, BeforeAll, BeforeEach, TestInstance}
 import org.junit.jupiter.api.Assertions.{assertEquals, assertThrows}
 import org.junit.jupiter.api.io.TempDir
 
-import carpool.pool.{Segment, Table, UserError}
+import carpool.metadata.catalog.{Segment, Table}
+import carpool.metadata.common.UserError
+import carpool.spark.load.source.Source
 import carpool.spark.plan.Snapshot
+import carpool.spark.process.Progress
 
 /** For tests that change CSV files of ids in a folder, and load them into the table `t`. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)

@@ -8,7 +8,7 @@ import org.assertj.core.api.Assertions.assertThat
 import org.junit.jupiter.api.Assertions.{assertEquals, assertNotEquals}
 import org.junit.jupiter.api.Test
 
-import carpool.pool.jobs.RecordedPlan
+import carpool.metadata.journal.RecordedPlan
 import carpool.spark.plan.{PruneFolders, Snapshot, StoredTable}
 
 class SyncTest extends SourceChanges {

@@ -8,7 +8,7 @@ import java.sql.DriverManager
 import scala.jdk.CollectionConverters._
 import scala.util.{Random, Using}
 
-import carpool.pool.UserError
+import carpool.metadata.common.UserError
 import carpool.spark.columnar.RandomRows
 import carpool.spark.columnar.RandomRows.{canonical, Flat, Writable}
 import org.apache.parquet.hadoop.ParquetFileReader

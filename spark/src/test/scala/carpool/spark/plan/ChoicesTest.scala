@@ -2,7 +2,7 @@ package carpool.spark.plan
 
 import scala.util.Using
 
-import carpool.spark.Settings
+import carpool.spark.common.Settings
 import org.junit.jupiter.api.Assertions.{assertEquals, assertFalse}
 import org.junit.jupiter.api.Test
 

@@ -2,7 +2,7 @@ package carpool.spark.plan
 
 import scala.collection.mutable
 
-import carpool.pool.Table
+import carpool.metadata.catalog.Table
 import carpool.spark.task.CountExec
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan
 import org.apache.spark.sql.execution._

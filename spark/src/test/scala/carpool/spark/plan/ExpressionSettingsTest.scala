@@ -6,9 +6,10 @@ import java.nio.file.{Files, Path}
 import scala.jdk.CollectionConverters._
 import scala.util.{Try, Using}
 
-import carpool.pool.{Decisions, Job}
-import carpool.shuffle.worker.Folders
-import carpool.spark.{Reference, Settings}
+import carpool.metadata.jobs.{Decisions, Job}
+import carpool.shuffle.worker.storage.Folders
+import carpool.spark.Reference
+import carpool.spark.common.Settings
 import org.apache.spark.sql.Row
 import org.junit.jupiter.api.{AfterAll, TestInstance}
 import org.junit.jupiter.api.Assertions.assertEquals

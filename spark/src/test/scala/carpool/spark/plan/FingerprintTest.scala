@@ -6,6 +6,7 @@ import scala.jdk.CollectionConverters._
 import scala.jdk.StreamConverters._
 import scala.util.Using
 
+import carpool.spark.common.Identified
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.Row
 import org.apache.spark.sql.catalyst.InternalRow
@@ -179,7 +180,7 @@ object FingerprintTest {
   }
 
   private lazy val nightJobs: Seq[String] =
-    Using.resource(Files.list(Path.of("../night/jobs")))(
+    Using.resource(Files.list(Path.of("../benchmarks/night/jobs")))(
       _.toScala(Seq).sorted.map(Files.readString)
     )
 

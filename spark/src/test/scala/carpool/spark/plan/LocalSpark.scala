@@ -3,6 +3,7 @@ package carpool.spark.plan
 import java.nio.file.{Files, Path}
 import java.util.concurrent.atomic.AtomicLong
 
+import carpool.spark.plan.rules.{DistinctsInQueryOrder, Repeatable}
 import org.apache.spark.TaskContext
 import org.apache.spark.api.plugin.{DriverPlugin, ExecutorPlugin, SparkPlugin}
 import org.apache.spark.sql.SparkSession

@@ -4,7 +4,9 @@ import scala.jdk.CollectionConverters._
 
 import carpool.coding.{Layout, Member}
 import carpool.link.Digest
-import carpool.pool.{Decisions, Job, PartitionFolder, Segment, StoredFile, Table}
+import carpool.metadata.catalog.{PartitionFolder, Segment, Table}
+import carpool.metadata.jobs.{Decisions, Job}
+import carpool.metadata.spec.StoredFile
 import org.apache.spark.sql.types.StructType
 import org.junit.jupiter.api.{AfterAll, Test, TestInstance}
 import org.junit.jupiter.api.Assertions.{assertEquals, assertNotEquals}

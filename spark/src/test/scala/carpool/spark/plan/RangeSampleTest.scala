@@ -4,8 +4,9 @@ import scala.jdk.CollectionConverters._
 
 import carpool.coding.{Layout, Member}
 import carpool.link.Digest
-import carpool.pool.{Decisions, Job, PartitionFolder, Segment, StoredFile, Table}
-import carpool.pool.catalog.LoadRecord
+import carpool.metadata.catalog.{LoadRecord, PartitionFolder, Segment, Table}
+import carpool.metadata.jobs.{Decisions, Job}
+import carpool.metadata.spec.StoredFile
 import carpool.spark.task.RowSample
 import org.apache.spark.sql.types.StructType
 import org.junit.jupiter.api.{AfterAll, Test, TestInstance}

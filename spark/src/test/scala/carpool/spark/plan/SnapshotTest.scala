@@ -3,7 +3,8 @@ package carpool.spark.plan
 import scala.jdk.CollectionConverters._
 
 import carpool.link.Digest
-import carpool.pool.{Segment, StoredFile, Table}
+import carpool.metadata.catalog.{Segment, Table}
+import carpool.metadata.spec.StoredFile
 import org.apache.spark.sql.types.StructType
 import org.junit.jupiter.api.Assertions.assertEquals
 import org.junit.jupiter.api.Test

@@ -3,7 +3,7 @@ package carpool.spark.plan
 import scala.annotation.nowarn
 import scala.jdk.CollectionConverters._
 
-import carpool.pool.{Decisions, Job}
+import carpool.metadata.jobs.{Decisions, Job}
 import org.apache.spark.sql.classic.SparkSession
 import org.assertj.core.api.Assertions.assertThat
 import org.junit.jupiter.api.{AfterAll, Test, TestInstance}

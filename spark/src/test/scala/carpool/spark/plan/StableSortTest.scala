@@ -7,6 +7,7 @@ import scala.jdk.StreamConverters._
 import scala.util.{Random, Using}
 
 import carpool.spark.plan.GreedyOperator.takeAllMemory
+import carpool.spark.plan.rules.StableSorters
 import carpool.spark.sort.StableSorter
 import org.apache.spark.TaskContext
 import org.apache.spark.sql.catalyst.InternalRow

@@ -9,15 +9,15 @@ import scala.util.Using
 
 import carpool.link.Digest
 import carpool.planner.{BlockSizes, Spills}
-import carpool.spark.Settings
 import carpool.spark.columnar.{CodebookSample, Shares}
+import carpool.spark.common.Settings
 import carpool.spark.plan.{Stage, StageScan}
 import org.apache.spark.sql.SparkSession
 import org.apache.spark.sql.catalyst.plans.physical.SinglePartition
 
 /**
  * Measures the benchmark's night at a size that cannot be run: it plans the jobs for the full-size
- * tables, and runs each stage's own code on thin samples. `tools/larkspur --measure` starts it. See
+ * tables, and runs each stage's own code on thin samples. `benchmarks/bin/larkspur --measure` starts it. See
  * journal/full-size-projection.md.
  */
 object FullSizeNight {

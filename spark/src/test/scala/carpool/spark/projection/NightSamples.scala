@@ -52,7 +52,7 @@ private object RowFile {
   }
 }
 
-/** Makes each sample once, with the views of night/generate.sql. Thread-safe. */
+/** Makes each sample once, with the views of benchmarks/night/generate.sql. Thread-safe. */
 private final class NightSamples(night: NightSpec, session: SparkSession, folder: Path) {
   import NightSamples._
 

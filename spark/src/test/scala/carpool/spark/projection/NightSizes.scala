@@ -3,7 +3,7 @@ package carpool.spark.projection
 /** What was measured, scaled to the full size. Its text is the `sizes` file of `carpool plan`. */
 private final case class NightSizes(tables: Seq[TableSizes], jobs: Seq[JobSizes]) {
   def toToml: String =
-    s"""# Written by `tools/larkspur --measure`: see journal/full-size-projection.md. Sizes are in bytes.
+    s"""# Written by `benchmarks/bin/larkspur --measure`: see journal/full-size-projection.md. Sizes are in bytes.
        |
        |[tables]
        |${tables.map(it => f"${it.name} = ${it.bytes}  # ${it.rows}%,d rows").mkString("\n")}

@@ -6,11 +6,13 @@ import scala.jdk.CollectionConverters._
 
 import carpool.coding.Member
 import carpool.link.Digest
+import carpool.metadata.catalog.{Segment, Table}
+import carpool.metadata.jobs.{Decisions, Job}
+import carpool.metadata.spec.StoredFile
 import carpool.planner.Storage
-import carpool.pool.{Decisions, Job, Segment, StoredFile, Table}
 import carpool.spark.columnar.Shares
-import carpool.spark.driver.{Destinations, ShareRules}
 import carpool.spark.plan.{JobPlan, SharedScans, Snapshot, Stage}
+import carpool.spark.stage.{Destinations, ShareRules}
 import org.apache.spark.sql.SparkSession
 
 /**

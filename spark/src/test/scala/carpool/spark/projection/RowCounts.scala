@@ -3,7 +3,8 @@ package carpool.spark.projection
 import java.nio.file.{Files, Path}
 
 import carpool.link.Digest
-import carpool.spark.plan.{StableSortExec, Stage, StageScan}
+import carpool.spark.plan.{Stage, StageScan}
+import carpool.spark.plan.rules.StableSortExec
 import carpool.spark.task.{KeySampleExec, RowSampleExec}
 import org.apache.spark.sql.catalyst.plans.physical.HashPartitioning
 import org.apache.spark.sql.execution.aggregate.BaseAggregateExec

@@ -5,10 +5,10 @@ import java.io.{InputStream, OutputStream, SequenceInputStream}
 import scala.jdk.CollectionConverters._
 import scala.util.Using
 
-import carpool.pool.StoredFile
+import carpool.metadata.spec.StoredFile
 import carpool.spark.Reference
-import carpool.spark.columnar.codebook.Codebook
 import carpool.spark.columnar.{CodebookSample, Shares}
+import carpool.spark.columnar.codebook.Codebook
 import carpool.spark.output.ParquetPart
 import carpool.spark.plan.{Binder, Stage}
 import carpool.spark.task.{BlockSampleWriter, BlockSource, RoutedEncoder, Router}

@@ -5,7 +5,7 @@ import java.util.zip.GZIPOutputStream
 
 import scala.util.Using
 
-import carpool.spark.Failures
+import carpool.spark.common.Failures
 import carpool.spark.hadoop.RecordLimit
 import org.apache.spark.SparkException
 import org.junit.jupiter.api.Assertions.{assertThrows, assertTrue}

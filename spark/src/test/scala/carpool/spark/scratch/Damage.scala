@@ -5,7 +5,7 @@ import java.nio.file.Path
 
 import scala.util.Using
 
-import carpool.spark.Failures
+import carpool.spark.common.Failures
 import org.apache.spark.SparkEnv
 import org.junit.jupiter.api.Assertions.{assertThrows, assertTrue}
 

@@ -8,8 +8,8 @@ import scala.jdk.CollectionConverters._
 import scala.util.{Random, Using}
 
 import carpool.link.Digest
-import carpool.shuffle.worker.Folders
-import carpool.spark.Settings
+import carpool.shuffle.worker.storage.Folders
+import carpool.spark.common.Settings
 import carpool.spark.plan.LocalSpark
 import carpool.spark.scratch.Damage.assertNoticed
 import carpool.spark.task.{BlockSource, PartFormat, PartScanExec}

@@ -3,7 +3,7 @@ package carpool.spark.security
 import org.junit.jupiter.api.Assertions.assertThrows
 import org.junit.jupiter.api.Test
 
-import carpool.pool.UserError
+import carpool.metadata.common.UserError
 
 /** The system tests' StrangerTest tries the other settings in a real program. */
 class ProgramSecurityTest {

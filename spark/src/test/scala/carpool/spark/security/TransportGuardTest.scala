@@ -27,7 +27,7 @@ import org.junit.jupiter.api._
 class TransportGuardTest {
   private val conf = new TransportConf(
     "rpc",
-    new MapConfigProvider(carpool.spark.Settings.Local.asJava)
+    new MapConfigProvider(carpool.spark.common.Settings.Local.asJava)
   )
   private val heard = new AtomicInteger
   private val context = new TransportContext(
@@ -129,7 +129,7 @@ class TransportGuardTest {
       val impatient = new TransportConf(
         "rpc",
         new MapConfigProvider(
-          (carpool.spark.Settings.Local + ("spark.rpc.io.connectionTimeout" -> "3s")).asJava
+          (carpool.spark.common.Settings.Local + ("spark.rpc.io.connectionTimeout" -> "3s")).asJava
         )
       )
       def callThrough(relayAnswer: (Array[Byte], Socket) => Unit) = Using.Manager { use =>

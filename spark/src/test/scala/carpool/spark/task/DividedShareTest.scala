@@ -127,7 +127,7 @@ class DividedShareTest {
 
     val failure =
       assertThrows(classOf[StageFailure], () => share.open(2, AllColumns, _ => ()).readAllBytes())
-    assertEquals(StageFailure.Blame.INPUT, failure.blame)
+    assertEquals(StageFailure.FailureKind.INPUT, failure.blame)
     assertFalse(share.divide(() => ()))
   }
 

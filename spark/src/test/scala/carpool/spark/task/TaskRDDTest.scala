@@ -4,7 +4,7 @@ import java.io.IOException
 
 import scala.util.Try
 
-import carpool.shuffle.health.StageFailure.Blame
+import carpool.shuffle.health.StageFailure.FailureKind
 import org.apache.spark.sql.catalyst.expressions.variant.VariantExpressionEvalUtils.parseJson
 import org.apache.spark.unsafe.types.UTF8String
 import org.junit.jupiter.api.Assertions.assertEquals
@@ -13,11 +13,11 @@ import org.junit.jupiter.api.Test
 class TaskRDDTest {
   @Test def aMalformedValueIsNoFaultOfTheNode(): Unit = {
     val failure = Try(parseJson(UTF8String.fromString("{bad"))).failed.get
-    assertEquals(Blame.JOB, TaskRDD.blame(failure).blame)
+    assertEquals(FailureKind.JOB, TaskRDD.blame(failure).blame)
   }
 
   @Test def aFailedReadIsTheNodesFault(): Unit = {
     val failure = new RuntimeException(new IOException("Input/output error"))
-    assertEquals(Blame.NODE, TaskRDD.blame(failure).blame)
+    assertEquals(FailureKind.NODE, TaskRDD.blame(failure).blame)
   }
 }

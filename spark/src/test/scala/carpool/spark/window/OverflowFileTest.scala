@@ -2,7 +2,7 @@ package carpool.spark.window
 
 import scala.util.{Random, Using}
 
-import carpool.spark.Settings
+import carpool.spark.common.Settings
 import carpool.spark.plan.LocalSpark
 import carpool.spark.scratch.Damage
 import org.apache.commons.lang3.reflect.MethodUtils

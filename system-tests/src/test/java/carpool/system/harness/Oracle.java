@@ -21,7 +21,8 @@ public final class Oracle implements AutoCloseable {
 
   /** Writes the night's tables, and returns the folders of those that are Parquet. */
   public List<Path> makeNight(int rows) {
-    String script = Unchecked.call(() -> Files.readString(Host.ROOT.resolve("night/generate.sql")));
+    String script =
+        Unchecked.call(() -> Files.readString(Host.ROOT.resolve("benchmarks/night/generate.sql")));
     execute("SET VARIABLE rows = " + rows + ";\n" + script.replace("TO 'data", "TO '" + data));
     List<Path> tables =
         new FileTree(data)

@@ -11,8 +11,8 @@ import scala.jdk.CollectionConverters._
 import scala.util.Using
 import scala.util.chaining._
 
-import carpool.shuffle.worker.Folders
-import carpool.spark.programs.{BytecodePatch, Interception}
+import carpool.shuffle.worker.storage.Folders
+import carpool.spark.program.compat.{BytecodePatch, Interception}
 import org.apache.commons.lang3.reflect.FieldUtils
 import org.apache.spark.sql.SparkSession
 import org.apache.spark.{JobArtifactSet, JobArtifactState, SparkContext, SparkFiles, TaskContext}

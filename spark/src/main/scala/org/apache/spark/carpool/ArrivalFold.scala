@@ -22,7 +22,7 @@ private final class ArrivalFold(
 
   def apply(records: Iterator[Product2[Any, Any]]): Iterator[(Any, Any)] = {
     val (input, early) = (records.buffered, new Held)
-    val room = MostHeldBytes.min(env.memoryManager.maxOnHeapStorageMemory / 16)
+    val room = MaxHeldBytes.min(env.memoryManager.maxOnHeapStorageMemory / 16)
     while (input.hasNext && early.estimateSize() < room) early.add(input.next(), by)
     if (!input.hasNext) early.inOrder
     else {
@@ -67,7 +67,7 @@ private final class ArrivalFold(
 }
 
 private object ArrivalFold {
-  private val MostHeldBytes = 64L << 20
+  private val MaxHeldBytes = 64L << 20
 
   private def valueOf(waiting: Any): Any = waiting.asInstanceOf[(Any, Any)]._2
 

@@ -8,8 +8,8 @@ import scala.collection.mutable
 import scala.jdk.CollectionConverters._
 
 import carpool.link.Digest
-import carpool.pool.UserError
-import carpool.spark.shipped.Workspace
+import carpool.metadata.common.UserError
+import carpool.spark.program.protocol.Workspace
 import com.esotericsoftware.kryo.io.{Input, Output}
 import com.esotericsoftware.kryo.{Kryo, KryoSerializable}
 import org.apache.commons.lang3.reflect.FieldUtils

@@ -1,6 +1,6 @@
 package org.apache.spark.carpool
 
-import carpool.pool.UserError
+import carpool.metadata.common.UserError
 import org.apache.spark.{HashPartitioner, Partitioner}
 import org.apache.spark.serializer.Serializer
 

@@ -17,7 +17,7 @@ import scala.reflect.ClassTag
 import scala.util.matching.Regex
 
 import carpool.link.Digest
-import carpool.spark.programs.ForeachFunctions
+import carpool.spark.program.compat.ForeachFunctions
 import carpool.spark.scratch.DamagedFileException
 import org.apache.commons.lang3.reflect.FieldUtils
 import org.apache.hadoop.conf.Configuration

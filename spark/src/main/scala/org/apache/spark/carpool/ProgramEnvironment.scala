@@ -3,7 +3,7 @@ package org.apache.spark.carpool
 import scala.collection.concurrent.TrieMap
 import scala.jdk.OptionConverters._
 
-import carpool.spark.programs.{BytecodePatch, Interception, ProgramClassLoader}
+import carpool.spark.program.compat.{BytecodePatch, Interception, ProgramClassLoader}
 import org.apache.spark.internal.config.SERIALIZER
 import org.apache.spark.serializer.Serializer
 import org.apache.spark.util.Utils

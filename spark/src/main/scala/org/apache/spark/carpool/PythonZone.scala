@@ -3,8 +3,8 @@ package org.apache.spark.carpool
 import java.nio.file.{Files, Path}
 import java.time.{ZoneId, ZoneOffset}
 
-import carpool.pool.UserError
-import carpool.spark.Settings
+import carpool.metadata.common.UserError
+import carpool.spark.common.Settings
 import org.apache.spark.SparkContext
 import org.apache.spark.sql.SparkSession
 import org.apache.spark.sql.catalyst.util.DateTimeUtils

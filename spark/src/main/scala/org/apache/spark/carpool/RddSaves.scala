@@ -1,14 +1,14 @@
 package org.apache.spark.carpool
 
-import carpool.pool.jobs.WriteLog.Write
-import carpool.spark.programs.{
+import carpool.metadata.jobs.WriteLog.Write
+import carpool.spark.program.compat.{
   BytecodePatch,
   Interception,
   LocalSaves,
   StagingFolder,
   WriteRecorder
 }
-import carpool.spark.programs.StagingFolder.IfExists
+import carpool.spark.program.compat.StagingFolder.IfExists
 import org.apache.hadoop.conf.Configuration
 import org.apache.hadoop.fs.Path
 import org.apache.hadoop.mapred.{FileOutputFormat => OldFileOutputFormat, JobConf}

@@ -2,7 +2,7 @@ package org.apache.spark.carpool
 
 import java.io.ByteArrayInputStream
 
-import carpool.spark.shipped.Records
+import carpool.spark.program.protocol.Records
 import carpool.spark.task.RowSource
 import org.apache.spark.{InterruptibleIterator, ShuffleDependency, SparkConf, TaskContext}
 import org.apache.spark.shuffle._

@@ -61,9 +61,9 @@ final class TextSplits private (rdd: RDD[_], format: Class[_], val settings: Con
       }
   }
 
-  private def fitsATable: Boolean = stretches.size <= MostSplits &&
+  private def fitsATable: Boolean = stretches.size <= MaxSplits &&
     (format != classOf[WholeTextFileInputFormat] ||
-      stretches.flatten.forall(_.length <= MostRecordBytes))
+      stretches.flatten.forall(_.length <= MaxRecordBytes))
 }
 
 object TextSplits {
@@ -87,10 +87,10 @@ object TextSplits {
   private val ReadersSettings = "^(textinputformat|mapreduce\\.input|io\\.compression)\\."
 
   /** Each is a chunk, and the table's list of them is one document. */
-  val MostSplits = 50000
-  private val MostRecordBytes = 32L << 20
+  val MaxSplits = 50000
+  private val MaxRecordBytes = 32L << 20
 
-  private val LeastSplitBytes = 4L << 20
+  private val MinSplitBytes = 4L << 20
   private val SplitsPerPartition = 12
 
   private final case class Stretch(file: Path, start: Long, length: Long)
@@ -123,7 +123,7 @@ object TextSplits {
         case _: IOException => 0L
       } // The RDD says so, if they are still missing when it runs.
     val most = SplitsPerPartition.toLong * sc.defaultParallelism
-    (bytes / LeastSplitBytes).min(most).toInt.max(sc.defaultMinPartitions)
+    (bytes / MinSplitBytes).min(most).toInt.max(sc.defaultMinPartitions)
   }
 
   private def formatOf(rdd: RDD[_]): Class[_] = {

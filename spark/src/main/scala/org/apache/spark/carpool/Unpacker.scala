@@ -8,7 +8,7 @@ import scala.collection.mutable
 import scala.jdk.CollectionConverters._
 import scala.util.Using
 
-import carpool.spark.shipped.{Request, Workspace}
+import carpool.spark.program.protocol.{Request, Workspace}
 import carpool.spark.task.{BlockSource, RowSource, RowsBroadcast}
 import org.apache.spark.TaskContext
 import org.apache.spark.api.python.{PythonBroadcast, SimplePythonFunction}

@@ -5,7 +5,7 @@ import java.nio.ByteBuffer
 
 import scala.util.{Try, Using}
 
-import carpool.pool.UserError
+import carpool.metadata.common.UserError
 import com.esotericsoftware.kryo.{Kryo, Serializer => KryoClassSerializer}
 import com.esotericsoftware.kryo.io.{Input, Output}
 import org.apache.spark.{SparkConf, SparkEnv}

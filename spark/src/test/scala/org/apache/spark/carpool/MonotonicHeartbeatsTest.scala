@@ -2,7 +2,7 @@ package org.apache.spark.carpool
 
 import scala.util.Using
 
-import carpool.spark.Settings
+import carpool.spark.common.Settings
 import org.apache.commons.lang3.reflect.FieldUtils
 import org.apache.spark.HeartbeatReceiver
 import org.apache.spark.scheduler.carpool.PinnedCluster

@@ -2,7 +2,7 @@ package org.apache.spark.carpool
 
 import scala.jdk.CollectionConverters._
 
-import _root_.carpool.pool.jobs.SparkSettings
+import _root_.carpool.metadata.jobs.SparkSettings
 import org.apache.spark.internal.config.ConfigEntry
 import org.junit.jupiter.api.Assertions.{assertEquals, assertTrue}
 import org.junit.jupiter.api.Test

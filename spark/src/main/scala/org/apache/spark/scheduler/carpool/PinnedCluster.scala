@@ -47,20 +47,20 @@ trait Pins {
 object PinnedCluster {
   val Master = "carpool"
 
-  private val MostNodes = 10000
-  private val AllNodes = MostNodes - 1
+  private val MaxNodes = 10000
+  private val AllNodes = MaxNodes - 1
   private val PinsProperty = "carpool.pins"
   private val pending = new ConcurrentHashMap[String, PinnedJob]
 
   /** Spark wants an int, and a new one for each launch. Its last four digits are the node. */
   def executorId(node: Option[Int]): String = {
-    val launch = java.util.concurrent.ThreadLocalRandom.current().nextInt(Int.MaxValue / MostNodes)
-    (launch * MostNodes + node.getOrElse(AllNodes)).toString
+    val launch = java.util.concurrent.ThreadLocalRandom.current().nextInt(Int.MaxValue / MaxNodes)
+    (launch * MaxNodes + node.getOrElse(AllNodes)).toString
   }
 
   /** None for a crew's executor, which serves all of its driver's nodes. */
   private[carpool] def nodeOf(executorId: String): Option[Int] =
-    Some(executorId.toInt % MostNodes).filter(_ != AllNodes)
+    Some(executorId.toInt % MaxNodes).filter(_ != AllNodes)
 
   def driverUrl(sc: SparkContext): String =
     RpcEndpointAddress(sc.env.rpcEnv.address, CoarseGrainedSchedulerBackend.ENDPOINT_NAME).toString

@@ -1,0 +1,63 @@
+package carpool.chaos.workload;
+
+import carpool.chaos.testbed.DriverFaults;
+import carpool.chaos.testbed.Observer;
+import carpool.metadata.common.Subscription;
+import carpool.metadata.jobs.ProgramState;
+import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.function.Predicate;
+
+/**
+ * Follows a program from try to try, to tell whether a fault explains the loss of its last one.
+ * Faults that struck other nodes, or that had healed before that try began, do not. Thread-safe.
+ */
+final class TryWatch implements AutoCloseable {
+  /** How things stood when a try was first seen. */
+  private record Start(
+      String tryId,
+      ProgramState.Site site,
+      Long epochOrNull,
+      OptionalLong session,
+      Predicate<DriverFaults.Loss> isExplained) {}
+
+  private final String job;
+  private final Observer observer;
+  private final DriverFaults faults;
+  private final Subscription subscription;
+  private volatile Start last;
+
+  TryWatch(String job, Observer observer, DriverFaults faults) {
+    this.job = job;
+    this.observer = observer;
+    this.faults = faults;
+    subscription = observer.watchJobs(this::noteNewTry);
+  }
+
+  boolean lossIsExplained() {
+    Start start = last;
+    if (start == null) {
+      return false;
+    }
+    int node = start.site.node();
+    boolean lostDriver =
+        !Objects.equals(start.epochOrNull, observer.epochs().get(start.site.pod()));
+    boolean lostSession = !start.session.equals(observer.sessionOf(node));
+    return start.isExplained.test(new DriverFaults.Loss(node, lostDriver, lostSession));
+  }
+
+  @Override
+  public void close() {
+    subscription.close();
+  }
+
+  private void noteNewTry() {
+    Predicate<DriverFaults.Loss> isExplained = faults.watch();
+    ProgramState state = observer.programState(job);
+    ProgramState.Site site = state.runningAt();
+    if (state.tryId() != null && (last == null || !last.tryId.equals(state.tryId()))) {
+      Long epoch = observer.epochs().get(site.pod());
+      last = new Start(state.tryId(), site, epoch, observer.sessionOf(site.node()), isExplained);
+    }
+  }
+}

@@ -1,0 +1,113 @@
+package carpool.cli.command.job;
+
+import carpool.cli.command.PoolCommand;
+import carpool.cli.host.LocalPool;
+import carpool.metadata.common.UserError;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "run",
+    description = {
+      "Run SQL queries, PySpark scripts and Spark jars as one night, and wait for them.",
+      "Running them again with the same --run-id resumes what is unfinished. Interrupting this command does not stop them.",
+      "If an earlier night is still at work on other jobs of the same names, this one waits its turn."
+    },
+    footerHeading = "%nExamples:%n",
+    footer = {
+      "  carpool run benchmarks/night/jobs",
+      "  carpool run --again --coding 1 dwell.sql billing.sql",
+      "  carpool run --conf spark.sql.session.timeZone=Europe/Oslo daily_volume.sql",
+      "  carpool run --py-files rules.py billing.py -- 2027-01-04",
+      "  carpool run --class com.larkspur.Routes routes.jar",
+      "  carpool run night.toml --set date=2027-01-03"
+    },
+    exitCodeListHeading = "%nExit status:%n",
+    exitCodeList = {
+      "0:Every job is complete.",
+      "1:A job failed or was cancelled, or the request is wrong.",
+      "2:The command line is wrong.",
+      "3:The pool is down or silent. Try again with the same --run-id, and a program that has completed meanwhile is not run twice.",
+      "4:Every job is complete, but after the deadline."
+    })
+public final class RunCommand extends PoolCommand {
+  @Mixin private NightChoice choice;
+  @Mixin private Submitting submitting;
+  @Mixin private ProgramOptions options;
+  @Mixin private SettingsOption settings;
+
+  @Option(
+      names = "--class",
+      paramLabel = "CLASS",
+      description = "A jar's main class. Default: the one in its manifest.")
+  private String mainClass;
+
+  /**
+   * Lets a program outlive the loss of its node or its driver. It is off because the program starts
+   * again from its first line, so an append would add its rows twice, and Carpool cannot see every
+   * write. Turn it on for programs whose writes are all safe to repeat. The gain was not measured.
+   * See journal/restarting-programs.md.
+   */
+  @Option(
+      names = "--restartable",
+      description =
+          "The programs are safe to start again from their first line, whatever they have written."
+              + " The pool then does so if their node fails, and this command does so wherever"
+              + " it cannot keep an earlier run.")
+  private boolean restartable;
+
+  /**
+   * Lets a program run that would be refused because an earlier run has written. It is off because
+   * those writes would be repeated. Turn it on for one run, after you have undone them or decided
+   * that they may happen again. There is no gain to measure. See journal/restarting-programs.md.
+   */
+  @Option(
+      names = "--forget-writes",
+      description =
+          "Start programs although that would repeat an earlier run's writes, because you have"
+              + " dealt with those. This run is not restartable unless you say so too.")
+  private boolean forgetWrites;
+
+  /**
+   * Lets the retry of a night go on without running these complete programs again. By default a
+   * program is not kept if an output that it needs has changed, because its results may be stale.
+   * Name one if you know that they are still right. There is no gain to measure. See
+   * journal/run-ids.md.
+   */
+  @Option(
+      names = "--keep",
+      split = ",",
+      paramLabel = "PROGRAM",
+      description =
+          "Keep what these programs did in an earlier attempt at the night, although the outputs"
+              + " that they need have changed since. They are not run again.")
+  private Set<String> keep = new HashSet<>();
+
+  @Parameters(
+      arity = "1..*",
+      paramLabel = "JOB",
+      description =
+          "A .sql file or a folder of them, a .py script or a jar. A job is named after its file. Or one night file, .toml. What follows -- is passed to the scripts and jars.")
+  private List<String> words;
+
+  @Override
+  public int run(LocalPool local) throws IOException, InterruptedException {
+    List<String> line = originalArguments();
+    int dashes = line.indexOf("--");
+    List<String> arguments = dashes < 0 ? List.of() : line.subList(dashes + 1, line.size());
+    List<Path> paths = words.stream().limit(words.size() - arguments.size()).map(Path::of).toList();
+    if (paths.isEmpty()) {
+      throw new UserError("name the job before --, and its arguments after.");
+    }
+    var programs = options.programs(mainClass, arguments);
+    var order = settings.applyTo(choice.read(paths, programs, settings.metastore(local)));
+    return submitting.run(local, order.withRestarts(restartable, forgetWrites, keep));
+  }
+}

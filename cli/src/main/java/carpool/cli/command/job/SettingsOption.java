@@ -1,0 +1,39 @@
+package carpool.cli.command.job;
+
+import carpool.cli.host.LocalPool;
+import carpool.cli.night.JobOrder;
+import carpool.cli.night.MetastoreChoice;
+import carpool.cli.night.NightOrder;
+import carpool.metadata.spec.LocalMetastore;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import picocli.CommandLine.Option;
+
+/** The {@code --conf} option, which is named as in spark-submit. */
+final class SettingsOption {
+  @Option(
+      names = "--conf",
+      paramLabel = "KEY=VALUE",
+      description =
+          "A Spark setting, such as spark.sql.session.timeZone=Europe/Oslo or"
+              + " spark.sql.shuffle.partitions=64. One that would have no effect is refused.")
+  private Map<String, String> settings = new TreeMap<>();
+
+  MetastoreChoice metastore(LocalPool local) {
+    return new MetastoreChoice(new LocalMetastore(local.dir()).exists(), settings);
+  }
+
+  List<JobOrder> applyTo(List<JobOrder> jobs) {
+    return JobOrder.withSettings(jobs, settings);
+  }
+
+  NightOrder applyTo(NightOrder night) {
+    return new NightOrder(
+        night.name(),
+        applyTo(night.jobs()),
+        night.deadlineMillis(),
+        night.priorities(),
+        night.restarts());
+  }
+}

@@ -1,0 +1,33 @@
+# The layout of the sources
+
+## The problem
+
+At `24d70f09` one folder of `pool` had 106 files, one of `node` 72, and seven more had over 40. Fifteen of `spark`'s 24 packages formed one cycle.
+Many classes had private names, such as `Lineup`, `Whereabouts` and `Desk`. The move had to come before any shuffled rows are kept from night to night,
+because `Fingerprint` hashes class names.
+
+## How it was done
+
+A throw-away script made the move from a table of patterns, so that it could be rehearsed while other changes went on, and then run once on the latest sources.
+
+- It resolved each simple name through the file's imports and package, so `Gate` in the driver was renamed and `Gate` in `chaos` was not.
+- It asked the Java compiler, before moving anything, which package-private declarations would be used from another package, and made only those public.
+  That was over 900, where a trial of fewer moves had needed 280. This is the price of the move: the compiler hides less than before.
+- Jackson writes a record's public `isX()` methods as JSON, so each such method that became public was checked. None belongs to a stored record.
+- It printed the uses that run against the best order of the packages, and the table was changed until few remained.
+
+## What was tried
+
+| Choice | Result |
+|---|---|
+| All job classes in one package, `jobs` | 42 files, and 16 uses from `catalog` that closed a cycle |
+| `jobs` for the records, below `catalog`, and `journal` for what submits and changes them, above it | Chosen. It leaves 5 such uses |
+| File formats below the listing of files in `load` | 9 uses against the order. With `load.source` below `load.format`, and four classes moved, there are none |
+| `link.udp` and `link.tcp` under a new package `carpool.transport` | Not taken. Programs that drive a shuffle worker import `carpool.link`, so only the module was renamed |
+| The `chaos` command in `cli`, starting another process | Not taken, since its options need the enums of faults. `cli` finds the command with a service loader instead. The tests of the manual moved to `chaos`, where every command is on the class path |
+
+The uses that still close a cycle are listed in [package-cycles.txt](../system-tests/src/test/resources/package-cycles.txt). Most involve
+`org.apache.spark.carpool`, which holds whatever needs Spark's private members, from any layer. Dividing it by layer would remove them.
+
+Only types and some variables were renamed. The fields of stored records, the command line and its JSON keep their words, such as `keepers` and `crews`.
+Many comments still use the old words.

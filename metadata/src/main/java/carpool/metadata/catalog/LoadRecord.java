@@ -1,0 +1,34 @@
+package carpool.metadata.catalog;
+
+/**
+ * What the loader knew of a segment's rows before it cut them into chunks.
+ *
+ * @param estimatedBytes of one stored copy. Jobs are planned by it, because the true size varies
+ *     with the chunks, and so with r and the pool.
+ * @param source null if a program wrote the rows, or they came from too many files to list
+ * @param shards null unless it was loaded in shards
+ * @param hasDigests false if an earlier release loaded it, which knew files by their times
+ * @param hasTooManyFiles whether that is why {@code source} is null
+ * @param originId the id that the segment had before it lost partitions, or null if it has lost
+ *     none
+ */
+public record LoadRecord(
+    long estimatedBytes,
+    SourceFiles source,
+    ShardFiles shards,
+    boolean hasDigests,
+    boolean hasTooManyFiles,
+    String originId) {
+  public LoadRecord(
+      long estimatedBytes, SourceFiles source, ShardFiles shards, boolean hasDigests) {
+    this(estimatedBytes, source, shards, hasDigests, false, null);
+  }
+
+  public LoadRecord(long estimatedBytes, SourceFiles source, ShardFiles shards) {
+    this(estimatedBytes, source, shards, true);
+  }
+
+  public LoadRecord(long estimatedBytes, SourceFiles source) {
+    this(estimatedBytes, source, null);
+  }
+}

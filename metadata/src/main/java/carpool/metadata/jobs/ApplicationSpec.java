@@ -1,0 +1,87 @@
+package carpool.metadata.jobs;
+
+import carpool.link.Digest;
+import carpool.metadata.catalog.Lease;
+import carpool.metadata.common.Json;
+import com.fasterxml.jackson.annotation.JsonInclude;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
+/**
+ * A job that is a Spark program of its own. Its code is among the job's files, and the job's
+ * settings are Spark's.
+ *
+ * @param main the script's name, or the main class
+ * @param python the interpreter's path, which must hold on every node
+ * @param folder where it was submitted from. It runs there if its node has such a folder.
+ * @param sql the text of an SQL script, and otherwise null
+ */
+public record ApplicationSpec(
+    Form form,
+    String main,
+    List<String> arguments,
+    String python,
+    String folder,
+    @JsonInclude(JsonInclude.Include.NON_NULL) String sql) {
+
+  /** The file in its output that holds what it printed. Readers of Parquet skip such a name. */
+  public static final String PRINTED = "_stdout";
+
+  public enum Form {
+    PYTHON,
+    JAR,
+    /** An SQL script on a Hive metastore. Its arguments are the values of its parameters. */
+    SQL,
+    /** A Spark Connect server, which runs until it is cancelled. */
+    CONNECT
+  }
+
+  public ApplicationSpec {
+    Objects.requireNonNull(form);
+    arguments = List.copyOf(arguments);
+  }
+
+  public ApplicationSpec(
+      Form form, String main, List<String> arguments, String python, String folder) {
+    this(form, main, arguments, python, folder, null);
+  }
+
+  public static ApplicationSpec of(Job job) {
+    return Json.fromBytes(job.text().getBytes(StandardCharsets.UTF_8), ApplicationSpec.class);
+  }
+
+  /**
+   * A server may run for days, so nodes and drains don't wait for it as they do for other jobs. It
+   * commits no files, and takes a {@link Lease} for each query instead.
+   */
+  public static boolean isServer(Job job) {
+    return job.isProgram() && of(job).form() == Form.CONNECT;
+  }
+
+  /** Whether two jobs are the same program, whatever their working folders and interpreters. */
+  public static boolean isSameProgram(Job one, Job other) {
+    return one.isProgram()
+        && other.isProgram()
+        && withoutLocation(one).equals(withoutLocation(other));
+  }
+
+  private static Job withoutLocation(Job job) {
+    ApplicationSpec spec = of(job);
+    return new ApplicationSpec(spec.form, spec.main, spec.arguments, "", "", spec.sql)
+        .toJob(job.name(), job.settings())
+        .withFiles(job.files())
+        .withNeeds(job.needs());
+  }
+
+  /** A digest, since arguments may be long or hold a password. A jar's class counts as one. */
+  public String argumentsDigest() {
+    return Digest.of(Json.toBytes(List.of(form == Form.JAR ? main : "", arguments))).hex();
+  }
+
+  public Job toJob(String name, Map<String, String> settings) {
+    String text = new String(Json.toBytes(this), StandardCharsets.UTF_8);
+    return new Job(name, Job.APPLICATION, text, settings, List.of());
+  }
+}

@@ -1,0 +1,55 @@
+package carpool.metadata.jobs;
+
+import java.util.List;
+
+/**
+ * What the journal remembers of a program's run, so that no submission repeats its writes unasked.
+ *
+ * @param identity null if release 0.3.0 remembered the run
+ * @param arguments see {@link ApplicationSpec#argumentsDigest}
+ * @param settled whether a command without a run id may ignore the run. That is so once its night
+ *     has succeeded, or a later run with the same arguments has been submitted.
+ * @param retryId the run id that retries its night, or null if none is known or needed
+ */
+public record EarlierRun(
+    RunIdentity identity,
+    String arguments,
+    WriteLog writes,
+    boolean completed,
+    boolean restartable,
+    boolean settled,
+    String retryId) {
+
+  /** The runs under one job name that have written, oldest first. */
+  public record Log(List<EarlierRun> runs) {
+    private static final int MAX_RUNS = 1000;
+
+    public Log {
+      runs =
+          ProgramState.last(MAX_RUNS, runs.stream().filter(run -> !run.writes.isEmpty()).toList());
+    }
+  }
+
+  /**
+   * @param retryId null if the run's night has succeeded
+   */
+  public static EarlierRun of(JobRecord program, String retryId) {
+    boolean completed = program.hasCompleted();
+    return new EarlierRun(
+        program.identity(),
+        ApplicationSpec.of(program.job()).argumentsDigest(),
+        program.program().writes(),
+        completed,
+        program.program().restartable(),
+        completed && retryId == null,
+        retryId);
+  }
+
+  public boolean hasRunId(String id) {
+    return identity != null && identity.runIds().contains(id);
+  }
+
+  public EarlierRun asSettled() {
+    return new EarlierRun(identity, arguments, writes, completed, restartable, true, null);
+  }
+}

@@ -1,0 +1,74 @@
+package carpool.metadata.jobs;
+
+import carpool.link.Digest;
+import carpool.metadata.catalog.Segment;
+import carpool.metadata.catalog.Table;
+import carpool.metadata.spec.StoredFile;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * The manifest of a job's files. Equal fingerprints mean equal bytes.
+ *
+ * @param schemaJson its columns, for jobs that read it as a table, or null if none can
+ * @param counters what its scripts counted, by {@code group.counter}
+ * @param choices null for a program's output, and for one that an earlier release wrote
+ * @param varies whether its job is known to give other bytes each time it runs
+ */
+public record Output(
+    String fingerprint,
+    List<StoredFile> files,
+    String schemaJson,
+    Map<String, Long> counters,
+    PlanChoices choices,
+    boolean varies) {
+  public Output {
+    files = List.copyOf(files);
+    counters = counters == null ? Map.of() : Map.copyOf(counters);
+  }
+
+  public Output(
+      String fingerprint,
+      List<StoredFile> files,
+      String schemaJson,
+      Map<String, Long> counters,
+      PlanChoices choices) {
+    this(fingerprint, files, schemaJson, counters, choices, false);
+  }
+
+  public Output(
+      String fingerprint, List<StoredFile> files, String schemaJson, Map<String, Long> counters) {
+    this(fingerprint, files, schemaJson, counters, null);
+  }
+
+  public Output(String fingerprint, List<StoredFile> files) {
+    this(fingerprint, files, null, Map.of());
+  }
+
+  /** A table whose chunks are these files. It is the same table for as long as they are. */
+  public Optional<Table> asTable(String name) {
+    List<StoredFile> parts = parts();
+    var segment = new Segment(idOfParts(), List.of(), parts, 0, List.of(), parts.size());
+    return Optional.ofNullable(schemaJson).map(schema -> new Table(name, schema, List.of(segment)));
+  }
+
+  /** Equal for outputs that give the same table. */
+  public String idOfParts() {
+    Digest.Hasher id = Digest.hasher();
+    parts().forEach(file -> id.putDigest(file.digest()));
+    return id.finish().hex();
+  }
+
+  private List<StoredFile> parts() {
+    return files.stream().filter(file -> !file.name().equals(ApplicationSpec.PRINTED)).toList();
+  }
+
+  public Output withFiles(List<StoredFile> files) {
+    return new Output(fingerprint, files, schemaJson, counters, choices, varies);
+  }
+
+  public Output withVaries(boolean varies) {
+    return new Output(fingerprint, files, schemaJson, counters, choices, varies);
+  }
+}

@@ -1,0 +1,204 @@
+package carpool.metadata.jobs;
+
+import carpool.metadata.journal.KeptProgram;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+
+/**
+ * The part of a job's record that decides whether a program may be started again. A <i>try</i> is
+ * one start of the program's process. See journal/restarting-programs.md.
+ *
+ * @param restartable whether its user has said that it may be started again
+ * @param tryId the only try that may write, or null if none may
+ * @param runningAt where the last try ran, or null if its processes are known to have ended
+ * @param writes those of all its tries since it last completed, with these arguments
+ * @param otherRuns the earlier runs that release 0.3.0 kept here. The next run moves them to the
+ *     {@link EarlierRun.Log}.
+ * @param stagingFolders the folders in which tries have prepared files, and which they have not
+ *     removed. A later try removes them before it writes, so that they can never be committed.
+ * @param refused whether the last submission was refused, because it would repeat an earlier run
+ * @param begun whether a try of this submission has reached the program's own code
+ * @param interrupted whether it failed through a fault, and not by its own doing
+ * @param functionSalt part of the name of each stage that holds users' code, also in a streaming or
+ *     SQL job. Such code may read anything, so only a retry or a rerun after a fault inherits it.
+ */
+public record ProgramState(
+    boolean restartable,
+    String tryId,
+    Site runningAt,
+    WriteLog writes,
+    List<EarlierRun> otherRuns,
+    List<String> stagingFolders,
+    boolean refused,
+    Boolean begun,
+    boolean interrupted,
+    String functionSalt,
+    PendingKeep pendingKeep) {
+  public static final ProgramState NONE =
+      new ProgramState(
+          false,
+          null,
+          null,
+          WriteLog.EMPTY,
+          List.of(),
+          List.of(),
+          false,
+          false,
+          false,
+          "",
+          PendingKeep.NONE);
+
+  /** For a program that an older release began. That release did not record writes. */
+  public static final ProgramState UNKNOWN =
+      NONE.withWrites(
+          log -> log.begin(new WriteLog.Write("any write", "from before the pool was upgraded")));
+
+  private static final int MAX_STAGING_FOLDERS = 100;
+
+  /** The driver that started a try. */
+  public record Site(int pod, int node) {}
+
+  /**
+   * Whether the record still holds a complete run that a retry may keep, although the job's state
+   * is not complete, and what to do if the outputs that it needs have changed. See {@link
+   * KeptProgram}.
+   */
+  public enum PendingKeep {
+    NONE,
+    OR_RUN_ANEW,
+    OR_REFUSE
+  }
+
+  public ProgramState {
+    // Older releases recorded neither. Any try of theirs may have reached the program's code.
+    begun = Objects.requireNonNullElse(begun, tryId != null);
+    functionSalt = Objects.requireNonNullElse(functionSalt, "");
+    pendingKeep = Objects.requireNonNullElse(pendingKeep, PendingKeep.NONE);
+    otherRuns = List.copyOf(otherRuns);
+    stagingFolders = List.copyOf(stagingFolders);
+  }
+
+  /** Whether the pool may start it unasked. Code that has begun may have made unseen writes. */
+  public boolean mayStart() {
+    return restartable || !begun && writes.isEmpty();
+  }
+
+  /** The error of a job that ends without completing: the reason, and what it had written. */
+  public String explain(String reason) {
+    if (pendingKeep != PendingKeep.NONE) {
+      return reason + "\nIt had completed in an earlier attempt, which a retry can still keep.";
+    }
+    if (writes.isEmpty() && interrupted && !restartable && begun) {
+      return """
+          %s
+          It had made no write that Carpool can see. If it is safe to repeat what its own code did, \
+          run it again. With --restartable the pool does that by itself."""
+          .formatted(reason);
+    }
+    if (writes.isEmpty()) {
+      return reason;
+    }
+    return """
+        %s
+        The program had written:
+        %s
+        If it is safe to repeat that, run it with --restartable. If you have undone or checked it \
+        yourself, run it with --forget-writes."""
+        .formatted(reason, writes.describe());
+  }
+
+  /** From now on no earlier try may write. */
+  public ProgramState beginTry(String id, Site site) {
+    return edited(
+        draft -> {
+          draft.tryId = id;
+          draft.runningAt = site;
+          draft.stagingFolders = last(MAX_STAGING_FOLDERS, stagingFolders);
+        });
+  }
+
+  /** For when the current try's processes have ended. */
+  public ProgramState endTry() {
+    return beginTry(null, null);
+  }
+
+  /** Must be in the journal before any of the program's own code runs. */
+  public ProgramState withBegun(boolean value) {
+    return edited(draft -> draft.begun = value);
+  }
+
+  public ProgramState withInterrupted(boolean value) {
+    return edited(draft -> draft.interrupted = value);
+  }
+
+  /** The state of a new run, which must still wait for the last try and clean up after it. */
+  public ProgramState forNewRun(boolean isRestartable, WriteLog inheritedWrites, String salt) {
+    return new ProgramState(
+        isRestartable,
+        null,
+        runningAt,
+        inheritedWrites,
+        List.of(),
+        stagingFolders,
+        false,
+        false,
+        false,
+        salt,
+        PendingKeep.NONE);
+  }
+
+  public ProgramState withWrites(UnaryOperator<WriteLog> change) {
+    return edited(draft -> draft.writes = change.apply(writes));
+  }
+
+  public ProgramState withStagingFolders(List<String> folders) {
+    return edited(draft -> draft.stagingFolders = folders);
+  }
+
+  public ProgramState withRefused(boolean value) {
+    return edited(draft -> draft.refused = value);
+  }
+
+  public ProgramState withPendingKeep(PendingKeep value) {
+    return edited(draft -> draft.pendingKeep = value);
+  }
+
+  public ProgramState withRestartable(boolean value) {
+    return edited(draft -> draft.restartable = value);
+  }
+
+  public static <T> List<T> last(int count, List<T> all) {
+    return all.subList(Math.max(0, all.size() - count), all.size());
+  }
+
+  private ProgramState edited(Consumer<Draft> change) {
+    Draft draft = new Draft();
+    change.accept(draft);
+    return new ProgramState(
+        draft.restartable,
+        draft.tryId,
+        draft.runningAt,
+        draft.writes,
+        otherRuns,
+        draft.stagingFolders,
+        draft.refused,
+        draft.begun,
+        draft.interrupted,
+        functionSalt,
+        draft.pendingKeep);
+  }
+
+  private final class Draft {
+    boolean restartable = restartable();
+    String tryId = tryId();
+    Site runningAt = runningAt();
+    WriteLog writes = writes();
+    boolean refused = refused();
+    List<String> stagingFolders = stagingFolders();
+    boolean begun = begun();
+    boolean interrupted = interrupted();
+    PendingKeep pendingKeep = pendingKeep();
+  }
+}

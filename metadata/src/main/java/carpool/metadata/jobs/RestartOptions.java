@@ -1,0 +1,34 @@
+package carpool.metadata.jobs;
+
+import java.util.Set;
+
+/**
+ * What a submission says about programs that have run before.
+ *
+ * @param restartable the jobs that may be started again, by the pool or by this submission
+ * @param forgetWrites whether the user has dealt with what earlier runs of these jobs wrote, so
+ *     that they start as if they were new
+ * @param parameters a digest of the night's name and its parameters, or empty without a night file
+ * @param keep the programs whose complete runs stand, whatever has become of their inputs
+ */
+public record RestartOptions(
+    Set<String> restartable, boolean forgetWrites, String parameters, Set<String> keep) {
+  public static final RestartOptions NONE = new RestartOptions(Set.of(), false);
+
+  public RestartOptions {
+    restartable = Set.copyOf(restartable);
+    keep = Set.copyOf(keep);
+  }
+
+  public RestartOptions(Set<String> restartable, boolean forgetWrites, String parameters) {
+    this(restartable, forgetWrites, parameters, Set.of());
+  }
+
+  public RestartOptions(Set<String> restartable, boolean forgetWrites) {
+    this(restartable, forgetWrites, "");
+  }
+
+  public RestartOptions withKeep(Set<String> programs) {
+    return new RestartOptions(restartable, forgetWrites, parameters, programs);
+  }
+}

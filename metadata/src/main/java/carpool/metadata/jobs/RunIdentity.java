@@ -1,0 +1,88 @@
+package carpool.metadata.jobs;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/**
+ * Who asked for one run of a job, and under which run ids. Several nights share a run if the later
+ * ones have joined, resumed or kept it.
+ *
+ * @param runIds the {@link Night#effectiveRunId} of each of those nights
+ * @param nights their own ids, oldest first
+ * @param parameters see {@link RestartOptions#parameters}. Empty if an earlier release ran the job.
+ * @param submitter the person who owns the output. Null if an earlier release ran the job.
+ * @param neededOutputs for a program, the {@link NeededRun#versionsFor versions} of the jobs that
+ *     it needs, as they were when it was given to a pod
+ */
+public record RunIdentity(
+    List<String> runIds,
+    List<String> nights,
+    String parameters,
+    String submitter,
+    Map<String, String> neededOutputs) {
+  /** The record is sent with every progress update, so its lists must stay short. */
+  private static final int MAX_IDS = 20;
+
+  public RunIdentity {
+    runIds = List.copyOf(runIds);
+    nights = List.copyOf(nights);
+    neededOutputs = Map.copyOf(neededOutputs);
+  }
+
+  /** For a run that this night starts. */
+  public static RunIdentity of(Night night, String parameters) {
+    return new RunIdentity(
+        List.of(night.effectiveRunId()),
+        List.of(night.id()),
+        parameters,
+        night.submitter(),
+        Map.of());
+  }
+
+  /** For a record that has no identity. Its nights had no run ids, so their own ids serve. */
+  public static RunIdentity ofNights(String firstNight, String lastNight) {
+    List<String> ids = Stream.of(firstNight, lastNight).distinct().toList();
+    return new RunIdentity(ids, ids, "", null, Map.of());
+  }
+
+  /** The id of the night that began the run, if this night is a retry of it, or else its own. */
+  public String firstAttemptOf(Night night) {
+    return runIds.get(0).equals(night.runId()) && !night.again() ? nights.get(0) : night.id();
+  }
+
+  public RunIdentity sharedWith(Night night) {
+    return new RunIdentity(
+        plus(runIds, night.effectiveRunId()),
+        plus(nights, night.id()),
+        parameters,
+        submitter,
+        neededOutputs);
+  }
+
+  public RunIdentity withRequest(String parameters, String submitter) {
+    return new RunIdentity(runIds, nights, parameters, submitter, neededOutputs);
+  }
+
+  public RunIdentity withNeededOutputs(Map<String, String> versions) {
+    return new RunIdentity(runIds, nights, parameters, submitter, versions);
+  }
+
+  /** Whether the run has these parameters, or has none recorded. */
+  public boolean mayHaveParameters(String others) {
+    return parameters.isEmpty() || parameters.equals(others);
+  }
+
+  /** A full list keeps its first id, which is the one that a scheduler will retry with. */
+  private static List<String> plus(List<String> ids, String id) {
+    List<String> all = new ArrayList<>(ids);
+    if (!all.contains(id)) {
+      all.add(id);
+    }
+    if (all.size() > MAX_IDS) {
+      all.remove(1);
+    }
+    return all;
+  }
+}

@@ -1,0 +1,34 @@
+package carpool.metadata.journal;
+
+import carpool.metadata.jobs.Job;
+import java.util.List;
+
+/**
+ * What a job would shuffle if it ran by itself now.
+ *
+ * @param error why it can't be told, or null
+ */
+public record Forecast(String job, String error, List<Shuffle> shuffles) {
+  /** What {@code carpool explain} asks. A {@code coding} of 0 is auto. */
+  public record Request(List<Job> jobs, int coding) {}
+
+  /** In the order of the request's jobs. */
+  public record Answer(List<Forecast> jobs) {}
+
+  /**
+   * @param stage how later shuffles' descriptions refer to it
+   * @param code the family of its code, or null if it is uncoded
+   * @param uncodedBytes those that would change node at r=1
+   * @param predictedBytes the code's closed-form load
+   * @param rough whether it reads other stages' samples, which may be far from their results
+   */
+  public record Shuffle(
+      String stage,
+      String description,
+      String code,
+      int coding,
+      String uncodedReason,
+      long uncodedBytes,
+      long predictedBytes,
+      boolean rough) {}
+}

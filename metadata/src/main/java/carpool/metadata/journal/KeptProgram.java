@@ -1,0 +1,84 @@
+package carpool.metadata.journal;
+
+import carpool.metadata.jobs.JobRecord;
+import carpool.metadata.jobs.JobRecord.State;
+import carpool.metadata.jobs.NeededRun;
+import carpool.metadata.jobs.ProgramState;
+import carpool.metadata.jobs.ProgramState.PendingKeep;
+import carpool.metadata.jobs.WriteLog;
+import carpool.metadata.metrics.CostMetrics;
+import java.util.List;
+import java.util.function.Function;
+
+/**
+ * A retry keeps a complete program only if the outputs that it needs are unchanged. That is known
+ * only once the retry has completed those jobs, so until then the program is queued with its
+ * complete run intact.
+ */
+public final class KeptProgram {
+  private static final String NOTE =
+      "it was not run again, because it had completed in an earlier attempt at this run";
+
+  private KeptProgram() {}
+
+  /** Its costs stay with the night that ran it. */
+  static JobRecord kept(JobRecord program) {
+    return withoutCosts(program, State.COMPLETE, PendingKeep.NONE).withNotes(List.of(NOTE));
+  }
+
+  /**
+   * @param jobs gives the record that the retry has for each job that the program needs
+   */
+  static JobRecord keptOrPending(
+      JobRecord program, Function<String, JobRecord> jobs, boolean mayRunAnew) {
+    if (needsAreComplete(program, jobs) && needsAreUnchanged(program, jobs)) {
+      return kept(program);
+    }
+    PendingKeep pending = mayRunAnew ? PendingKeep.OR_RUN_ANEW : PendingKeep.OR_REFUSE;
+    return withoutCosts(program, State.QUEUED, pending).withPosting(program.posting().forRerun());
+  }
+
+  /** Keeps, queues or refuses a pending program. It stays pending if a needed job is unfinished. */
+  public static JobRecord resolve(JobRecord pending, Function<String, JobRecord> jobs) {
+    ProgramState state = pending.program();
+    if (!needsAreComplete(pending, jobs)) {
+      return pending;
+    }
+    if (needsAreUnchanged(pending, jobs)) {
+      return kept(pending);
+    }
+    if (state.pendingKeep() == PendingKeep.OR_REFUSE) {
+      return pending
+          .withState(State.FAILED)
+          .withProgram(state.withRefused(true))
+          .withError(RetryMessages.inputChangedAfterWriting(pending.job().name(), state.writes()));
+    }
+    return JobRecord.queued(pending.job(), pending.night())
+        .withIdentity(pending.identity())
+        .withDecisions(pending.decisions())
+        .withOutput(pending.output())
+        .withProgram(state.forNewRun(state.restartable(), WriteLog.EMPTY, pending.night()));
+  }
+
+  private static boolean needsAreComplete(JobRecord program, Function<String, JobRecord> jobs) {
+    return program.job().needs().values().stream()
+        .map(jobs)
+        .allMatch(needed -> needed.state() == State.COMPLETE);
+  }
+
+  private static boolean needsAreUnchanged(JobRecord program, Function<String, JobRecord> jobs) {
+    return NeededRun.versionsFor(program.job(), jobs).equals(program.identity().neededOutputs());
+  }
+
+  private static JobRecord withoutCosts(JobRecord program, State state, PendingKeep pending) {
+    return program
+        .withState(state)
+        .withProgram(program.program().withRefused(false).withPendingKeep(pending))
+        .withError(null)
+        .withRecomputation(Recomputation.NONE)
+        .withFigures(CostMetrics.NONE)
+        .withStages(List.of())
+        .withNotes(List.of())
+        .withSeconds(0);
+  }
+}

@@ -1,0 +1,294 @@
+package carpool.metadata.journal;
+
+import carpool.metadata.catalog.Lease;
+import carpool.metadata.catalog.Writers;
+import carpool.metadata.client.Document;
+import carpool.metadata.client.Documents;
+import carpool.metadata.client.Transaction;
+import carpool.metadata.common.UserError;
+import carpool.metadata.common.ZnodePaths;
+import carpool.metadata.jobs.ApplicationSpec;
+import carpool.metadata.jobs.Decisions;
+import carpool.metadata.jobs.EarlierRun;
+import carpool.metadata.jobs.Job;
+import carpool.metadata.jobs.JobAssignment;
+import carpool.metadata.jobs.JobRecord;
+import carpool.metadata.jobs.JobStore;
+import carpool.metadata.jobs.NeededRun;
+import carpool.metadata.jobs.Night;
+import carpool.metadata.jobs.RestartOptions;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** The transaction that submits a night. {@link RetryRules} decide what becomes of each job. */
+final class NightSubmitter {
+  private static final String ORPHANED =
+      "another night replaced a job that it needs, or ran it again";
+
+  private final Journal journal;
+  private final Documents documents;
+  private final JobStore store;
+  private final NightConflicts conflicts;
+
+  NightSubmitter(Journal journal, Documents documents, JobStore store, NightConflicts conflicts) {
+    this.journal = journal;
+    this.documents = documents;
+    this.store = store;
+    this.conflicts = conflicts;
+  }
+
+  /**
+   * Queues all of the night's jobs or none, and does nothing if a night of that id was submitted
+   * before. A job keeps the decisions and the output of the last one of its name, for the driver to
+   * see whether they still hold. One that is unfinished and unchanged just joins this night.
+   *
+   * <p>It replaces other jobs of the same names, and in the same step cancels the unfinished jobs
+   * that need those, however indirectly: none can read what was meant for another night. It also
+   * cancels the unfinished jobs of other nights that need a job which it runs again.
+   *
+   * @param lease under which its files were shipped, or null. It must still be held.
+   * @param replace whether to go ahead even if another night is in the way, or if another person
+   *     owns one of the names
+   * @return false if another night is in the way
+   * @throws UserError if the submission is refused as a whole
+   */
+  boolean submit(Night night, Lease lease, boolean replace, RestartOptions restarts) {
+    return documents.transactAndConfirm(
+        null,
+        transaction -> {
+          // Read first: if another night comes while we look around, the transaction is repeated.
+          Document<String> last = documents.read(ZnodePaths.LAST_NIGHT, String.class);
+          Document<Night> document =
+              documents.read(ZnodePaths.of(ZnodePaths.NIGHTS, night.id()), Night.class);
+          if (document.value() != null) {
+            return true;
+          }
+          if (!replace) {
+            requireOwnNames(night, restarts);
+            if (conflicts.inTheWayOf(night).isPresent()) {
+              return false;
+            }
+          }
+          if (lease != null) {
+            lease.guard(transaction);
+          }
+          queue(transaction, night, restarts);
+          transaction.put(document, night);
+          transaction.put(last, night.id());
+          return true;
+        });
+  }
+
+  /**
+   * A scheduler may start each attempt in a new folder, or with another path to its interpreter.
+   * This gives a retry's running and complete programs the folder and interpreter that they had, so
+   * that they count as unchanged.
+   */
+  Night withOriginalFolders(Night night) {
+    if (night.runId() == null) {
+      return night;
+    }
+    return night.withJobs(
+        night.jobs().stream().map(job -> withOriginalFolder(job, night.runId())).toList());
+  }
+
+  private Job withOriginalFolder(Job job, String runId) {
+    return Optional.of(job)
+        .filter(Job::isProgram)
+        .flatMap(program -> journal.job(program.name()))
+        .filter(earlier -> earlier.identity().runIds().contains(runId))
+        .filter(earlier -> earlier.hasCompleted() || !earlier.state().finished())
+        .filter(earlier -> ApplicationSpec.isSameProgram(earlier.job(), job))
+        .map(earlier -> earlier.job().withFiles(job.files()))
+        .orElse(job);
+  }
+
+  /** Anyone may join or retry an unchanged job. Only its owner may replace it unasked. */
+  private void requireOwnNames(Night night, RestartOptions restarts) {
+    List<JobRecord> records = journal.jobs();
+    Predicate<JobRecord> isRetried = retriedBy(night, restarts, records);
+    Set<String> upset = NightConflicts.upsetBy(night, records);
+    Set<String> names = night.jobs().stream().map(Job::name).collect(Collectors.toSet());
+    String others =
+        records.stream()
+            .filter(it -> names.contains(it.job().name()) && !ApplicationSpec.isServer(it.job()))
+            .filter(it -> it.hasCompleted() || !it.state().finished())
+            .filter(it -> it.identity().submitter() != null)
+            .filter(it -> !it.identity().submitter().equals(night.submitter()))
+            .filter(it -> !joins(it, night, upset))
+            .filter(it -> !isRetried.test(it) || !night.jobs().contains(it.job()) || night.again())
+            .map(it -> "%s (submitted by %s)".formatted(it.job().name(), it.identity().submitter()))
+            .collect(Collectors.joining(", "));
+    if (!others.isEmpty()) {
+      throw new UserError(
+          "nothing was submitted, because this would replace another person's output: %s. Give your job another name, or give --replace."
+              .formatted(others));
+    }
+  }
+
+  private void queue(Transaction transaction, Night night, RestartOptions restarts) {
+    List<JobRecord> before = journal.jobs();
+    Set<String> upset = NightConflicts.upsetBy(night, before);
+    List<String> names = night.jobs().stream().map(Job::name).toList();
+    List<JobStore.Entry> entries = store.read(names);
+    journal
+        .history()
+        .add(
+            transaction,
+            night,
+            entries.stream().map(JobStore.Entry::record).filter(Objects::nonNull).toList(),
+            before.stream().map(JobRecord::night).collect(Collectors.toSet()));
+
+    Map<String, Document<EarlierRun.Log>> logs =
+        documents.read(names.stream().map(NightSubmitter::logPath).toList(), EarlierRun.Log.class);
+    Predicate<JobRecord> isRetried = retriedBy(night, restarts, before);
+    List<SubmittedJob> jobs = new ArrayList<>();
+    for (int i = 0; i < names.size(); i++) {
+      Job job = night.jobs().get(i);
+      JobRecord earlier = entries.get(i).record();
+      if (earlier == null) {
+        jobs.add(
+            new SubmittedJob(
+                null, JobRecord.queued(job, night.id()), false, false, List.of(), List.of()));
+        continue;
+      }
+      boolean joins = joins(earlier, night, upset);
+      JobRecord next =
+          joins ? joined(earlier.withNight(night.id())) : queuedAfter(earlier, job, night);
+      List<EarlierRun> runs = runsUpTo(earlier, logs.get(logPath(job.name())));
+      boolean isRetry = isRetried.test(earlier);
+      List<String> replaced =
+          isRetry && earlier.job().isProgram() && earlier.hasCompleted()
+              ? SavedTables.replacedByOthers(
+                  documents, earlier, laterInRun(earlier, before, isRetried))
+              : List.of();
+      jobs.add(new SubmittedJob(earlier, next, joins, isRetry, runs, replaced));
+    }
+
+    RetryRules.Outcome outcome = RetryRules.apply(night, restarts, jobs);
+    for (int i = 0; i < names.size(); i++) {
+      store.put(transaction, entries.get(i), outcome.records().get(names.get(i)));
+    }
+    outcome.runs().forEach((name, runs) -> remember(transaction, logs.get(logPath(name)), runs));
+
+    names.forEach(upset::remove);
+    upset.addAll(NightConflicts.strandedBy(night, before));
+    for (JobStore.Entry orphan : store.read(List.copyOf(upset))) {
+      if (!orphan.record().runState().finished()) {
+        store.put(
+            transaction,
+            orphan,
+            journal.ended(orphan.record(), JobRecord.State.CANCELLED, ORPHANED));
+      }
+    }
+  }
+
+  /**
+   * Tells the records of the run that this night continues. Without a run id, that is only a
+   * running night with the same jobs and parameters.
+   */
+  private Predicate<JobRecord> retriedBy(
+      Night night, RestartOptions restarts, List<JobRecord> records) {
+    if (night.runId() != null) {
+      return record -> record.identity().runIds().contains(night.runId());
+    }
+    Stream<String> running =
+        records.stream().filter(it -> !it.state().finished()).map(JobRecord::night);
+    List<String> joined =
+        conflicts.nights(running).filter(night::hasJobsOf).map(Night::id).toList();
+    return record ->
+        record.identity().mayHaveParameters(restarts.parameters())
+            && joined.stream().anyMatch(record.identity().nights()::contains);
+  }
+
+  /** The retried run's other jobs, except those that this one needs and that so ran before it. */
+  private List<JobRecord> laterInRun(
+      JobRecord job, List<JobRecord> all, Predicate<JobRecord> isRetried) {
+    Set<String> notLater = Writers.withNeeds(job.job().name(), store);
+    return all.stream()
+        .filter(isRetried)
+        .filter(it -> !notLater.contains(it.job().name()))
+        .toList();
+  }
+
+  /** See {@link SubmittedJob#runs}. */
+  private List<EarlierRun> runsUpTo(JobRecord latest, Document<EarlierRun.Log> log) {
+    List<EarlierRun> runs = new ArrayList<>(runsIn(log));
+    runs.addAll(latest.program().otherRuns());
+    if (latest.job().isProgram() && latest.hasCompleted()) {
+      Optional<Night> open = journal.history().lastIncompleteAmong(latest.identity().nights());
+      runs.add(EarlierRun.of(latest, open.map(Night::effectiveRunId).orElse(null)));
+    } else if (latest.job().isProgram() && !latest.program().writes().isEmpty()) {
+      runs.add(EarlierRun.of(latest, null));
+    }
+    return runs;
+  }
+
+  private static void remember(
+      Transaction transaction, Document<EarlierRun.Log> log, List<EarlierRun> runs) {
+    var next = new EarlierRun.Log(runs);
+    if (!next.runs().equals(runsIn(log))) {
+      transaction.put(log, next);
+    }
+  }
+
+  private static List<EarlierRun> runsIn(Document<EarlierRun.Log> log) {
+    return log.optional().map(EarlierRun.Log::runs).orElse(List.of());
+  }
+
+  private static String logPath(String job) {
+    return ZnodePaths.of(ZnodePaths.EARLIER_RUNS, job);
+  }
+
+  /** A night that reuses nothing starts a job anew, unless that could stop a program half way. */
+  private static boolean joins(JobRecord earlier, Night night, Set<String> upset) {
+    return !earlier.state().finished()
+        && !earlier.hasCompleted()
+        && !upset.contains(earlier.job().name())
+        && (earlier.job().isProgram() || !night.again());
+  }
+
+  /** A planned job is run again if this night's tables differ. A program cannot be. */
+  private JobRecord joined(JobRecord record) {
+    if (record.hasStartedAsProgram()) {
+      Set<String> needs = Writers.withNeeds(record.job().name(), store);
+      needs.remove(record.job().name());
+      Map<String, NeededRun> runs = new HashMap<>(record.neededRuns());
+      store.read(List.copyOf(needs)).stream()
+          .map(JobStore.Entry::record)
+          .forEach(needed -> runs.putIfAbsent(needed.job().name(), NeededRun.of(needed)));
+      return record.withNeededRuns(runs);
+    }
+    boolean mustWait = !record.job().needs().isEmpty() && record.state() == JobRecord.State.QUEUED;
+    return mustWait ? record.awaitingItsNeeds() : record.withLatestInputs();
+  }
+
+  private static JobRecord queuedAfter(JobRecord earlier, Job job, Night night) {
+    JobRecord queued = JobRecord.queued(job, night.id());
+    if (earlier.state().endedShort() && earlier.job().equals(job) && job.needs().isEmpty()) {
+      // Its pod has kept its map outputs. One that needs others must wait for them again.
+      JobAssignment posting = earlier.posting();
+      queued =
+          queued.withPosting(
+              new JobAssignment(
+                  posting.pod(), posting.atMillis(), posting.linkBytesPerSecond(), List.of()));
+    } else if (earlier.state() != JobRecord.State.COMPLETE) {
+      // Even with another text, its earlier stages may be the same.
+      queued = queued.withPosting(earlier.posting().forRerun());
+    }
+    Decisions decisions = earlier.decisions();
+    if (decisions != null && night.again() && !job.isProgram()) {
+      // So that the request holds even if another night is the first to plan the job.
+      decisions = new Decisions(decisions.partitions(), night.id(), decisions.tableSegments());
+    }
+    return queued.withDecisions(decisions).withOutput(earlier.output());
+  }
+}

@@ -1,0 +1,113 @@
+package carpool.metadata.journal;
+
+import carpool.link.Digest;
+import carpool.metadata.Pool;
+import carpool.metadata.catalog.Table;
+import carpool.metadata.jobs.JobRecord;
+import carpool.metadata.jobs.Output;
+import carpool.metadata.metrics.CostMetrics;
+import carpool.metadata.spec.PoolSpec;
+import carpool.metadata.spec.StoredFile;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+
+/**
+ * Whether a complete job is running again, because another job or its own night needs its output
+ * and can reach no copy. That output was confirmed and may have been read. So the job stays
+ * complete whatever becomes of this run, and its files are replaced only by files with the same
+ * bytes.
+ */
+public enum Recomputation {
+  NONE,
+  QUEUED,
+  RUNNING,
+  /** The run was cancelled. No other is started until the job is submitted again. */
+  CANCELLED,
+  /** The run gave other bytes, as a script's random numbers would, and they were discarded. */
+  DIFFERED,
+  /** The output could not be made again, and its night has failed for that reason. */
+  LOST;
+
+  public boolean isUnderWay() {
+    return this == QUEUED || this == RUNNING;
+  }
+
+  /** Blocks. Says why a complete job's output cannot be made again, if it cannot. */
+  public static Optional<String> obstacle(Pool pool, JobRecord complete) {
+    if (complete.job().isProgram()) {
+      return Optional.of("a program is not run twice unasked");
+    }
+    if (complete.output().varies()) {
+      return Optional.of("another run would differ");
+    }
+    return switch (complete.recomputation()) {
+      case DIFFERED -> Optional.of("another run gave other bytes");
+      case CANCELLED -> Optional.of("making it again was cancelled");
+      case LOST -> Optional.of("it could not be made again");
+      case NONE, QUEUED, RUNNING -> {
+        List<Table> loaded = pool.snapshots().read().tablesFor(complete);
+        yield pool.journal()
+                .inputs()
+                .areUnchanged(complete.job(), complete.decisions(), loaded, table -> true)
+            ? Optional.empty()
+            : Optional.of("its input has changed since");
+      }
+    };
+  }
+
+  public static String describeLoss(PoolSpec spec, StoredFile file) {
+    String holders =
+        file.holders().stream()
+            .map(node -> spec.node(node).name())
+            .collect(Collectors.joining(" or "));
+    return "no intact copy of %s can be had from %s".formatted(file.name(), holders);
+  }
+
+  static JobRecord lost(JobRecord complete, String reason) {
+    return ended(complete, LOST, "its output was lost before its night ended: " + reason);
+  }
+
+  static JobRecord begin(JobRecord complete) {
+    return complete.withRecomputation(QUEUED).withPosting(complete.posting().recalled());
+  }
+
+  /**
+   * Applies a change of the scheduler's to a job's record. During a recomputation the change is
+   * given the record of an unfinished job, and only what is safe is taken from its result.
+   */
+  static JobRecord applyToRun(JobRecord record, UnaryOperator<JobRecord> change) {
+    if (!record.recomputation().isUnderWay()) {
+      return change.apply(record);
+    }
+    JobRecord run = change.apply(record.withState(record.runState()).withFigures(CostMetrics.NONE));
+    JobRecord next =
+        record
+            .withPosting(run.posting())
+            .withFigures(record.figures().plus(run.figures().wasted()));
+    return switch (run.state()) {
+      case QUEUED -> next.withRecomputation(QUEUED);
+      case RUNNING -> next.withRecomputation(RUNNING);
+      case FAILED -> ended(next, NONE, "its output could not be made again: " + run.error());
+      case CANCELLED -> ended(next, CANCELLED, "its output was not made again: " + run.error());
+      case COMPLETE ->
+          digestsOf(run.output()).equals(digestsOf(record.output()))
+              ? ended(next.withOutput(run.output()), NONE, "its output was made again")
+              : ended(next, DIFFERED, "another run gave other bytes, so the first output stands");
+    };
+  }
+
+  private static JobRecord ended(JobRecord record, Recomputation outcome, String note) {
+    List<String> notes = new ArrayList<>(record.notes());
+    if (!notes.contains(note)) {
+      notes.add(note);
+    }
+    return record.withRecomputation(outcome).withNotes(notes);
+  }
+
+  private static List<Digest> digestsOf(Output output) {
+    return output.files().stream().map(StoredFile::digest).toList();
+  }
+}

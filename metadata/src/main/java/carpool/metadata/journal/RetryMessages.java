@@ -1,0 +1,124 @@
+package carpool.metadata.journal;
+
+import carpool.metadata.common.UserError;
+import carpool.metadata.jobs.ApplicationSpec;
+import carpool.metadata.jobs.EarlierRun;
+import carpool.metadata.jobs.JobRecord;
+import carpool.metadata.jobs.Night;
+import carpool.metadata.jobs.ProgramState;
+import carpool.metadata.jobs.WriteLog;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
+/** What a user is told when {@link RetryRules} refuse a program. Each message says how to go on. */
+final class RetryMessages {
+  static final String WROTE_AND_FAILED =
+      "it was not started, because an earlier attempt wrote and did not complete.";
+
+  private static final String HOW_TO_REPEAT =
+      "To run it again, which repeats its writes, give --forget-writes. That applies to a complete"
+          + " program only if no other program of the night has stopped halfway. If this is new"
+          + " work, give another --run-id.";
+
+  private RetryMessages() {}
+
+  /** The rest of the command is not echoed, since its arguments may hold passwords. */
+  static UserError needsRunId(Map<String, EarlierRun> programs, Night night) {
+    var text =
+        new StringBuilder(
+            "nothing was submitted, because this could repeat the writes of a night that has not succeeded.\n");
+    programs.forEach(
+        (name, run) ->
+            text.append(name)
+                .append(
+                    run.retryId() == null
+                        ? " has completed. "
+                        : " has completed in run " + run.retryId() + ". ")
+                .append(describe(run.writes())));
+    List<String> ids = programs.values().stream().map(EarlierRun::retryId).distinct().toList();
+    if (ids.size() == 1 && ids.get(0) != null) {
+      text.append(
+              "To retry that night, and keep its complete programs, add its id to your command:\n")
+          .append("  carpool run --run-id %s ...\n".formatted(shellWord(ids.get(0))));
+    } else if (ids.stream().anyMatch(Objects::nonNull)) {
+      text.append("To retry those nights, give each one's own command with its --run-id.\n");
+    }
+    return new UserError(
+        text
+            + "To run everything anew, as new work, add an id that has not been used:\n"
+            + "  carpool run --run-id %s ...".formatted(night.id()));
+  }
+
+  static UserError changedAfterWriting(String name, EarlierRun run, Night night) {
+    String cause =
+        night.again()
+            ? "--again would run it again"
+            : "its code, arguments, settings or files have changed since";
+    String remedy = night.again() ? "leave out --again" : "submit it as it was";
+    return new UserError(
+        "nothing was submitted, because %s has completed under this run id, and %s. %sTo keep that run, %s. %s"
+            .formatted(name, cause, describe(run.writes()), remedy, HOW_TO_REPEAT));
+  }
+
+  static String replacedAfterWriting(WriteLog writes) {
+    return "it was not started, because it has completed under this run id, and a later run has replaced its output. "
+        + describe(writes)
+        + HOW_TO_REPEAT;
+  }
+
+  static String inputChangedAfterWriting(String name, WriteLog writes) {
+    return "it was not started, because it has completed under this run id, and a job that it needs now has another result. %sTo finish the night with what it did, give --keep %s. %s"
+        .formatted(describe(writes), name, HOW_TO_REPEAT);
+  }
+
+  static UserError savedRowsWereReplaced(String name, List<String> tables, EarlierRun run) {
+    return new UserError(
+        "nothing was submitted, because another job needs %s, and the rows that it saved to %s have since been replaced or dropped. %sTo go on with the tables as they are, give --keep %s. %s"
+            .formatted(
+                name, String.join(", ", tables), describe(run.writes()), name, HOW_TO_REPEAT));
+  }
+
+  static UserError cannotKeep(String name) {
+    return new UserError(
+        "nothing was submitted, because the last run of %s did not complete, or had other code or arguments. Leave out --keep."
+            .formatted(name));
+  }
+
+  static UserError wouldStop(String name, String refusal) {
+    return new UserError(
+        "nothing was submitted, because this would stop the running job %s, and then fail with this error: %s"
+            .formatted(name, refusal));
+  }
+
+  static UserError movedWhileRunning(JobRecord running) {
+    ApplicationSpec spec = ApplicationSpec.of(running.job());
+    return new UserError(
+        "nothing was submitted, because this would stop the running job %s and start it again. It was submitted from the folder %s, with the interpreter %s. To join it, give --run-id %s. Or cancel it."
+            .formatted(
+                running.job().name(),
+                spec.folder(),
+                spec.python(),
+                shellWord(ProgramState.last(1, running.identity().runIds()).get(0))));
+  }
+
+  static UserError couldUndo(String name, JobRecord dependent) {
+    String remedy =
+        dependent.isRunningProgram()
+            ? "That program is still running: wait for it, or cancel it."
+            : "To run both again, which repeats their writes, give a new --run-id and no --keep.";
+    return new UserError(
+        "nothing was submitted, because %s would run again, and may undo the writes of %s, which needs it and would not run again. %s"
+            .formatted(name, dependent.job().name(), remedy));
+  }
+
+  private static String describe(WriteLog writes) {
+    return writes.isEmpty()
+        ? "Carpool saw no write, but cannot see all that a program's own code does.\n"
+        : "It had written:\n" + writes.describe() + "\n";
+  }
+
+  private static String shellWord(String text) {
+    return text.matches("[\\w.:+/@=-]+") ? text : "'" + text.replace("'", "'\\''") + "'";
+  }
+}

@@ -1,0 +1,319 @@
+package carpool.metadata.journal;
+
+import carpool.metadata.common.UserError;
+import carpool.metadata.jobs.ApplicationSpec;
+import carpool.metadata.jobs.EarlierRun;
+import carpool.metadata.jobs.JobRecord;
+import carpool.metadata.jobs.JobRecord.State;
+import carpool.metadata.jobs.Night;
+import carpool.metadata.jobs.ProgramState;
+import carpool.metadata.jobs.ProgramState.PendingKeep;
+import carpool.metadata.jobs.RestartOptions;
+import carpool.metadata.jobs.RunIdentity;
+import carpool.metadata.jobs.WriteLog;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Decides whether each job of a submission joins its earlier run, keeps it, runs anew or is
+ * refused. docs/nights.md has the rules as a table, and journal/run-ids.md the reasons.
+ *
+ * <p>SQL and streaming jobs are always queued. A driver reuses their work if their stages have the
+ * same names as before, and for users' code those names include {@link ProgramState#functionSalt}.
+ */
+public final class RetryRules {
+  /**
+   * @param records the new record of each job, by name
+   * @param runs the runs to remember from now on, for the jobs whose earlier records are replaced
+   */
+  public record Outcome(Map<String, JobRecord> records, Map<String, List<EarlierRun>> runs) {}
+
+  private final Night night;
+  private final RestartOptions options;
+  private final List<SubmittedJob> jobs;
+  private final Map<String, JobRecord> records = new HashMap<>();
+  private final Map<String, List<EarlierRun>> remembered = new HashMap<>();
+
+  /** The complete programs for which only a run id could tell a retry from new work. */
+  private final Map<String, EarlierRun> ambiguous = new LinkedHashMap<>();
+
+  private RetryRules(Night night, RestartOptions options, List<SubmittedJob> jobs) {
+    this.night = night;
+    this.options = options;
+    this.jobs = jobs;
+  }
+
+  /**
+   * @param jobs each after the jobs that it needs
+   * @throws UserError if nothing may be submitted
+   */
+  public static Outcome apply(Night night, RestartOptions options, List<SubmittedJob> jobs) {
+    var rules = new RetryRules(night, options, jobs);
+    jobs.forEach(job -> rules.records.put(job.name(), rules.decide(job)));
+    if (!rules.ambiguous.isEmpty()) {
+      throw RetryMessages.needsRunId(rules.ambiguous, night);
+    }
+    rules.protectDependentWrites();
+    return new Outcome(rules.records, rules.remembered);
+  }
+
+  private JobRecord decide(SubmittedJob job) {
+    JobRecord earlier = job.earlier();
+    boolean hasCompleted = job.isBatchProgram() && earlier != null && earlier.hasCompleted();
+    if (options.keep().contains(job.name())) {
+      if (!hasCompleted || !ApplicationSpec.isSameProgram(earlier.job(), job.job())) {
+        throw RetryMessages.cannotKeep(job.name());
+      }
+      return KeptProgram.kept(shared(earlier.withJob(job.job())));
+    }
+    if (job.joins()) {
+      JobRecord joined = shared(job.next());
+      return isRestartable(job)
+          ? joined.withProgram(joined.program().withRestartable(true))
+          : joined;
+    }
+    requireNotMovedWhileRunning(job);
+    EarlierRun repeated = job.repeatedRun(night).orElse(null);
+    if (hasCompleted && job.isRetry() && earlier.job().equals(job.job()) && !night.again()) {
+      EarlierRun run = job.lastRun().orElseThrow();
+      boolean mayRunAnew = run.writes().isEmpty() || mayRepeat(job, run);
+      if (!job.replacedTables().isEmpty() && isNeededByAJobThatStarts(job)) {
+        if (!mayRunAnew) {
+          throw RetryMessages.savedRowsWereReplaced(job.name(), job.replacedTables(), run);
+        }
+        return started(job, run, WriteLog.EMPTY);
+      }
+      return KeptProgram.keptOrPending(shared(earlier), records::get, mayRunAnew);
+    }
+    if (repeated == null) {
+      return started(job, null, WriteLog.EMPTY);
+    }
+    if (!repeated.completed()) {
+      return afterPartialRun(job, repeated);
+    }
+    return night.runId() == null
+        ? repeatedWithoutId(job, repeated)
+        : retriedButNotKept(job, repeated);
+  }
+
+  /** However indirectly. A complete or running program of this run has had its input already. */
+  private boolean isNeededByAJobThatStarts(SubmittedJob needed) {
+    Set<String> affected = new HashSet<>(Set.of(needed.name()));
+    for (SubmittedJob job : jobs) {
+      if (job.job().needs().values().stream().anyMatch(affected::contains)) {
+        JobRecord earlier = job.earlier();
+        boolean stays =
+            job.isRetry()
+                && job.job().isProgram()
+                && earlier.job().equals(job.job())
+                && (earlier.hasCompleted() || earlier.isRunningProgram());
+        if (!stays) {
+          return true;
+        }
+        affected.add(job.name());
+      }
+    }
+    return false;
+  }
+
+  /** For a program that wrote and did not complete. */
+  private JobRecord afterPartialRun(SubmittedJob job, EarlierRun run) {
+    if (options.forgetWrites()) {
+      return started(job, run, WriteLog.EMPTY);
+    }
+    JobRecord resumed = started(job, run, run.writes());
+    if (isRestartable(job)) {
+      return resumed;
+    }
+    return refused(job, resumed, resumed.program().explain(RetryMessages.WROTE_AND_FAILED));
+  }
+
+  /** For a program that completed with these arguments, in a night that has not succeeded. */
+  private JobRecord repeatedWithoutId(SubmittedJob job, EarlierRun run) {
+    // Carpool cannot see every write, so the very same command is refused even if it saw none.
+    boolean isSameCommand =
+        ApplicationSpec.isSameProgram(job.earlier().job(), job.job())
+            && job.earlier().identity().mayHaveParameters(options.parameters());
+    if ((isSameCommand || !run.writes().isEmpty()) && !night.again() && !mayRepeat(job, run)) {
+      ambiguous.put(job.name(), run);
+    }
+    return started(job, null, WriteLog.EMPTY);
+  }
+
+  /** For a program that completed under this run id, but has changed or has been replaced. */
+  private JobRecord retriedButNotKept(SubmittedJob job, EarlierRun run) {
+    if (run.writes().isEmpty() || mayRepeat(job, run)) {
+      return started(job, run, WriteLog.EMPTY);
+    }
+    if (job.isRetry() && job.earlier().hasCompleted()) {
+      throw RetryMessages.changedAfterWriting(job.name(), run, night);
+    }
+    remembered.put(job.name(), job.runs());
+    JobRecord unstarted = queued(job, RunIdentity.of(night, options.parameters()), WriteLog.EMPTY);
+    return refused(job, unstarted, RetryMessages.replacedAfterWriting(run.writes()));
+  }
+
+  /**
+   * The error of a program that stopped halfway tells its user to give an option, and options hold
+   * for the whole night. So they repeat a complete program only if no program has stopped halfway.
+   */
+  private boolean mayRepeat(SubmittedJob job, EarlierRun complete) {
+    if (isRestartable(job) && complete.restartable()) {
+      return true;
+    }
+    return (isRestartable(job) || options.forgetWrites())
+        && jobs.stream().noneMatch(this::stoppedHalfway);
+  }
+
+  private boolean stoppedHalfway(SubmittedJob job) {
+    return job.isBatchProgram()
+        && job.earlier() != null
+        && (job.earlier().program().interrupted()
+            || job.repeatedRun(night).filter(run -> !run.completed()).isPresent());
+  }
+
+  /**
+   * @param continued the earlier run whose place and run ids the new one takes, or null
+   * @param writes those that the new run inherits
+   */
+  private JobRecord started(SubmittedJob job, EarlierRun continued, WriteLog writes) {
+    List<EarlierRun> runs = new ArrayList<>(job.runs());
+    runs.removeIf(run -> run.equals(continued) && job.hasArgumentsOf(run));
+    runs.replaceAll(run -> job.hasArgumentsOf(run) ? run.asSettled() : run);
+    remembered.put(job.name(), runs);
+
+    RunIdentity inherited = continued == null ? null : continued.identity();
+    if (inherited == null && (job.isRetry() || finishesFailedRun(job))) {
+      inherited = job.earlier().identity();
+    }
+    if (inherited == null) {
+      return queued(job, RunIdentity.of(night, options.parameters()), writes);
+    }
+    // An operator who retries the scheduler's run must not lock the scheduler out of the next one.
+    boolean keepsOwner = job.isRetry() && inherited.submitter() != null;
+    String owner = keepsOwner ? inherited.submitter() : night.submitter();
+    return queued(
+        job, inherited.sharedWith(night).withRequest(options.parameters(), owner), writes);
+  }
+
+  /**
+   * If someone reruns a failed program by hand, the scheduler's retry must not run it once more.
+   */
+  private boolean finishesFailedRun(SubmittedJob job) {
+    JobRecord earlier = job.earlier();
+    return night.runId() == null
+        && job.isBatchProgram()
+        && earlier != null
+        && earlier.job().isProgram()
+        && !earlier.hasCompleted()
+        && !earlier.program().refused()
+        && job.hasArgumentsOf(EarlierRun.of(earlier, null));
+  }
+
+  private JobRecord queued(SubmittedJob job, RunIdentity identity, WriteLog writes) {
+    ProgramState before = job.earlier() == null ? ProgramState.NONE : job.earlier().program();
+    boolean needsNewSalt = job.job().mayRunUsersCode() && !reusesUsersCode(job);
+    String salt = needsNewSalt ? night.id() : before.functionSalt();
+    return job.next()
+        .withIdentity(identity)
+        .withProgram(before.forNewRun(isRestartable(job), writes, salt));
+  }
+
+  /** Users' code may read anything, so only a retry or a rerun after a fault reuses its results. */
+  private boolean reusesUsersCode(SubmittedJob job) {
+    JobRecord earlier = job.earlier();
+    if (earlier == null
+        || !job.isRetry() && (night.runId() != null || !earlier.program().interrupted())) {
+      return false;
+    }
+    return earlier.job().equals(job.job())
+        || job.isRetry()
+            && ApplicationSpec.isSameProgram(earlier.job(), job.job())
+            && ApplicationSpec.of(earlier.job())
+                .python()
+                .equals(ApplicationSpec.of(job.job()).python());
+  }
+
+  /** Fails this job alone, unless that would stop a run that is better left to finish. */
+  private JobRecord refused(SubmittedJob job, JobRecord unstarted, String error) {
+    JobRecord earlier = job.earlier();
+    if (!earlier.state().finished()) {
+      throw RetryMessages.wouldStop(job.name(), error);
+    }
+    boolean isStillInterrupted = earlier.program().interrupted() && reusesUsersCode(job);
+    return unstarted
+        .withProgram(unstarted.program().withRefused(true).withInterrupted(isStillInterrupted))
+        .withState(State.FAILED)
+        .withError(error)
+        .withPosting(earlier.posting())
+        .withStartedAtMillis(earlier.startedAtMillis());
+  }
+
+  private void requireNotMovedWhileRunning(SubmittedJob job) {
+    JobRecord earlier = job.earlier();
+    if (night.runId() == null
+        && earlier != null
+        && earlier.isRunningProgram()
+        && !isRestartable(job)
+        && !earlier.job().equals(job.job())
+        && ApplicationSpec.isSameProgram(earlier.job(), job.job())) {
+      throw RetryMessages.movedWhileRunning(earlier);
+    }
+  }
+
+  /**
+   * A program that overwrites a table removes what a dependent program has appended to it. So a
+   * program that has written runs again only if its dependents can then run again too.
+   */
+  private void protectDependentWrites() {
+    // For each job, a program that needs it, however indirectly, and will not run again.
+    Map<String, String> dependents = new HashMap<>();
+    for (int i = jobs.size() - 1; i >= 0; i--) {
+      SubmittedJob job = jobs.get(i);
+      JobRecord record = records.get(job.name());
+      String dependent = dependents.get(job.name());
+      boolean couldUndoWrites =
+          dependent != null
+              && job.isBatchProgram()
+              && !job.joins()
+              && !record.state().finished()
+              && job.lastRun()
+                  .filter(
+                      run -> !run.writes().isEmpty() || records.get(dependent).isRunningProgram())
+                  .isPresent();
+      if (couldUndoWrites) {
+        if (!record.hasCompleted()) {
+          throw RetryMessages.couldUndo(job.name(), records.get(dependent));
+        }
+        record = record.withProgram(record.program().withPendingKeep(PendingKeep.OR_REFUSE));
+        records.put(job.name(), record);
+      }
+      String staying = keepsItsWrites(job, record) ? job.name() : dependent;
+      if (staying != null) {
+        job.job().needs().values().forEach(needed -> dependents.put(needed, staying));
+      }
+    }
+  }
+
+  private static boolean keepsItsWrites(SubmittedJob job, JobRecord record) {
+    if (record.program().refused()) {
+      return job.lastRun().filter(EarlierRun::completed).isPresent();
+    }
+    return record.state() == State.COMPLETE
+        || record.program().pendingKeep() == PendingKeep.OR_REFUSE
+        || record.isRunningProgram();
+  }
+
+  private JobRecord shared(JobRecord record) {
+    return record.withNight(night.id()).withIdentity(record.identity().sharedWith(night));
+  }
+
+  private boolean isRestartable(SubmittedJob job) {
+    return options.restartable().contains(job.name());
+  }
+}

@@ -1,0 +1,65 @@
+package carpool.metadata.journal;
+
+import carpool.metadata.jobs.ApplicationSpec;
+import carpool.metadata.jobs.EarlierRun;
+import carpool.metadata.jobs.Job;
+import carpool.metadata.jobs.JobRecord;
+import carpool.metadata.jobs.Night;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * One job of a submission, with what the journal knows about its name.
+ *
+ * @param earlier the record that it replaces, or null
+ * @param next the record that it gets if it joins the earlier run, or else if it starts
+ * @param joins whether the earlier run is unfinished and goes on
+ * @param isRetry whether the earlier record belongs to the run that the submission retries or joins
+ * @param runs the remembered runs of programs under this name, oldest first. The earlier record's
+ *     run is the last, if it is a program that has completed or written.
+ * @param replacedTables for a retry, the tables in which others have replaced the rows that the
+ *     earlier run saved
+ */
+public record SubmittedJob(
+    JobRecord earlier,
+    JobRecord next,
+    boolean joins,
+    boolean isRetry,
+    List<EarlierRun> runs,
+    List<String> replacedTables) {
+
+  public Job job() {
+    return next.job();
+  }
+
+  public String name() {
+    return job().name();
+  }
+
+  /** A notebook server repeats no statement when it starts, so the rules for programs skip it. */
+  boolean isBatchProgram() {
+    return job().isProgram() && !ApplicationSpec.isServer(job());
+  }
+
+  /** The run that this program would repeat: the one with its run id, or else its arguments. */
+  Optional<EarlierRun> repeatedRun(Night night) {
+    if (!isBatchProgram()) {
+      return Optional.empty();
+    }
+    return runs.stream()
+        .filter(
+            run ->
+                night.runId() != null
+                    ? run.hasRunId(night.runId())
+                    : !run.settled() && hasArgumentsOf(run))
+        .reduce((older, newer) -> newer);
+  }
+
+  boolean hasArgumentsOf(EarlierRun run) {
+    return isBatchProgram() && run.arguments().equals(ApplicationSpec.of(job()).argumentsDigest());
+  }
+
+  Optional<EarlierRun> lastRun() {
+    return runs.stream().reduce((older, newer) -> newer);
+  }
+}

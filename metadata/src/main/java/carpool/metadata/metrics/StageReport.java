@@ -1,0 +1,53 @@
+package carpool.metadata.metrics;
+
+import java.util.Locale;
+import java.util.Optional;
+
+/**
+ * How one stage of a job ran.
+ *
+ * @param coding the r that it ran at
+ * @param uncodedReason why it was not coded, if it was not
+ * @param sharedBy how many jobs used it
+ * @param size null if it did not finish
+ */
+public record StageReport(
+    String id,
+    String description,
+    int coding,
+    String uncodedReason,
+    int sharedBy,
+    CostMetrics figures,
+    double seconds,
+    StageSize size) {
+  /** P6 promises that a shuffle sends at most this many times its computed load. */
+  public static final double P6_RATIO = 1.5;
+
+  /** The excess of a smaller shuffle costs too little to warn of. */
+  private static final long MIN_JUDGED_BYTES = 1_000_000;
+
+  /** For a coded stage that broke P6 although none of its frames had to be repaired. */
+  public Optional<String> fixedCostWarning() {
+    long computed = figures.computedShuffleBytes();
+    double ratio = (double) figures.shuffleBytes() / computed;
+    boolean isJudged = computed > 0 && figures.shuffleBytes() * sharedBy > MIN_JUDGED_BYTES;
+    boolean hadFault = figures.repairPulls() > 0 || figures.unicastCopies().wereUnplanned();
+    if (coding == 1 || !isJudged || hadFault || ratio <= P6_RATIO) {
+      return Optional.empty();
+    }
+    String cause =
+        figures.shuffleBytes() - figures.pullBytes() > P6_RATIO * computed
+            ? "It has too few rows for the fixed costs of coding on a pod this wide"
+            : "Tasks that ran away from their partitions' owners had to fetch its rows";
+    return Optional.of(
+        String.format(
+            Locale.ROOT,
+            "warning: at r=%d, the stage '%s' sent %.1f times its computed load, where P6 allows"
+                + " %.1f if no node fails. %s",
+            coding,
+            description,
+            ratio,
+            P6_RATIO,
+            cause));
+  }
+}

@@ -1,0 +1,160 @@
+package carpool.metadata;
+
+import static carpool.metadata.journal.SimulatedNights.edited;
+import static carpool.metadata.journal.SimulatedNights.needing;
+import static carpool.metadata.journal.SimulatedNights.programIn;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import carpool.metadata.common.UserError;
+import carpool.metadata.jobs.Job;
+import carpool.metadata.jobs.JobRecord;
+import carpool.metadata.jobs.JobRecord.State;
+import carpool.metadata.journal.SimulatedNights;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Plays random histories of submissions, writes, completions, failures and cancels. The jobs are a
+ * query, the program `p`, which needs it, and the program `q`, which needs `p`. Submissions edit
+ * jobs, leave some out, and come from several folders. These rules must hold:
+ *
+ * <ol>
+ *   <li>No program writes twice under one run id, unless it is restartable.
+ *   <li>A new run id is never refused, and starts every job.
+ *   <li>`p`, which overwrites, does not write again under an id under which `q` has completed.
+ *   <li>Without ids, no program writes twice between two nights that succeed, unless it is
+ *       restartable. After a success every program starts.
+ * </ol>
+ */
+class RetryHistoriesTest extends OneKeeper {
+  private static final int HISTORIES = Integer.getInteger("histories", 12);
+  private static final int STEPS = 40;
+
+  @Test
+  void noRetryRepeatsOrWipesAWriteAndEveryNewRunStarts() {
+    var nights = new SimulatedNights(pool);
+    int writes = 0;
+    for (int seed = 0; seed < HISTORIES; seed++) {
+      writes += new Play(seed, nights).run();
+    }
+    assertThat(writes).isGreaterThan(HISTORIES);
+  }
+
+  private final class Play {
+    private final int seed;
+    private final Random random;
+    private final SimulatedNights nights;
+    private final boolean hasIds;
+    private final boolean pIsRestartable;
+    private final List<String> story = new ArrayList<>();
+
+    /** Each holds a job's name and a run's number. */
+    private final Set<List<Object>> written = new HashSet<>();
+
+    private final Set<List<Object>> completed = new HashSet<>();
+
+    private List<Job> jobs = List.of();
+    private int runs;
+    private int currentRun;
+
+    Play(int seed, SimulatedNights nights) {
+      this.seed = seed;
+      this.nights = nights;
+      random = new Random(seed * 7919L);
+      hasIds = seed % 3 > 0;
+      pIsRestartable = seed % 2 == 1;
+    }
+
+    int run() {
+      for (int step = 0; step < STEPS; step++) {
+        if (random.nextInt(6) == 0 || !advance()) {
+          submit();
+        }
+      }
+      return written.size();
+    }
+
+    private void submit() {
+      String folder = "/try" + random.nextInt(2);
+      Job query = Samples.job("o" + seed, 10);
+      Job p = needing(programIn(folder, "p" + seed), query);
+      Job q = needing(programIn(folder, "q" + seed), p);
+      boolean isNew =
+          hasIds
+              ? runs == 0 || random.nextInt(4) == 0
+              : jobs.stream().allMatch(job -> nights.record(job).state() == State.COMPLETE);
+      int run = isNew ? runs : hasIds && random.nextInt(3) == 0 ? random.nextInt(runs) : currentRun;
+      // A restartable program that is submitted without its dependent is meant to run without it.
+      int count = hasIds && !pIsRestartable && random.nextInt(5) == 0 ? 2 : 3;
+      List<Job> next =
+          List.of(query, p, q).subList(0, count).stream()
+              .map(job -> random.nextInt(8) == 0 ? edited(job) : job)
+              .toList();
+      story.add("seed %d: submit run %d with %d jobs".formatted(seed, run, count));
+      var command = nights.run(hasIds ? "run " + run : null);
+      try {
+        if ((pIsRestartable ? command.restartable(p.name()) : command)
+            .submit(next.toArray(Job[]::new))
+            .isEmpty()) {
+          story.add("it waits");
+          return;
+        }
+      } catch (UserError refusal) {
+        story.add(refusal.getMessage());
+        check(!isNew);
+        return;
+      }
+      jobs = next;
+      currentRun = run;
+      if (isNew) {
+        runs++;
+        jobs.stream()
+            .map(nights::record)
+            .forEach(it -> check(it.state() == State.QUEUED && !it.hasCompleted()));
+      }
+    }
+
+    /** Takes one step of the first unfinished job, if there is one. */
+    private boolean advance() {
+      boolean needsAreComplete = true;
+      for (Job job : jobs) {
+        JobRecord record = nights.record(job);
+        if (record.state().finished()) {
+          needsAreComplete &= record.state() == State.COMPLETE;
+          continue;
+        }
+        if (!needsAreComplete || random.nextInt(16) == 0) {
+          pool.journal().cancel(List.of(job.name()));
+        } else if (record.hasCompleted()) {
+          nights.resolve(job);
+        } else if (random.nextInt(12) == 0) {
+          nights.failThroughAFault(job);
+        } else if (job.isProgram() && record.state() == State.QUEUED) {
+          write(job);
+        } else {
+          nights.complete(job, random.nextInt(4) == 0 ? "other rows" : "rows");
+          completed.add(List.of(job.name(), currentRun));
+        }
+        story.add(job.name() + " is " + nights.record(job).state());
+        return true;
+      }
+      return false;
+    }
+
+    private void write(Job program) {
+      story.add(program.name() + " writes");
+      boolean isP = program.name().equals("p" + seed);
+      check(written.add(List.of(program.name(), currentRun)) || isP && pIsRestartable);
+      check(!isP || !completed.contains(List.<Object>of("q" + seed, currentRun)));
+      nights.write(program);
+    }
+
+    private void check(boolean rule) {
+      assertThat(rule).as(String.join("\n", story)).isTrue();
+    }
+  }
+}

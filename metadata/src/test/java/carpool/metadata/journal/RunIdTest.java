@@ -1,0 +1,340 @@
+package carpool.metadata.journal;
+
+import static carpool.metadata.jobs.JobRecord.State.COMPLETE;
+import static carpool.metadata.jobs.JobRecord.State.FAILED;
+import static carpool.metadata.jobs.JobRecord.State.QUEUED;
+import static carpool.metadata.jobs.JobRecord.State.RUNNING;
+import static carpool.metadata.journal.SimulatedNights.edited;
+import static carpool.metadata.journal.SimulatedNights.needing;
+import static carpool.metadata.journal.SimulatedNights.program;
+import static carpool.metadata.journal.SimulatedNights.programIn;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import carpool.metadata.OneKeeper;
+import carpool.metadata.Samples;
+import carpool.metadata.jobs.Job;
+import carpool.metadata.jobs.JobRecord;
+import carpool.metadata.jobs.StreamSpec;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** The rules for running a night again, as docs/nights.md states them. */
+class RunIdTest extends OneKeeper {
+  private final Job billing = program("billing");
+  private final Job query = Samples.job("query", 10);
+  private final Job stream =
+      new StreamSpec(List.of("t"), "cat", null, null, null, null).toJob("stream");
+  private SimulatedNights nights;
+
+  @BeforeEach
+  void startDriver() {
+    nights = new SimulatedNights(pool);
+  }
+
+  @Test
+  void theSameIdKeepsACompleteProgramAndAnyOtherCommandRunsItAnew() {
+    nights.run("monday").submit(billing);
+    nights.writeAndComplete(billing);
+
+    assertThat(nights.run("monday").submit(billing)).containsExactly(COMPLETE);
+    assertThat(nights.run("monday").restartable("billing").submit(billing))
+        .containsExactly(COMPLETE);
+    assertThat(nights.run("monday").submit(programIn("/elsewhere", "billing")))
+        .containsExactly(COMPLETE);
+    assertThat(nights.run("tuesday").submit(billing)).containsExactly(QUEUED);
+    nights.writeAndComplete(billing);
+    assertThat(nights.run().submit(billing)).containsExactly(QUEUED);
+  }
+
+  @Test
+  void aRetryRunsAChangedProgramAnewUnlessItHasWritten() {
+    nights.run("monday").submit(billing);
+    nights.complete(billing);
+    assertThat(nights.run("monday").submit(edited(billing))).containsExactly(QUEUED);
+    nights.writeAndComplete(billing);
+
+    for (Job changed : List.of(billing, edited(program("billing", "--all")))) {
+      assertThatThrownBy(() -> nights.run("monday").submit(changed))
+          .hasMessageContainingAll("have changed", "confirmed: append to table ledger");
+    }
+    assertThatThrownBy(() -> nights.run("monday").again().submit(edited(billing)))
+        .hasMessageContaining("leave out --again");
+    assertThat(nights.run("monday").forgetWrites().submit(billing)).containsExactly(QUEUED);
+  }
+
+  @Test
+  void aRetryAfterManyLaterRunsRepeatsNoWriteAndRunsItsOtherJobs() {
+    for (int hour = 0; hour < 40; hour++) {
+      nights.run("hour " + hour).submit(billing);
+      nights.writeAndComplete(billing);
+    }
+
+    for (String id : List.of("hour 0", "hour 0", "hour 39")) {
+      assertThat(nights.run(id).submit(billing, query)).containsExactly(FAILED, QUEUED);
+      assertThat(nights.record(billing).error()).contains("has completed under this run id");
+    }
+    assertThat(nights.run("hour 40").submit(billing)).containsExactly(QUEUED);
+  }
+
+  @Test
+  void aProgramThatStoppedHalfwayHoldsUpItsRetryButNoOtherId() {
+    nights.run("monday").submit(billing);
+    nights.write(billing);
+    nights.fail(billing);
+
+    assertThat(nights.run("monday").submit(billing)).containsExactly(FAILED);
+    assertThat(nights.run().submit(billing)).containsExactly(FAILED);
+    assertThat(nights.run("tuesday").submit(billing)).containsExactly(QUEUED);
+    nights.writeAndComplete(billing);
+    assertThat(nights.run("monday").submit(billing)).containsExactly(FAILED);
+    assertThat(nights.run("monday").forgetWrites().submit(billing)).containsExactly(QUEUED);
+  }
+
+  @Test
+  void aProgramThatWasFinishedByHandIsKeptByTheSchedulersRetry() {
+    nights.run("monday").submit(billing);
+    nights.fail(billing);
+    nights.run().submit(billing);
+    nights.writeAndComplete(billing);
+
+    assertThat(nights.run("monday").submit(billing)).containsExactly(COMPLETE);
+  }
+
+  @Test
+  void aProgramIsKeptOnlyWhileTheOutputThatItNeedsIsUnchanged() {
+    Job writer = needing(billing, query);
+    Job reader = needing(program("report"), query);
+    nights.run("monday").submit(query, writer, reader);
+    nights.complete(query);
+    nights.writeAndComplete(writer);
+    nights.complete(reader);
+
+    assertThat(nights.run("monday").submit(edited(query), writer, reader)).containsOnly(QUEUED);
+    assertThat(nights.resolve(writer)).isEqualTo(QUEUED);
+    nights.complete(query);
+    assertThat(List.of(nights.resolve(writer), nights.resolve(reader))).containsOnly(COMPLETE);
+
+    nights.run("monday").submit(query, writer, reader);
+    nights.complete(query, "other rows");
+    assertThat(nights.resolve(writer)).isEqualTo(FAILED);
+    assertThat(nights.record(writer).error()).contains("--keep billing", "--forget-writes");
+    assertThat(nights.resolve(reader)).isEqualTo(QUEUED);
+    assertThat(nights.record(reader).hasCompleted()).isFalse();
+
+    assertThat(nights.run("monday").keep("billing").submit(query, writer, reader))
+        .containsExactly(QUEUED, COMPLETE, QUEUED);
+  }
+
+  @Test
+  void aProgramIsNotKeptForAJobThatWouldReadOtherRowsThanItSaved() {
+    Job after = needing(program("after"), billing);
+    nights.run("monday").submit(billing, after);
+    nights.writeAndComplete(billing);
+    nights.fail(after);
+    assertThat(nights.run("monday").submit(billing, after)).containsExactly(COMPLETE, QUEUED);
+    nights.fail(after);
+
+    pool.catalog().commit(Samples.table("ledger", 1));
+
+    assertThatThrownBy(() -> nights.run("monday").submit(billing, after))
+        .hasMessageContainingAll("saved to ledger", "--keep billing");
+    assertThat(nights.run("monday").submit(billing)).containsExactly(COMPLETE);
+    assertThat(nights.run("monday").restartable("billing").submit(billing, after))
+        .containsOnly(QUEUED);
+  }
+
+  @Test
+  void aCancelledRetryDoesNotForgetThatItsProgramHadCompleted() {
+    Job writer = needing(billing, query);
+    nights.run("monday").submit(query, writer);
+    nights.complete(query);
+    nights.writeAndComplete(writer);
+    nights.run("monday").submit(query, writer);
+    pool.journal().cancel(List.of("query", "billing"));
+
+    assertThatThrownBy(() -> nights.run().submit(query, writer))
+        .hasMessageContaining("--run-id monday");
+    nights.run("monday").submit(query, writer);
+    nights.complete(query);
+
+    assertThat(nights.resolve(writer)).isEqualTo(COMPLETE);
+  }
+
+  @Test
+  void aProgramDoesNotRunAgainUnderADependentWhoseWritesStay() {
+    Job after = needing(program("after"), billing);
+    nights.run("monday").restartable("billing").submit(billing, after);
+    nights.writeAndComplete(billing);
+    nights.write(after);
+    assertThatThrownBy(() -> nights.run().again().submit(billing, after))
+        .hasMessageContaining("still running");
+    nights.complete(after);
+
+    assertThatThrownBy(
+            () -> nights.run("monday").restartable("billing").submit(edited(billing), after))
+        .hasMessageContaining("may undo the writes of after");
+    assertThatThrownBy(() -> nights.run("tuesday").keep("after").submit(billing, after))
+        .hasMessageContaining("may undo the writes of after");
+
+    nights.run("tuesday").restartable("billing").submit(billing, after);
+    nights.writeAndComplete(billing);
+    nights.writeAndComplete(after);
+    assertThatThrownBy(() -> nights.run("monday").restartable("billing").submit(billing, after))
+        .hasMessageContaining("may undo the writes of after");
+  }
+
+  @Test
+  void aNewRunOfANeededProgramThatWritesIsAChangedInputWhateverItsOutput() {
+    Job after = needing(program("after"), billing);
+    nights.run("monday").submit(billing, after);
+    nights.writeAndComplete(billing);
+    nights.writeAndComplete(after);
+
+    nights.run("monday").forgetWrites().submit(edited(billing), after);
+    nights.writeAndComplete(billing);
+
+    assertThat(nights.resolve(after)).isEqualTo(QUEUED);
+    assertThat(nights.record(after).program().mayStart()).isTrue();
+  }
+
+  @Test
+  void theOptionThatAFailedProgramAsksForDoesNotRepeatACompleteOne() {
+    Job halfway = program("halfway");
+    nights.run("monday").submit(billing, halfway);
+    nights.writeAndComplete(billing);
+    nights.write(halfway);
+    nights.fail(halfway);
+
+    assertThatThrownBy(() -> nights.run().forgetWrites().submit(billing, halfway))
+        .hasMessageContaining("--run-id monday");
+    assertThatThrownBy(
+            () -> nights.run().restartable("billing", "halfway").submit(billing, halfway))
+        .hasMessageContaining("--run-id monday");
+    assertThat(nights.run("monday").forgetWrites().submit(billing, halfway))
+        .containsExactly(COMPLETE, QUEUED);
+  }
+
+  @Test
+  void withoutAnIdANightThatDidNotSucceedIsRefusedWithBothCommands() {
+    nights.run().submit(billing, query);
+    String first = pool.journal().lastNight().orElseThrow().id();
+    nights.writeAndComplete(billing);
+    nights.fail(query);
+    nights.run().submit(query);
+    nights.complete(query);
+
+    assertThatThrownBy(() -> nights.run().submit(billing, query))
+        .hasMessageContainingAll(
+            "append to table ledger", "carpool run --run-id " + first, "as new work");
+
+    assertThat(nights.run(first).submit(billing, query)).containsExactly(COMPLETE, QUEUED);
+    nights.complete(query);
+    assertThat(nights.run().submit(billing, query)).containsExactly(QUEUED, QUEUED);
+  }
+
+  @Test
+  void aProgramWithNoRecordedWriteHoldsUpOnlyTheVerySameCommand() {
+    nights.run().parameters("monday").submit(billing, query);
+    nights.complete(billing);
+    nights.fail(query);
+
+    assertThatThrownBy(
+            () -> nights.run().parameters("monday").submit(programIn("/home", "billing"), query))
+        .hasMessageContaining("cannot see all");
+    assertThat(nights.run().parameters("tuesday").submit(billing, query)).containsOnly(QUEUED);
+  }
+
+  @Test
+  void aFailedNightIsRememberedAfterTheNextDateHasRun() {
+    Job monday = program("billing", "monday");
+    nights.run().submit(monday, query);
+    nights.writeAndComplete(monday);
+    nights.fail(query);
+    assertThat(nights.run().submit(program("billing", "tuesday"), query)).containsOnly(QUEUED);
+    nights.writeAndComplete(billing);
+    nights.complete(query);
+
+    assertThatThrownBy(() -> nights.run().submit(monday, query))
+        .hasMessageContaining("could repeat");
+  }
+
+  @Test
+  void aRunningNightIsJoinedByItsOwnIdOrCommandAndAwaitedByAnotherId() {
+    nights.run("monday").submit(billing, stream);
+    nights.writeAndComplete(billing);
+    nights.start(stream);
+
+    assertThat(nights.run().submit(billing, stream)).containsExactly(COMPLETE, RUNNING);
+    assertThat(nights.run("monday").submit(billing, stream)).containsExactly(COMPLETE, RUNNING);
+    assertThat(nights.run("tuesday").submit(billing, stream)).isEmpty();
+    assertThat(nights.run("tuesday").replace().submit(billing, stream))
+        .containsExactly(QUEUED, QUEUED);
+  }
+
+  @Test
+  void onlyAnIdJoinsARunningProgramFromAnotherFolder() {
+    nights.run("monday").submit(billing);
+    nights.start(billing);
+    Job moved = programIn("/elsewhere", "billing");
+
+    assertThatThrownBy(() -> nights.run().submit(moved)).hasMessageContaining("--run-id monday");
+    assertThat(nights.run("monday").submit(moved)).containsExactly(RUNNING);
+  }
+
+  @Test
+  void usersCodeIsReusedOnlyUnderTheSameIdOrAfterAFault() {
+    nights.run("monday").submit(stream);
+    nights.fail(stream);
+    assertThat(reusesItsWork("monday")).isTrue();
+    nights.complete(stream);
+    assertThat(reusesItsWork("monday")).isTrue();
+    nights.complete(stream);
+    assertThat(reusesItsWork(null)).as("after a success").isFalse();
+    nights.fail(stream);
+    assertThat(reusesItsWork(null)).as("after its own failure").isFalse();
+    pool.journal().cancel(List.of("stream"));
+    assertThat(reusesItsWork(null)).as("after a cancel").isFalse();
+    nights.failThroughAFault(stream);
+    assertThat(reusesItsWork(null)).as("after a fault").isTrue();
+    nights.failThroughAFault(stream);
+    assertThat(reusesItsWork("tuesday")).as("under another id").isFalse();
+  }
+
+  @Test
+  void anotherPersonsOutputIsReplacedOnlyOnRequest() {
+    nights.run("monday").by("ann").submit(query);
+    assertThat(nights.run().by("bob").submit(query)).as("a join").containsExactly(QUEUED);
+    assertThatThrownBy(() -> nights.run().by("bob").submit(edited(query)))
+        .hasMessageContaining("by ann");
+    nights.complete(query);
+    nights.run("monday").by("bob").submit(query);
+    nights.complete(query);
+
+    for (String id : new String[] {null, "monday"}) {
+      assertThatThrownBy(() -> nights.run(id).by("bob").submit(edited(query)))
+          .hasMessageContainingAll("query (submitted by ann)", "--replace");
+    }
+    assertThat(nights.record(query).state()).isEqualTo(COMPLETE);
+    nights.run().by("bob").replace().submit(edited(query));
+    assertThat(nights.record(query).identity().submitter()).isEqualTo("bob");
+  }
+
+  @Test
+  void onlyASubmissionTakesAJobOutOfAFinishedState() {
+    nights.run().submit(query);
+    nights.complete(query);
+
+    for (JobRecord.State state : List.of(QUEUED, RUNNING, FAILED)) {
+      assertThat(nights.update(query, now -> now.withState(state))).isFalse();
+    }
+    assertThat(nights.record(query).state()).isEqualTo(COMPLETE);
+  }
+
+  private boolean reusesItsWork(String runId) {
+    String before = nights.record(stream).program().functionSalt();
+    nights.run(runId).submit(stream);
+    return nights.record(stream).program().functionSalt().equals(before);
+  }
+}

@@ -1,0 +1,181 @@
+package carpool.metadata.journal;
+
+import static carpool.metadata.Samples.completed;
+import static carpool.metadata.Samples.files;
+
+import carpool.metadata.Pool;
+import carpool.metadata.Samples;
+import carpool.metadata.catalog.Catalog;
+import carpool.metadata.jobs.ApplicationSpec;
+import carpool.metadata.jobs.Job;
+import carpool.metadata.jobs.JobAssignment;
+import carpool.metadata.jobs.JobRecord;
+import carpool.metadata.jobs.JobRecord.State;
+import carpool.metadata.jobs.Night;
+import carpool.metadata.jobs.Output;
+import carpool.metadata.jobs.RestartOptions;
+import carpool.metadata.jobs.WriteLog.Write;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+
+/** Plays the clients and the driver against a real journal. */
+public final class SimulatedNights {
+  private static final Write APPEND = new Write("append to table", "ledger");
+
+  private final Journal journal;
+  private final Catalog catalog;
+  private final Attempt driver;
+
+  public SimulatedNights(Pool pool) {
+    journal = pool.journal();
+    catalog = pool.catalog();
+    driver = journal.takeOver(0);
+  }
+
+  static Job program(String name, String... arguments) {
+    return programIn("/", name, arguments);
+  }
+
+  public static Job programIn(String folder, String name, String... arguments) {
+    return new ApplicationSpec(
+            ApplicationSpec.Form.PYTHON, "p.py", List.of(arguments), "python", folder)
+        .toJob(name, Map.of());
+  }
+
+  public static Job edited(Job job) {
+    return job.withFiles(files("edited", 1));
+  }
+
+  public static Job needing(Job job, Job needed) {
+    return job.withNeeds(Map.of("input", needed.name()));
+  }
+
+  /** A command line. */
+  public final class Command {
+    private final String runId;
+    private String user = "ann";
+    private boolean again;
+    private boolean replace;
+    private boolean forgetWrites;
+    private String parameters = "";
+    private Set<String> restartable = Set.of();
+    private Set<String> keep = Set.of();
+
+    private Command(String runId) {
+      this.runId = runId;
+    }
+
+    Command by(String name) {
+      user = name;
+      return this;
+    }
+
+    Command again() {
+      again = true;
+      return this;
+    }
+
+    Command replace() {
+      replace = true;
+      return this;
+    }
+
+    Command forgetWrites() {
+      forgetWrites = true;
+      return this;
+    }
+
+    Command parameters(String digest) {
+      parameters = digest;
+      return this;
+    }
+
+    public Command restartable(String... jobs) {
+      restartable = Set.of(jobs);
+      return this;
+    }
+
+    Command keep(String... jobs) {
+      keep = Set.of(jobs);
+      return this;
+    }
+
+    /** Returns the state of each job, or no states if the night must wait for its turn. */
+    public List<State> submit(Job... jobs) {
+      String id = UUID.randomUUID().toString();
+      var night =
+          new Night(id, List.of(jobs), 0, true, again, 0, "", 0, Map.of(), false, runId, user);
+      var options = new RestartOptions(restartable, forgetWrites, parameters, keep);
+      return journal.submit(journal.withOriginalFolders(night), null, replace, options)
+          ? Stream.of(jobs).map(job -> record(job).state()).toList()
+          : List.of();
+    }
+  }
+
+  public Command run(String runId) {
+    return new Command(runId);
+  }
+
+  Command run() {
+    return run(null);
+  }
+
+  public JobRecord record(Job job) {
+    return journal.job(job.name()).orElseThrow();
+  }
+
+  void start(Job job) {
+    if (record(job).state() == State.QUEUED) {
+      journal.post(Map.of(record(job), new JobAssignment(0, 1, 0, List.of())));
+      update(job, now -> now.withState(State.RUNNING).withStartedAtMillis(1));
+    }
+  }
+
+  public void write(Job job) {
+    start(job);
+    update(
+        job,
+        now -> now.withProgram(now.program().withWrites(log -> log.begin(APPEND).confirm(APPEND))));
+  }
+
+  void writeAndComplete(Job job) {
+    write(job);
+    complete(job);
+  }
+
+  public void complete(Job job) {
+    complete(job, "rows");
+  }
+
+  public void complete(Job job, String rows) {
+    start(job);
+    var output = new Output(UUID.randomUUID().toString(), files(rows, 1), Samples.SCHEMA, Map.of());
+    if (!record(job).program().writes().isEmpty()) {
+      catalog.append("ledger", Samples.SCHEMA, Samples.segment(output.fingerprint() + "-1", 1));
+    }
+    update(job, now -> completed(now, output));
+  }
+
+  public void fail(Job job) {
+    update(job, now -> now.withState(State.FAILED));
+  }
+
+  public void failThroughAFault(Job job) {
+    update(
+        job, now -> now.withState(State.FAILED).withProgram(now.program().withInterrupted(true)));
+  }
+
+  /** What the leader does for a queued job whose needs are complete. */
+  public State resolve(Job job) {
+    journal.resolvePendingKeep(job.name());
+    return record(job).state();
+  }
+
+  public boolean update(Job job, UnaryOperator<JobRecord> change) {
+    return driver.update(record(job), change);
+  }
+}

@@ -1,0 +1,153 @@
+package carpool.node.daemon;
+
+import carpool.link.Threads;
+import carpool.metadata.Pool;
+import carpool.metadata.common.UnavailableException;
+import carpool.metadata.journal.CrashMarkers;
+import carpool.metadata.membership.DriverAddress;
+import carpool.metadata.membership.HealthReport;
+import carpool.metadata.membership.Membership;
+import carpool.metadata.spec.NodeSpec;
+import carpool.metadata.spec.SharedExecutor;
+import carpool.metadata.spec.SparkSite;
+import carpool.node.process.Child;
+import carpool.node.process.ExecutorFiles;
+import carpool.node.process.Jvm;
+import carpool.node.process.LogFile;
+import carpool.node.store.PeriodicTask;
+import carpool.node.store.Resources;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiFunction;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Gives the two supervisors of a node or a crew a thread, a clock, and news of the pool. */
+public final class Supervision implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Supervision.class);
+  private static final long TICK_MILLIS = 100;
+
+  /** A longer tick means that this daemon was paused, and its children with it. */
+  private static final long LONGEST_TICK_MILLIS = 1_000;
+
+  private final Resources resources = new Resources();
+  private final SparkSite self;
+  private final DriverSupervisor driver;
+  private final ExecutorSupervisor executor;
+  private final Supplier<Optional<ExecutorFiles>> wantedFiles;
+  private Optional<ExecutorFiles> files = Optional.empty();
+  private volatile Optional<DriverAddress> published = Optional.empty();
+  private volatile HealthReport health = HealthReport.NONE;
+  private long lastTickNanos = System.nanoTime();
+
+  /** Where a crew serves its pod, the node only stands for election: a leader has other duties. */
+  public static AutoCloseable ofNode(
+      Pool pool,
+      NodeSpec self,
+      Election candidacy,
+      Supplier<Optional<ExecutorFiles>> files,
+      Path poolDir,
+      Jvm jvm) {
+    if (SharedExecutor.serves(poolDir, self.pod())) {
+      candidacy.stand();
+      return candidacy::resign;
+    }
+    long delayMillis = DriverSupervisor.delayMillis(pool.spec(), self);
+    return new Supervision(
+        pool,
+        self,
+        self.pod(),
+        candidacy,
+        delayMillis,
+        jvm.driver(poolDir, self),
+        files,
+        (url, its) -> jvm.executor(poolDir, self, url, its));
+  }
+
+  public static Supervision ofCrew(Pool pool, SharedExecutor crew, Path poolDir, Jvm jvm) {
+    return new Supervision(
+        pool,
+        crew,
+        crew.pods().get(0),
+        Election.UNOPPOSED,
+        0,
+        jvm.driver(poolDir, crew),
+        () -> Optional.of(ExecutorFiles.inFolderOf(crew)),
+        (url, its) -> jvm.executor(poolDir, crew, url, its));
+  }
+
+  private Supervision(
+      Pool pool,
+      SparkSite self,
+      int pod,
+      Election candidacy,
+      long delayMillis,
+      List<String> driverCommand,
+      Supplier<Optional<ExecutorFiles>> wantedFiles,
+      BiFunction<String, ExecutorFiles, List<String>> executorCommand) {
+    this.wantedFiles = wantedFiles;
+    this.self = self;
+    LogFile driverLog = resources.add(new LogFile(self.logs().resolve("driver.log")));
+    LogFile executorLog = resources.add(new LogFile(self.logs().resolve("executor.log")));
+    driver =
+        new DriverSupervisor(
+            candidacy,
+            delayMillis,
+            () -> !(self instanceof NodeSpec node) || pool.spec().takesWork(node.id()),
+            () -> new Child(driverCommand, Jvm.driverTemp(self), driverLog),
+            (pid, strikes) -> noteDeath(pool, CrashMarkers.driver(self, pid), strikes));
+    executor =
+        new ExecutorSupervisor(
+            url ->
+                () -> {
+                  ExecutorFiles its = files.orElseThrow();
+                  its.clean();
+                  return new Child(executorCommand.apply(url, its), its.temp(), executorLog);
+                });
+    resources.add(driver::stop);
+    resources.add(executor::stop);
+    Membership membership = pool.membership();
+    resources.add(membership.watchDriver(pod, () -> published = membership.driver(pod)));
+    resources.add(membership.watchHealth(pod, () -> health = membership.health(pod)));
+    resources.add(new PeriodicTask("supervision", TICK_MILLIS, this::tick));
+  }
+
+  @Override
+  public void close() {
+    resources.close();
+  }
+
+  private void tick() throws IOException {
+    long now = System.nanoTime();
+    long elapsedMillis =
+        Math.min(LONGEST_TICK_MILLIS, TimeUnit.NANOSECONDS.toMillis(now - lastTickNanos));
+    lastTickNanos = now;
+    driver.tick(elapsedMillis);
+    if (self instanceof NodeSpec node) {
+      executor.follow(health, node.id());
+    }
+    Optional<ExecutorFiles> wanted = wantedFiles.get();
+    if (!wanted.equals(files)) {
+      executor.stop();
+      files = wanted;
+    }
+    executor.tick(elapsedMillis, published.filter(driver -> files.isPresent()));
+  }
+
+  /** It is there long before the next driver has started, unless ZooKeeper is away. */
+  private static void noteDeath(Pool pool, String driver, int strikes) {
+    Threads.start(
+        "coroner",
+        () -> {
+          try {
+            pool.journal().marks().noteDeath(driver, strikes);
+          } catch (UnavailableException e) {
+            LOG.warn("the driver's death counts against no job: {}", e.getMessage());
+          }
+        });
+  }
+}

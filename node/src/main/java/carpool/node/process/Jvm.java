@@ -1,0 +1,349 @@
+package carpool.node.process;
+
+import carpool.metadata.common.UserError;
+import carpool.metadata.common.Variable;
+import carpool.metadata.spec.NodeSpec;
+import carpool.metadata.spec.SharedExecutor;
+import carpool.metadata.spec.SparkSite;
+import carpool.planner.Limits;
+import com.sun.management.HotSpotDiagnosticMXBean;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.management.ManagementFactory;
+import java.nio.charset.Charset;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/**
+ * The command lines of Carpool's processes. An operator's flags, from {@link
+ * Variable#CARPOOL_DAEMON_OPTS} and its like, come after ours and so prevail. The measurements
+ * behind ours are in journal/jvm-and-warm-up.md.
+ */
+public final class Jvm {
+  /** Tells a node's own executor where its daemon listens. */
+  public static final String SOCKET_PROPERTY = "carpool.socket";
+
+  public static final String REFERENCE_MAIN = "carpool.spark.ReferenceMain";
+
+  /**
+   * Stock Spark has 1 MB, and our walks of a plan take several times the stack of Spark's own. A
+   * thread uses memory only for the part that it reaches.
+   */
+  private static final int STACK_MEGABYTES = 16;
+
+  private final Path home;
+  private final Map<String, String> environment;
+  private final List<String> moreClasses;
+
+  /**
+   * @param home the folder that holds {@code lib/}
+   */
+  public Jvm(Path home, Map<String, String> environment) {
+    this(home, environment, List.of());
+  }
+
+  private Jvm(Path home, Map<String, String> environment, List<String> moreClasses) {
+    this.home = home.toAbsolutePath();
+    this.environment = environment;
+    this.moreClasses = moreClasses;
+  }
+
+  /** For the build that this process was started from. */
+  public static Jvm installed() {
+    String home = System.getProperty("carpool.home");
+    if (home == null) {
+      throw new UserError("carpool.home is not set: start Carpool through ./carpool");
+    }
+    return new Jvm(Path.of(home), System.getenv());
+  }
+
+  /**
+   * For processes that see {@code HADOOP_CONF_DIR} and {@code CARPOOL_CLASSPATH}. These come last,
+   * so that they replace none of our classes and the class archive still fits.
+   */
+  public Jvm withHadoop() {
+    Optional<String> settings = HadoopSettings.folder(environment).map(Path::toString);
+    Optional<String> jars = Variable.CARPOOL_CLASSPATH.valueIn(environment);
+    return new Jvm(home, environment, Stream.concat(settings.stream(), jars.stream()).toList());
+  }
+
+  /** The folder of Spark's jars, against which a user's jar is compiled. */
+  public Path sparkLib() {
+    return home.resolve("lib/spark");
+  }
+
+  /** Sized so that hundreds fit on a host. C2 stays on, for its AES-GCM intrinsics. */
+  public List<String> daemon(Path poolDir, NodeSpec node) {
+    List<String> flags = new ArrayList<>();
+    Collections.addAll(
+        flags,
+        "-XX:+UseSerialGC",
+        "-Xms12m",
+        "-XX:NewSize=4m",
+        "-XX:MaxNewSize=32m",
+        "-Xmx" + (Limits.daemonHeapBytes(node.memoryBytes()) >> 20) + "m",
+        // Or it would stay a member, and perhaps a keeper, with some of its threads dead.
+        "-XX:+ExitOnOutOfMemoryError",
+        // For HeapShrinker.
+        "-XX:-ShrinkHeapInSteps",
+        "-Xss512k",
+        "-XX:-UseNotificationThread",
+        "-XX:ActiveProcessorCount=2",
+        "-XX:ReservedCodeCacheSize=64m",
+        // What runs only at the start is not worth compiling: the code would stay resident.
+        "-XX:Tier3InvocationThreshold=1500",
+        "-XX:Tier3MinInvocationThreshold=700",
+        "-XX:Tier3CompileThreshold=6000",
+        // C2 is worth its time only for what runs for every frame.
+        "-XX:Tier4InvocationThreshold=15000",
+        "-XX:Tier4MinInvocationThreshold=2000",
+        "-XX:Tier4CompileThreshold=40000",
+        "-Dio.netty.allocator.maxOrder=7",
+        // Moving an archive to a random address would give each daemon a private copy of it.
+        "-XX:+UnlockDiagnosticVMOptions",
+        "-XX:ArchiveRelocationMode=0",
+        // These two would show Netty's allocations and leaked buffers. They are off to keep daemons
+        // small, by an amount that was not measured alone. Turn them on in CARPOOL_DAEMON_OPTS to
+        // look for a leak. See journal/jvm-and-warm-up.md for the other flags.
+        "-Dio.netty.jfr.enabled=false",
+        "-Dio.netty.leakDetection.level=disabled");
+    flags.addAll(classArchive("node.jsa"));
+    if (hasFlag("TrimNativeHeapInterval")) {
+      // Gives back the 20 MB or so that the compilers leave in malloc's hands.
+      flags.add("-XX:TrimNativeHeapInterval=5000");
+    }
+    return command(
+        flags,
+        Variable.CARPOOL_DAEMON_OPTS,
+        "node",
+        "carpool.node.Daemon",
+        arguments(poolDir, node));
+  }
+
+  public List<String> daemon(Path poolDir, SharedExecutor crew) {
+    List<String> flags = List.of("-XX:+UseSerialGC", "-Xmx64m", "-XX:TieredStopAtLevel=1");
+    return command(
+        flags,
+        Variable.CARPOOL_DAEMON_OPTS,
+        "node",
+        "carpool.node.SharedExecutorDaemon",
+        arguments(poolDir, crew));
+  }
+
+  public List<String> driver(Path poolDir, SparkSite site) {
+    List<String> flags =
+        sparkFlags(
+            site instanceof SharedExecutor crew
+                ? crew.driverHeapBytes()
+                : Limits.driverHeapBytes(((NodeSpec) site).memoryBytes()));
+    flags.add("-XX:+ExitOnOutOfMemoryError");
+    flags.add("-XX:ParallelGCThreads=4");
+    // Planning runs much code briefly, on many threads. Profiling it for C2 doubles its cost.
+    flags.add("-XX:TieredStopAtLevel=1");
+    flags.add("-Djava.io.tmpdir=" + driverTemp(site));
+    flags.add("-Dcarpool.site=" + site.name());
+    return command(
+        flags,
+        Variable.CARPOOL_DRIVER_OPTS,
+        "spark",
+        "carpool.spark.DriverMain",
+        arguments(poolDir, site));
+  }
+
+  public List<String> executor(
+      Path poolDir, SparkSite site, String driverUrl, ExecutorFiles files) {
+    List<String> flags =
+        sparkFlags(
+            site instanceof SharedExecutor crew
+                ? crew.executorHeapBytes()
+                : executorHeapBytes((NodeSpec) site, driverUrl));
+    flags.add(agent());
+    flags.add("-XX:ActiveProcessorCount=" + Math.max(2, site.cores()));
+    // It must be able to deserialize any plan that a driver was able to serialize.
+    flags.add("-Xss" + 2 * STACK_MEGABYTES + "m");
+    Collections.addAll(
+        flags,
+        // Sorts and hash maps reach all over the heap. Where Linux declines, the JVM carries on.
+        "-XX:+UseTransparentHugePages",
+        "-XX:+UnlockDiagnosticVMOptions",
+        "-XX:CompilerDirectivesFile=" + home.resolve("lib/spark/executor.directives"));
+    flags.add("-Djava.io.tmpdir=" + files.temp());
+    if (files.folders().size() > 1) {
+      List<String> spillFolders = files.spillFolders().stream().map(Path::toString).toList();
+      flags.add("-Dspark.local.dir=" + String.join(",", spillFolders));
+    }
+    if (files.socket() != null) {
+      flags.add("-D" + SOCKET_PROPERTY + "=" + files.socket());
+    }
+    flags.add("-Dcarpool.site=" + site.name());
+    List<String> arguments = arguments(poolDir, site);
+    arguments.add(driverUrl);
+    return command(
+        flags, Variable.CARPOOL_EXECUTOR_OPTS, "spark", "carpool.spark.ExecutorMain", arguments);
+  }
+
+  /** A small process of the command line's that runs as long as the pool does. */
+  public List<String> small(String mainClass, List<String> arguments) {
+    List<String> flags = List.of("-XX:+UseSerialGC", "-Xmx64m", "-XX:TieredStopAtLevel=1");
+    return command(flags, Variable.CARPOOL_CLIENT_OPTS, "node", mainClass, arguments);
+  }
+
+  /** The server of a pool's local metastore. */
+  public List<String> metastore(Path poolDir) {
+    List<String> flags = sparkFlags(256L << 20);
+    Collections.addAll(
+        flags,
+        "--add-opens=java.base/javax.net=ALL-UNNAMED",
+        "-XX:+ExitOnOutOfMemoryError",
+        "-XX:ParallelGCThreads=2",
+        "-XX:TieredStopAtLevel=1");
+    return command(
+        flags,
+        Variable.CARPOOL_CLIENT_OPTS,
+        "spark",
+        "carpool.spark.lake.MetastoreMain",
+        List.of(poolDir.toString()));
+  }
+
+  /** A user's own Spark program, which a driver or the reference starts. */
+  public List<String> application(long heapBytes, Path temp) {
+    List<String> flags = sparkFlags(heapBytes);
+    Collections.addAll(
+        flags,
+        agent(),
+        "-XX:+ExitOnOutOfMemoryError",
+        "-XX:ParallelGCThreads=2",
+        "-XX:TieredStopAtLevel=1",
+        "-Djava.io.tmpdir=" + temp);
+    return command(
+        flags,
+        Variable.CARPOOL_APPLICATION_OPTS,
+        "spark",
+        "carpool.spark.program.client.ApplicationMain",
+        List.of());
+  }
+
+  /**
+   * A client that needs Spark, such as the loader.
+   *
+   * @param temp a private folder. It gets Spark's spills, and a file with the arguments, since any
+   *     user can read a command line and an option of a load may be a password.
+   */
+  public List<String> spark(String mainClass, long heapBytes, List<String> arguments, Path temp)
+      throws IOException {
+    List<String> flags = sparkFlags(heapBytes);
+    flags.add("-Djava.io.tmpdir=" + temp);
+    if (mainClass.equals(REFERENCE_MAIN)) {
+      flags.add(agent());
+    }
+    flags.add("-Dcarpool.main=" + mainClass); // For whoever looks for it with ps.
+    // Java's launcher expands such a file only up to the main class, so that is in it too.
+    List<String> lines = new ArrayList<>(List.of(mainClass));
+    arguments.forEach(argument -> lines.add(quotedForLauncher(argument)));
+    Charset launchers = Charset.forName(System.getProperty("native.encoding"));
+    Path file = Files.write(temp.resolve("arguments"), lines, launchers);
+    return command(flags, Variable.CARPOOL_CLIENT_OPTS, "spark", "@" + file, List.of());
+  }
+
+  private static String quotedForLauncher(String argument) {
+    String escaped = argument.replace("\\", "\\\\").replace("\"", "\\\"");
+    return '"' + escaped.replace("\n", "\\n").replace("\r", "\\r") + '"';
+  }
+
+  /** What the node's other processes leave of its memory, the driver included if it runs here. */
+  public static long executorHeapBytes(NodeSpec node, String driverUrl) {
+    long left = node.memoryBytes() - Limits.DAEMON_BYTES - Limits.OFF_HEAP_BYTES;
+    left -= Limits.OFF_HEAP_BYTES_A_CORE * node.cores();
+    left -= Limits.shuffleBufferBytes(node.memoryBytes());
+    if (driverUrl.endsWith("@" + node.address() + ":" + node.driverPort())) {
+      left -= Limits.driverHeapBytes(node.memoryBytes()) + Limits.OFF_HEAP_BYTES;
+    }
+    return Math.max(Limits.MIN_EXECUTOR_HEAP_BYTES, Math.min(node.memoryBytes() / 4 * 3, left));
+  }
+
+  public static Path driverTemp(SparkSite site) {
+    return site.scratch().resolve("driver").toAbsolutePath();
+  }
+
+  public static Path executorTemp(SparkSite site) {
+    return site.scratch().resolve("executor").toAbsolutePath();
+  }
+
+  private List<String> sparkFlags(long heapBytes) {
+    List<String> flags = new ArrayList<>();
+    flags.add("@" + sparkLib().resolve("jvm.options"));
+    flags.add("-Xmx" + (heapBytes >> 20) + "m");
+    flags.add("-Xss" + STACK_MEGABYTES + "m");
+    flags.add("-XX:+UseParallelGC");
+    flags.add("-XX:ReservedCodeCacheSize=384m");
+    // Or loading Spark's classes sets off several full collections.
+    flags.add("-XX:MetaspaceSize=256m");
+    // Every stage brings new classes, and C2 would compile the same helpers into each of them while
+    // the rows wait in slow code.
+    Collections.addAll(
+        flags, "-XX:InlineSmallCode=500", "-XX:FreqInlineSize=150", "-XX:MaxInlineLevel=9");
+    flags.addAll(classArchive("spark.jsa"));
+    return flags;
+  }
+
+  /** For a process that runs a program's code. The spark module's jar is also a Java agent. */
+  private String agent() {
+    try (var jars = Files.newDirectoryStream(sparkLib(), "carpool-spark-*.jar")) {
+      return "-javaagent:" + jars.iterator().next();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** The JVM passes over an archive of other jars or of another JVM, and needn't say so. */
+  private List<String> classArchive(String name) {
+    Path archive = home.resolve(name);
+    return Files.exists(archive)
+        ? List.of("-XX:SharedArchiveFile=" + archive, "-Xlog:cds*=off")
+        : List.of();
+  }
+
+  /** Children run on this JVM's installation, and an unknown flag would stop them. */
+  private static boolean hasFlag(String name) {
+    try {
+      ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class).getVMOption(name);
+      return true;
+    } catch (IllegalArgumentException e) {
+      return false;
+    }
+  }
+
+  private static List<String> arguments(Path poolDir, SparkSite site) {
+    String which = site instanceof NodeSpec node ? String.valueOf(node.id()) : site.name();
+    return new ArrayList<>(List.of(poolDir.toAbsolutePath().toString(), which));
+  }
+
+  private List<String> command(
+      List<String> flags,
+      Variable options,
+      String library,
+      String mainClass,
+      List<String> arguments) {
+    List<String> command = new ArrayList<>();
+    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.addAll(flags);
+    // A memory-mapped statistics file can stall every safepoint behind a busy disk.
+    command.add("-XX:+PerfDisableSharedMem");
+    command.add("-Dcarpool.home=" + home);
+    Arrays.stream(options.valueIn(environment).orElse("").split("\\s+"))
+        .filter(flag -> !flag.isEmpty())
+        .forEach(command::add);
+    List<String> classes = new ArrayList<>(moreClasses);
+    classes.add(0, home.resolve("lib").resolve(library) + "/*");
+    command.addAll(List.of("-cp", String.join(":", classes), mainClass));
+    command.addAll(arguments);
+    return command;
+  }
+}

@@ -1,8 +1,0 @@
-package carpool.pool;
-
-/** A later attempt has taken over the pod. The one that gets this can write nothing more. */
-public final class FencedException extends RuntimeException {
-  FencedException(int pod, long epoch) {
-    super("attempt " + epoch + " of pod " + pod + " was deposed by a later one");
-  }
-}

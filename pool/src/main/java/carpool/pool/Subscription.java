@@ -1,7 +1,0 @@
-package carpool.pool;
-
-/** Something that goes on in the background until it, or its pool, is closed. */
-public interface Subscription extends AutoCloseable {
-  @Override
-  void close();
-}

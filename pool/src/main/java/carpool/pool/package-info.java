@@ -1,8 +1,0 @@
-/**
- * Membership, the catalog and the job journal, in ZooKeeper. Start at {@link carpool.pool.Pool}.
- *
- * <p>From the bottom up: {@code Session} retries, {@code Writer} makes a write apply once and
- * fences it, {@code Documents} stores values of any size, and the public classes give them meaning.
- * {@link carpool.pool.Keeper} is the embedded server.
- */
-package carpool.pool;

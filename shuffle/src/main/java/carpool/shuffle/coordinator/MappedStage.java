@@ -1,0 +1,22 @@
+package carpool.shuffle.coordinator;
+
+import carpool.shuffle.health.NodeTracker;
+import java.util.List;
+import java.util.SortedMap;
+
+/**
+ * A stage whose map outputs are being accepted, as a {@link ShuffleDelivery} sees it.
+ *
+ * @param mappersByInput the nodes that are expected to map each input
+ * @param earlier what nodes received under an earlier driver
+ * @param deliveries has nodes verify and fetch their partitions
+ * @param metrics where the delivery's costs are added
+ */
+record MappedStage(
+    NodeTracker pod,
+    Shuffle.Plan plan,
+    MapOutputTracker outputs,
+    SortedMap<Integer, List<Integer>> mappersByInput,
+    EarlierDeliveries earlier,
+    Deliveries deliveries,
+    ShuffleMetrics metrics) {}

@@ -1,0 +1,169 @@
+package carpool.shuffle.coordinator;
+
+import carpool.coding.Member;
+import carpool.coding.OutputHolders;
+import carpool.coding.Ownership;
+import carpool.shuffle.health.NodeTracker;
+import carpool.shuffle.health.StageFailure;
+import carpool.shuffle.tasks.TaskScheduler;
+import carpool.shuffle.tasks.Work;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
+
+/**
+ * Decides whether an output has replica writers, and runs them. They are best effort: a part whose
+ * replica writer fails, lags or writes other bytes is copied as usual.
+ */
+final class ReplicaWriters implements TaskScheduler.Listener<Part> {
+  private static final int SAMPLE_ONE_IN = 8;
+
+  /** Is given each part that a replica writer has written. */
+  interface Results {
+    void add(int input, int node, Part part);
+  }
+
+  private final NodeTracker pod;
+  private final Work<Part> work;
+  private final ReplicaWriterInput rows;
+  private final boolean isNeeded;
+  private final ShuffleMetrics metrics;
+  private final Results results;
+  private final IntConsumer secure;
+  private final TaskScheduler<Part> scheduler;
+  private final BitSet written = new BitSet();
+  private final BitSet replicaIsOver = new BitSet();
+  private long sampledInputBytes;
+  private long sampledOutputBytes;
+  private boolean decided;
+
+  /**
+   * {@code secure} is given an input once it is written and its replica writer, if any, is over.
+   */
+  ReplicaWriters(
+      NodeTracker pod,
+      Work<Part> work,
+      ReplicaWriterInput rows,
+      boolean isNeeded,
+      ShuffleMetrics metrics,
+      Results results,
+      IntConsumer secure) {
+    this.pod = pod;
+    this.work = work;
+    this.rows = rows;
+    this.isNeeded = isNeeded;
+    this.metrics = metrics;
+    this.results = results;
+    this.secure = secure;
+    this.scheduler = new TaskScheduler<>(pod, work, this);
+  }
+
+  /** The input has been written by its owner, whose tasks have taken this long so far. */
+  void onWritten(int input, long partBytes, long taskMillis) {
+    written.set(input);
+    sampledInputBytes += work.bytes(input) + 1;
+    sampledOutputBytes += partBytes;
+    if (replicaIsOver.get(input)) {
+      secure.accept(input);
+    } else if (!decided && written.cardinality() * SAMPLE_ONE_IN >= work.inputs()) {
+      decided = true;
+      decide(taskMillis);
+    }
+  }
+
+  private void decide(long taskMillis) {
+    double scale =
+        IntStream.range(0, work.inputs()).mapToDouble(input -> work.bytes(input) + 1).sum()
+            / sampledInputBytes;
+    long outputBytes = (long) (sampledOutputBytes * scale);
+    double millisPerByte = (double) taskMillis / sampledInputBytes;
+    Map<Integer, List<Integer>> partners = partnersThatListened();
+    if (!partners.isEmpty()) {
+      if (rows.pays(outputBytes, (long) (taskMillis * scale), true)) {
+        scheduler.startOptional(partners, millisPerByte);
+      } else {
+        giveUp();
+      }
+      return;
+    }
+    boolean pays = rows.pays(outputBytes, (long) (taskMillis * scale), false);
+    List<Integer> writers = pays && !pod.availableMembers().isEmpty() ? choose() : List.of();
+    if (writers.isEmpty() || writers.contains(Ownership.NONE)) {
+      giveUp();
+      return;
+    }
+    writers = rows.regroup(writers);
+    Map<Integer, List<Integer>> nodesByInput = new TreeMap<>();
+    for (int input = 0; input < writers.size(); input++) {
+      nodesByInput.put(input, List.of(writers.get(input)));
+    }
+    pod.onLoop(rows.supply(writers))
+        .whenComplete(
+            (wireBytes, failure) -> {
+              if (failure == null) {
+                metrics.copyBytes += wireBytes;
+                scheduler.startOptional(nodesByInput, millisPerByte);
+              } else {
+                giveUp();
+              }
+            });
+  }
+
+  /** By input, a second node that has its rows. The inputs that have none will be copied. */
+  private Map<Integer, List<Integer>> partnersThatListened() {
+    Map<Integer, List<Integer>> partners = new TreeMap<>();
+    for (int input = 0; input < work.inputs(); input++) {
+      List<Integer> holders = new ArrayList<>(rows.holders(input));
+      if (holders.size() == 2
+          && holders.stream().allMatch(pod::isAvailable)
+          && pod.areApart(holders.get(0), holders.get(1))
+          && holders.remove(work.candidates(input).get(0))) {
+        partners.put(input, holders);
+      }
+    }
+    return partners;
+  }
+
+  private List<Integer> choose() {
+    int[] owners = IntStream.range(0, work.inputs()).map(i -> work.candidates(i).get(0)).toArray();
+    List<Member> live = pod.availableMembers();
+    int[] writers =
+        isNeeded
+            ? OutputHolders.twins(owners, live, pod::areApart)
+            : Ownership.twins(owners, live, pod::areApart);
+    return Arrays.stream(writers).boxed().toList();
+  }
+
+  private void giveUp() {
+    IntStream.range(0, work.inputs()).forEach(this::onSettled);
+  }
+
+  void stop() {
+    scheduler.stop();
+  }
+
+  @Override
+  public void onResult(int input, int node, Part part) {
+    results.add(input, node, part);
+  }
+
+  @Override
+  public void onSettled(int input) {
+    if (!replicaIsOver.get(input)) {
+      replicaIsOver.set(input);
+      if (written.get(input)) {
+        secure.accept(input);
+      }
+    }
+  }
+
+  @Override
+  public void onFailure(StageFailure failure) {
+    giveUp();
+  }
+}

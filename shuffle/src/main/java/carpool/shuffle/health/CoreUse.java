@@ -1,0 +1,76 @@
+package carpool.shuffle.health;
+
+import carpool.coding.Member;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** How the tasks of all stages use each node's cores. Stages report on theirs at every tick. */
+public final class CoreUse {
+  /** A report is out of date after a few ticks. */
+  private static final long FRESH_MILLIS = 1_000;
+
+  private static final class State {
+    int tasks;
+    long lastStartMillis = Long.MIN_VALUE;
+    long ranAtMillis = Long.MIN_VALUE;
+    long wantedAtMillis = Long.MIN_VALUE;
+  }
+
+  private final NodeTracker pod;
+  private final Map<Integer, State> states = new HashMap<>();
+
+  CoreUse(NodeTracker pod) {
+    this.pod = pod;
+  }
+
+  private State of(int node) {
+    return states.computeIfAbsent(node, key -> new State());
+  }
+
+  /** A task was given to the node. Call {@link #release} when it has ended or is withdrawn. */
+  public void assign(int node) {
+    of(node).tasks++;
+  }
+
+  public void release(int node) {
+    of(node).tasks--;
+  }
+
+  /** The members that are draining, and have no task left. */
+  public List<Integer> drained() {
+    return pod.members().stream()
+        .map(Member::node)
+        .filter(node -> pod.isDraining(node) && of(node).tasks == 0)
+        .toList();
+  }
+
+  /** Is the node available, with fewer tasks than cores? Tasks that have not started count too. */
+  public boolean hasFreeCore(int node) {
+    return of(node).tasks < pod.capacity(node) && pod.isAvailable(node);
+  }
+
+  public void recordRunning(int node, long startedAtMillis) {
+    State state = of(node);
+    state.lastStartMillis = Math.max(state.lastStartMillis, startedAtMillis);
+    state.ranAtMillis = pod.loop().nowMillis();
+  }
+
+  /** For how long the node has been running tasks without starting another. 0 if it runs none. */
+  public long heldMillis(int node) {
+    return isFresh(of(node).ranAtMillis) ? pod.loop().nowMillis() - of(node).lastStartMillis : 0;
+  }
+
+  /** A task has waited too long for one of the node's cores, and has nowhere else to go. */
+  public void recordWanted(int node) {
+    of(node).wantedAtMillis = pod.loop().nowMillis();
+  }
+
+  public boolean isWanted(int node) {
+    return isFresh(of(node).wantedAtMillis);
+  }
+
+  private boolean isFresh(long atMillis) {
+    return atMillis > pod.loop().nowMillis() - FRESH_MILLIS;
+  }
+}

@@ -1,0 +1,97 @@
+package carpool.shuffle.tasks;
+
+import carpool.coding.Member;
+import carpool.shuffle.health.NodeTracker;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+
+/** How far a {@link TaskScheduler} has come with one input, and where it should be tried next. */
+final class InputState<R> {
+  final List<Task<R>> running = new ArrayList<>(0);
+  boolean hasResult;
+  boolean settled;
+  int awaited;
+  int failures;
+  int jobFailures;
+
+  /** Its tasks that ended without a result, whoever was to blame. */
+  int failedTasks;
+
+  Long strandedSinceMillis;
+
+  /** What the job's own code last threw in a task with this input, or null. */
+  String jobError;
+
+  /** It gets tasks of its own, because it has side effects or was in a task whose code failed. */
+  boolean runsAlone;
+
+  /** A node is here once for each time that it failed the input or lost its result. */
+  private final List<Integer> disappointments = new ArrayList<>(0);
+
+  /** The nodes that had no room for its result. */
+  final List<Integer> fullNodes = new ArrayList<>(0);
+
+  /** The nodes whose queues it has left because long tasks held their cores. */
+  final List<Integer> heldNodes = new ArrayList<>(0);
+
+  int preemptions;
+
+  /** The nodes that crashes have left to it are of no use, so it may run on any. */
+  boolean ignoresIsolation;
+
+  /** How often a speculative copy of it has given up its core to another stage's task. */
+  int copiesYielded;
+
+  long nextCopyAtMillis = Long.MIN_VALUE;
+
+  long disappointedAtMillis;
+
+  void disappointedBy(int node, long nowMillis) {
+    disappointments.add(node);
+    disappointedAtMillis = nowMillis;
+  }
+
+  /**
+   * Notes that the job's own code failed in a task, which has been withdrawn. That uses up one of
+   * the input's tries only if no other input of the task can be to blame. Replicas that run side by
+   * side are one try, so a job gets as many at any r.
+   */
+  void recordJobFailure(Task<R> task) {
+    runsAlone = true;
+    if (task.inputs().size() == 1 && awaited == 0) {
+      jobFailures++;
+    }
+  }
+
+  /** Retries on nodes with faults of their own must not hide the error that caused the retries. */
+  String withJobError(String reason) {
+    return jobError == null || reason.contains(jobError)
+        ? reason
+        : "%s\nAn earlier try had failed in the job's own code: %s".formatted(reason, jobError);
+  }
+
+  boolean runsOn(int node) {
+    return running.stream().anyMatch(task -> task.node() == node);
+  }
+
+  boolean trusts(int node) {
+    return !disappointments.contains(node);
+  }
+
+  /**
+   * The candidate that has failed it least, so that retries go round all of them. Once none has
+   * room for the result, any node is one: it can fetch the input from them.
+   */
+  Optional<Integer> bestOf(List<Integer> candidates, NodeTracker pod) {
+    List<Integer> working = candidates.stream().filter(pod::canWork).toList();
+    boolean allAreFull = !working.isEmpty() && fullNodes.containsAll(working);
+    return (allAreFull ? pod.members().stream().map(Member::node) : working.stream())
+        .filter(node -> pod.canWork(node) && !runsOn(node))
+        .min(
+            Comparator.comparing((Integer node) -> Collections.frequency(disappointments, node))
+                .thenComparing(node -> !pod.isAvailable(node)));
+  }
+}

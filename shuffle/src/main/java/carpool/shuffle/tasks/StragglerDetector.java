@@ -1,0 +1,100 @@
+package carpool.shuffle.tasks;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.OptionalLong;
+
+/** How long a stage's tasks take, from those that have finished. */
+final class StragglerDetector {
+  private static final int MIN_SAMPLES = 4;
+  private static final double TOLERANCE = 3;
+
+  /** What any task may take while too few have finished for a median. */
+  private static final long GRACE_MILLIS = 20_000;
+
+  private static final int MIN_NODES_OF_A_CROWD = 3;
+  private static final long MAX_SHARED_LAG_MILLIS = 30_000;
+
+  private final List<Double> millis = new ArrayList<>();
+  private final List<Double> millisPerByte = new ArrayList<>();
+
+  private long sharedLagMillis;
+  private Double assumedMillisPerByte;
+
+  /** One executor for all nodes is as slow as it is for any, so only a task that hangs is late. */
+  StragglerDetector(boolean nodesShareAnExecutor) {
+    sharedLagMillis = nodesShareAnExecutor ? MAX_SHARED_LAG_MILLIS : 0;
+  }
+
+  void record(long bytes, long elapsedMillis) {
+    insert(millis, elapsedMillis);
+    insert(millisPerByte, elapsedMillis / (bytes + 1.0));
+  }
+
+  long totalMillis() {
+    return (long) millis.stream().mapToDouble(Double::doubleValue).sum();
+  }
+
+  /**
+   * Takes note of how far each node's most overdue task is past {@link #expectedMillis}. When over
+   * a quarter of the pod lags together, it is no node's fault: its host is short of processors,
+   * say. Going on without them would only shrink the groups.
+   */
+  void recordLags(Collection<Long> lagMillisByNode, int podNodes) {
+    lagMillisByNode.stream()
+        .sorted(Comparator.reverseOrder())
+        .skip(Math.max(MIN_NODES_OF_A_CROWD - 1, podNodes / 4))
+        .findFirst()
+        .map(lag -> Math.min(lag, MAX_SHARED_LAG_MILLIS))
+        .ifPresent(lag -> sharedLagMillis = Math.max(sharedLagMillis, lag));
+  }
+
+  /** The median task's time, and more for a task that is larger than most. */
+  OptionalLong expectedMillis(long bytes) {
+    return !hasMedian()
+        ? OptionalLong.empty()
+        : OptionalLong.of((long) Math.max(median(millis), median(millisPerByte) * bytes));
+  }
+
+  /** Several times what is expected, and what many nodes have lagged by. */
+  OptionalLong allowedMillis(long bytes) {
+    return expectedMillis(bytes).stream()
+        .map(expected -> (long) (TOLERANCE * (expected + sharedLagMillis)))
+        .findFirst();
+  }
+
+  /** Gives a rough measure for the time until a task has finished. */
+  void assume(double millisPerByte) {
+    assumedMillisPerByte = millisPerByte;
+  }
+
+  boolean hasMeasure() {
+    return !millis.isEmpty() || assumedMillisPerByte != null;
+  }
+
+  boolean hasMedian() {
+    return millis.size() >= MIN_SAMPLES;
+  }
+
+  /** Like {@link #allowedMillis}, but for any number of finished tasks, and so more generous. */
+  long roughlyAllowedMillis(long bytes) {
+    double expected =
+        millis.isEmpty()
+            ? Objects.requireNonNullElse(assumedMillisPerByte, 0.0) * (bytes + 1)
+            : Math.max(median(millis), median(millisPerByte) * bytes);
+    return GRACE_MILLIS + (long) (TOLERANCE * (expected + sharedLagMillis));
+  }
+
+  private static void insert(List<Double> sorted, double value) {
+    int at = Collections.binarySearch(sorted, value);
+    sorted.add(at < 0 ? -at - 1 : at, value);
+  }
+
+  private static double median(List<Double> sorted) {
+    return sorted.get(sorted.size() / 2);
+  }
+}

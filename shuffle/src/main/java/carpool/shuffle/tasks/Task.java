@@ -1,0 +1,131 @@
+package carpool.shuffle.tasks;
+
+import carpool.shuffle.health.Loop;
+import carpool.shuffle.health.StageFailure;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** Some inputs to be run on one node. The engine reports on it, from any thread. */
+public final class Task<R> {
+  static final long NOT_STARTED = Long.MIN_VALUE;
+
+  private final int node;
+  private final List<Integer> inputs;
+  private final Loop loop;
+  private final CompletableFuture<List<R>> outcome = new CompletableFuture<>();
+  private final Map<Integer, Integer> failures = new ConcurrentHashMap<>(0);
+  private volatile long queuedAtMillis = NOT_STARTED;
+  private volatile long startedAtMillis = NOT_STARTED;
+  private volatile long finishedAtMillis = Long.MAX_VALUE;
+  private boolean mayStart = true;
+  private volatile boolean isPreemptible;
+  private volatile boolean wasPreempted;
+
+  Task(int node, List<Integer> inputs, Loop loop) {
+    this.node = node;
+    this.inputs = List.copyOf(inputs);
+    this.loop = loop;
+  }
+
+  public int node() {
+    return node;
+  }
+
+  public List<Integer> inputs() {
+    return inputs;
+  }
+
+  /** How many earlier tasks with that input have failed or were ended. */
+  public int failuresOf(int input) {
+    return failures.getOrDefault(input, 0);
+  }
+
+  void noteFailures(int input, int count) {
+    if (count > 0) {
+      failures.put(input, count);
+    }
+  }
+
+  /** Done when the task has finished or failed. Cancelled when it is no longer wanted. */
+  public CompletableFuture<List<R>> outcome() {
+    return outcome;
+  }
+
+  /** The node has the task's input, so the task now waits only for a free core. */
+  public void queued() {
+    queuedAtMillis = loop.nowMillis();
+  }
+
+  /**
+   * It has left the node's queue. Time before this is not held against the node. Returns false if
+   * the task is no longer wanted, and must not run.
+   */
+  public synchronized boolean started() {
+    if (!mayStart || outcome.isDone()) {
+      return false;
+    }
+    startedAtMillis = loop.nowMillis();
+    return true;
+  }
+
+  /** Returns false if it has started. Otherwise it never will, so its inputs may run elsewhere. */
+  synchronized boolean preventStart() {
+    mayStart = false;
+    return startedAtMillis == NOT_STARTED;
+  }
+
+  public boolean hasStarted() {
+    return startedAtMillis != NOT_STARTED;
+  }
+
+  /** Whether it may be ended for another job's sake, and run again. */
+  public boolean isPreemptible() {
+    return isPreemptible;
+  }
+
+  void allowPreemption() {
+    isPreemptible = true;
+  }
+
+  /** Its executor is being replaced. That counts against neither its inputs nor its node. */
+  public void preempted() {
+    wasPreempted = true;
+    failed(new StageFailure(StageFailure.FailureKind.NODE, "its executor is being replaced"));
+  }
+
+  boolean wasPreempted() {
+    return wasPreempted;
+  }
+
+  /** With a result for each input, in order. */
+  public void finished(List<R> results) {
+    finishedAtMillis = loop.nowMillis();
+    outcome.complete(results);
+  }
+
+  public void failed(StageFailure failure) {
+    outcome.completeExceptionally(failure);
+  }
+
+  /**
+   * The engine keeps a stage's tasks until all have ended, and their results can take gigabytes.
+   */
+  void forgetResults() {
+    outcome.obtrudeValue(List.of());
+  }
+
+  long queuedAtMillis() {
+    return queuedAtMillis;
+  }
+
+  /** Once it has started. The time for which its result waits in the driver does not count. */
+  long runningMillis() {
+    return Math.min(finishedAtMillis, loop.nowMillis()) - startedAtMillis;
+  }
+
+  long startedAtMillis() {
+    return startedAtMillis;
+  }
+}

@@ -1,0 +1,169 @@
+package carpool.shuffle.tasks;
+
+import carpool.shuffle.health.NodeTracker;
+import carpool.shuffle.health.StageFailure;
+import carpool.shuffle.health.StageFailure.FailureKind;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+
+/** Chooses the node on which an input runs next, whether as its first task, a retry or a copy. */
+final class TaskPlacement<R> {
+  private static final int MAX_AT_ONCE_FOR_AN_INPUT = 3;
+
+  /**
+   * An input that waits this long for a node may use those that other stages have to themselves.
+   */
+  private static final long MAX_EXCLUDED_MILLIS = 60_000;
+
+  /** So may one that has failed this often for other reasons than a crash. */
+  private static final int MAX_EXCLUDED_FAILURES = 4;
+
+  private final NodeTracker pod;
+  private final Work<R> work;
+  private final TaskSet<R> tasks;
+  private final MemoryRetries memory;
+  private final CrashIsolation crashes;
+  private final Consumer<StageFailure> failStage;
+
+  TaskPlacement(
+      NodeTracker pod,
+      Work<R> work,
+      TaskSet<R> tasks,
+      MemoryRetries memory,
+      CrashIsolation crashes,
+      Consumer<StageFailure> failStage) {
+    this.pod = pod;
+    this.work = work;
+    this.tasks = tasks;
+    this.memory = memory;
+    this.crashes = crashes;
+    this.failStage = failStage;
+  }
+
+  /** Empty if the input must wait. The stage fails if no node could run it for too long. */
+  Optional<Integer> place(int index) {
+    InputState<R> input = tasks.input(index);
+    if (input.copiesYielded > 0 && !input.running.isEmpty()) {
+      return freeCoreForCopy(index, Long.MAX_VALUE);
+    }
+    Optional<Integer> best = input.bestOf(candidates(index), pod);
+    long now = pod.loop().nowMillis();
+    if (best.isPresent() || !input.running.isEmpty()) {
+      input.strandedSinceMillis = null;
+    } else {
+      pod.fallBackOn(work.candidates(index));
+      input.strandedSinceMillis = Objects.requireNonNullElse(input.strandedSinceMillis, now);
+      input.ignoresIsolation |= now - input.strandedSinceMillis > MAX_EXCLUDED_MILLIS;
+    }
+    if (RetryPolicy.hasWaitedTooLongForANode(input, now)) {
+      failStage.accept(noNodeFor(index));
+    }
+    Optional<Integer> chosen =
+        best.filter(
+                node ->
+                    input.running.size() < MAX_AT_ONCE_FOR_AN_INPUT
+                        && RetryPolicy.mayTry(input, node, now))
+            .filter(node -> makeRoom(index, node));
+    chosen.ifPresent(node -> crashes.recordPlacement(input, node));
+    return chosen;
+  }
+
+  private StageFailure noNodeFor(int index) {
+    String nodes = work.candidates(index).stream().map(pod::name).collect(Collectors.joining(", "));
+    String message =
+        "no node that can read %s is up (%s). Bring one back with `carpool up` and run the job again";
+    return new StageFailure(FailureKind.POD, message.formatted(work.describe(index), nodes));
+  }
+
+  /** The nodes on which to try the input next, best first. */
+  List<Integer> candidates(int index) {
+    List<Integer> usual = memory.candidates(index);
+    if (ignoresIsolation(index)) {
+      return usual;
+    }
+    // No other node would be large enough.
+    return memory.hasRunOut(index)
+        ? usual.stream().filter(node -> !crashes.belongsToAnother(node)).toList()
+        : crashes.restrict(index, tasks.input(index), usual);
+  }
+
+  private boolean ignoresIsolation(int index) {
+    InputState<R> input = tasks.input(index);
+    return input.ignoresIsolation
+        || !input.fullNodes.isEmpty()
+        || input.failures - crashes.losses(index) >= MAX_EXCLUDED_FAILURES;
+  }
+
+  /** Withdraws a task that has not started, if another stage has its node to itself. */
+  boolean leavesIsolatedNode(Task<R> task) {
+    boolean leaves =
+        !tasks.isStopped()
+            && crashes.belongsToAnother(task.node())
+            && task.inputs().stream().noneMatch(input -> candidates(input).contains(task.node()))
+            && task.preventStart();
+    if (leaves) {
+      tasks.withdraw(task);
+    }
+    return leaves;
+  }
+
+  /**
+   * Says whether the input may start on the node now. If it needs the node to itself, clears it.
+   */
+  private boolean makeRoom(int index, int node) {
+    if (memory.isReservedForAnother(index, node)) {
+      if (tasks.input(index).running.isEmpty()) {
+        // Or two inputs could each wait for the node that the other has reserved.
+        memory.release(index);
+      }
+      return false;
+    } else if (!memory.needsReservation(index, node)) {
+      return true;
+    } else if (!tasks.input(index).running.isEmpty()) {
+      return false;
+    } else if (!memory.isReservedFor(index, node)) {
+      // Other inputs may have been placed there in this very turn, so it waits for the next tick.
+      memory.reserve(index, node);
+      return false;
+    }
+    List<Task<R>> there = tasks.running().stream().filter(task -> task.node() == node).toList();
+    there.stream().filter(Task::preventStart).forEach(tasks::withdraw);
+    return there.isEmpty();
+  }
+
+  /** A node with a free core on which a speculative copy of the input may start now. */
+  Optional<Integer> freeCoreForCopy(int index, long maxFetchedBytes) {
+    InputState<R> input = tasks.input(index);
+    if (input.running.size() >= MAX_AT_ONCE_FOR_AN_INPUT
+        || !SpeculationPolicy.mayCopy(input, pod.loop().nowMillis())) {
+      return Optional.empty();
+    }
+    return candidates(index).stream()
+        .filter(node -> pod.cores().hasFreeCore(node) && mayAlsoTry(index, node))
+        .filter(node -> work.bytesToFetch(index, node) <= maxFetchedBytes)
+        .findFirst();
+  }
+
+  /** Is the node fit for an input that already has a task on another? */
+  boolean mayAlsoTry(int index, int node) {
+    return tasks.input(index).trusts(node)
+        && !tasks.input(index).runsOn(node)
+        && (!crashes.belongsToAnother(node) || ignoresIsolation(index))
+        && !memory.isReservedForAnother(index, node)
+        && !memory.needsReservation(index, node);
+  }
+
+  /** Is the task on a node that should get no work, while its inputs can do without that node? */
+  boolean isBetterElsewhere(Task<R> task) {
+    return !pod.isAvailable(task.node())
+        && task.inputs().stream().allMatch(input -> tasks.input(input).hasResult || hasHope(input));
+  }
+
+  private boolean hasHope(int input) {
+    return candidates(input).stream()
+        .anyMatch(node -> pod.isAvailable(node) && tasks.input(input).trusts(node));
+  }
+}

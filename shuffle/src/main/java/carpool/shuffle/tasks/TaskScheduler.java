@@ -1,0 +1,373 @@
+package carpool.shuffle.tasks;
+
+import carpool.shuffle.health.Backlog;
+import carpool.shuffle.health.Loop;
+import carpool.shuffle.health.NodeTracker;
+import carpool.shuffle.health.StageFailure;
+import carpool.shuffle.health.StageFailure.FailureKind;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.Executor;
+import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Gets at least one result for every input of a stage, whatever nodes do. It waits for all the
+ * replicas that were asked for, but only on nodes that keep up. No wait and no retry is unbounded,
+ * except the wait for a running task that must not be repeated (see {@link Reruns}), and for a core
+ * while long tasks hold all that the pod has.
+ *
+ * <p>This class follows the tasks' outcomes and the clock. {@link TaskPlacement} chooses nodes,
+ * {@link TaskFailures} applies the {@link RetryPolicy}, and {@link Speculator} and {@link
+ * QueuedTaskMover} deal with tasks that are late.
+ */
+public final class TaskScheduler<R> {
+  private static final Logger LOG = LoggerFactory.getLogger(TaskScheduler.class);
+  private static final long TICK_MILLIS = 250;
+
+  public interface Listener<R> {
+    void onResult(int input, int node, R result);
+
+    /** A task has finished on the node, this long after it left the queue. */
+    default void onTimed(int node, long millis) {}
+
+    /** The input has a result and no other is awaited. Called again after each {@link #redo}. */
+    void onSettled(int input);
+
+    /** The scheduler has stopped. */
+    void onFailure(StageFailure failure);
+  }
+
+  private final NodeTracker pod;
+  private final Work<R> work;
+  private final Listener<R> listener;
+
+  /**
+   * Where tasks' outcomes are dealt with. Those of a large stage can keep the loop busy for
+   * seconds.
+   */
+  private final Executor outcomes;
+
+  private final TaskSet<R> tasks;
+  private final StragglerDetector stragglers;
+  private final MemoryRetries memory;
+  private final CrashIsolation crashes;
+  private final TaskPlacement<R> placement;
+  private final TaskFailures<R> failures;
+  private final Speculator<R> speculator;
+  private final QueuedTaskMover<R> mover;
+  private boolean advancing;
+  private boolean willAdvance;
+  private boolean ticking;
+
+  public TaskScheduler(NodeTracker pod, Work<R> work, Listener<R> listener) {
+    this.pod = pod;
+    this.work = work;
+    this.listener = listener;
+    this.outcomes = work.inputs() > Loop.SLICE ? new Backlog(pod.loop()) : pod.loop();
+    this.tasks = new TaskSet<>(pod, work, this::follow);
+    this.stragglers = new StragglerDetector(pod.sharesAnExecutor());
+    this.memory = new MemoryRetries(pod, work);
+    this.crashes = new CrashIsolation(pod);
+    this.placement = new TaskPlacement<>(pod, work, tasks, memory, crashes, this::fail);
+    this.failures = new TaskFailures<>(pod, work, tasks, memory, crashes, this::fail);
+    this.speculator = new Speculator<>(pod, tasks, placement, stragglers);
+    this.mover = new QueuedTaskMover<>(pod, tasks, placement, stragglers);
+  }
+
+  /** Runs each input on the nodes given, or anywhere if there are none. Others count as done. */
+  public void start(Map<Integer, List<Integer>> nodesByInput) {
+    start(nodesByInput, Map.of());
+  }
+
+  /**
+   * Also runs some inputs that count as done on more nodes, and waits for those as for replicas.
+   */
+  public void start(
+      Map<Integer, List<Integer>> nodesByInput, Map<Integer, List<Integer>> extraReplicas) {
+    for (int input = 0; input < tasks.inputCount(); input++) {
+      tasks.input(input).hasResult = !nodesByInput.containsKey(input);
+    }
+    Map<Integer, List<Integer>> all = new HashMap<>(extraReplicas);
+    all.putAll(nodesByInput);
+    begin(all);
+  }
+
+  private void begin(Map<Integer, List<Integer>> nodesByInput) {
+    Map<Integer, List<Integer>> inputsByNode = new TreeMap<>();
+    IntConsumer sort =
+        input ->
+            nodesByInput
+                .getOrDefault(input, List.of())
+                .forEach(
+                    node ->
+                        inputsByNode.computeIfAbsent(node, key -> new ArrayList<>()).add(input));
+    List<Task<R>> first = new ArrayList<>();
+    pod.loop()
+        .inSlices(tasks.inputCount(), sort)
+        .thenRun(() -> first.addAll(tasks.cut(inputsByNode)))
+        .thenCompose(
+            ignored -> pod.loop().inSlices(first.size(), index -> tasks.add(first.get(index))))
+        .thenRun(
+            () -> {
+              first.removeIf(placement::leavesIsolatedNode);
+              tasks.run(first);
+              IntStream.range(0, tasks.inputCount())
+                  .filter(input -> tasks.input(input).awaited == 0)
+                  .forEach(tasks.changed::add);
+              advance();
+            })
+        .exceptionally(this::failUnexpectedly);
+  }
+
+  /**
+   * Like {@link #start}, but an input is settled even if its nodes give no result.
+   *
+   * @param millisPerByte what the same work has taken on other nodes
+   */
+  public void startOptional(Map<Integer, List<Integer>> nodesByInput, double millisPerByte) {
+    stragglers.assume(millisPerByte);
+    IntStream.range(0, tasks.inputCount()).forEach(input -> tasks.input(input).hasResult = true);
+    begin(nodesByInput);
+  }
+
+  /** How long the tasks that finished took, together. */
+  public long taskMillis() {
+    return stragglers.totalMillis();
+  }
+
+  /** These inputs' results are gone from the nodes named. */
+  public void redo(Map<Integer, List<Integer>> nodesByInput) {
+    if (work.reruns() == Reruns.NEVER && !nodesByInput.isEmpty()) {
+      failures.failRatherThanRepeat(nodesByInput.keySet().iterator().next(), "its result was lost");
+    }
+    nodesByInput.forEach(
+        (input, nodes) -> {
+          tasks.input(input).hasResult = false;
+          tasks.input(input).settled = false;
+          nodes.forEach(node -> tasks.input(input).disappointedBy(node, pod.loop().nowMillis()));
+          tasks.changed.add(input);
+        });
+    advance();
+  }
+
+  /**
+   * The node has made this input's result for another scheduler. Tasks on other nodes are still
+   * awaited, but the input is not run again if they fail, nor a second time on this node.
+   */
+  public void acceptResult(int index, int node) {
+    InputState<R> input = tasks.input(index);
+    input.hasResult = true;
+    tasks.changed.add(index);
+    for (Task<R> task : List.copyOf(input.running)) {
+      if (task.node() == node && tasks.allInputsOf(task, it -> it.hasResult)) {
+        tasks.withdraw(task);
+      }
+    }
+    advance();
+  }
+
+  public void stop() {
+    tasks.stop();
+    crashes.releaseAll();
+  }
+
+  /**
+   * After a failure, gives up the inputs that were being redone. Each has all its tries again if
+   * {@link #redo} names it once more.
+   */
+  public void resume() {
+    for (int index = 0; index < tasks.inputCount(); index++) {
+      if (!tasks.input(index).settled) {
+        tasks.reset(index);
+        memory.release(index);
+        crashes.recordSettled(index);
+      }
+    }
+    failures.recordProgress();
+    tasks.resume();
+  }
+
+  /** Settles what can be, and finds a node for every input that is waiting for none. */
+  private void advance() {
+    if (advancing) {
+      return;
+    }
+    advancing = true;
+    Map<Integer, List<Integer>> inputsByNode = new TreeMap<>();
+    int settled = 0;
+    while (!tasks.isStopped() && !tasks.changed.isEmpty() && !pod.isInDoubt()) {
+      if (settled == Loop.SLICE) {
+        advanceLater();
+        break;
+      }
+      int index = tasks.changed.pollFirst();
+      InputState<R> input = tasks.input(index);
+      if (input.settled || input.awaited > 0) {
+        continue;
+      }
+      if (input.hasResult) {
+        settle(index);
+        settled++;
+      } else {
+        placement
+            .place(index)
+            .ifPresentOrElse(
+                node -> inputsByNode.computeIfAbsent(node, key -> new ArrayList<>()).add(index),
+                () -> tasks.unplaced.add(index));
+      }
+    }
+    advancing = false;
+    tasks.launch(inputsByNode);
+    if (!ticking && tasks.hasWorkLeft()) {
+      ticking = true;
+      pod.loop().schedule(TICK_MILLIS, () -> orFail(this::tick));
+    }
+  }
+
+  /**
+   * A driver that takes over a stage may find all its inputs done, which is too many for a turn.
+   */
+  private void advanceLater() {
+    if (!willAdvance) {
+      willAdvance = true;
+      pod.loop()
+          .later()
+          .thenRun(
+              () -> {
+                willAdvance = false;
+                orFail(this::advance);
+              });
+    }
+  }
+
+  private void settle(int index) {
+    tasks.input(index).settled = true;
+    memory.release(index);
+    crashes.recordSettled(index);
+    for (Task<R> task : List.copyOf(tasks.input(index).running)) {
+      if (tasks.allInputsOf(task, input -> input.settled)) {
+        tasks.withdraw(task);
+      }
+    }
+    listener.onSettled(index);
+  }
+
+  private void follow(Task<R> task) {
+    task.outcome().whenCompleteAsync((all, e) -> orFail(() -> ended(task, all, e)), outcomes);
+  }
+
+  /** A future would swallow the exception, and the stage would wait for ever. */
+  private void orFail(Runnable step) {
+    try {
+      step.run();
+    } catch (RuntimeException e) {
+      failUnexpectedly(e);
+    }
+  }
+
+  private Void failUnexpectedly(Throwable error) {
+    LOG.error("A stage met an unexpected error", error);
+    fail(StageFailure.of(error, FailureKind.FINAL));
+    return null;
+  }
+
+  private void ended(Task<R> task, List<R> results, Throwable failure) {
+    TaskSet.Attempt attempt = tasks.attemptOf(task);
+    if (attempt == null) {
+      return;
+    }
+    if (failure == null && task.hasStarted()) {
+      speculator.chargeLag(task, true);
+      long millis = task.runningMillis();
+      stragglers.record(attempt.bytes, millis);
+      listener.onTimed(task.node(), millis);
+    }
+    if (task.hasStarted()) {
+      recordRunning(task);
+    }
+    tasks.withdraw(task);
+    if (failure == null) {
+      pod.succeeded(task.node());
+      failures.recordProgress();
+      for (int i = 0; i < results.size() && !tasks.isStopped(); i++) {
+        tasks.input(task.inputs().get(i)).hasResult = true;
+        listener.onResult(task.inputs().get(i), task.node(), results.get(i));
+      }
+      task.forgetResults();
+    } else if (task.wasPreempted()) {
+      failures.recordPreemption(task);
+    } else {
+      failures.record(task, StageFailure.of(failure, FailureKind.NODE));
+    }
+    advance();
+  }
+
+  private void tick() {
+    ticking = false;
+    if (pod.isInDoubt()) {
+      advance();
+      return;
+    }
+    if (tasks.unplaced.isEmpty()) {
+      crashes.releaseUnless(node -> tasks.running().stream().anyMatch(it -> it.node() == node));
+    }
+    tasks.retryUnplaced();
+    speculator.recordLags();
+    for (Task<R> task : List.copyOf(tasks.running())) {
+      if (tasks.isStopped()) {
+        return;
+      }
+      check(task);
+    }
+    mover.leaveHeldNodes(pod.loop().nowMillis());
+    advance();
+  }
+
+  private void check(Task<R> task) {
+    if (!pod.canWork(task.node())) {
+      checkOnLostNode(task);
+      return;
+    }
+    tasks.attemptOf(task).nodeSeenAtMillis = pod.loop().nowMillis();
+    if (task.hasStarted()) {
+      recordRunning(task);
+      speculator.chargeLag(task, false);
+      if (work.reruns() == Reruns.FREELY) {
+        speculator.review(task);
+      }
+    } else if (placement.isBetterElsewhere(task)) {
+      if (task.preventStart()) {
+        tasks.withdraw(task);
+      }
+    } else if (!placement.leavesIsolatedNode(task) && task.queuedAtMillis() != Task.NOT_STARTED) {
+      pod.recordQueuedTask(task.node(), task.queuedAtMillis());
+    }
+  }
+
+  private void checkOnLostNode(Task<R> task) {
+    long seenAtMillis = tasks.attemptOf(task).nodeSeenAtMillis;
+    if (!task.hasStarted()
+        || !RetryPolicy.waitsForSilentNode(work.reruns(), seenAtMillis, pod.loop().nowMillis())) {
+      tasks.withdraw(task);
+      failures.requireRepeatable(task, "the node was lost");
+    }
+  }
+
+  private void recordRunning(Task<R> task) {
+    pod.recordRunningTask(task.node());
+    pod.cores().recordRunning(task.node(), task.startedAtMillis());
+  }
+
+  private void fail(StageFailure failure) {
+    if (!tasks.isStopped()) {
+      stop();
+      listener.onFailure(failure);
+    }
+  }
+}

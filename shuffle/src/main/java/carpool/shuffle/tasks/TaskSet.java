@@ -1,0 +1,193 @@
+package carpool.shuffle.tasks;
+
+import carpool.shuffle.health.NodeTracker;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+
+/**
+ * The state of one stage's inputs, and its unfinished tasks. It launches and withdraws tasks when
+ * it is told to, and decides nothing itself.
+ */
+final class TaskSet<R> {
+  /** What the driver has noted about one unfinished task. */
+  static final class Attempt {
+    long bytes;
+
+    /** Whether its inputs wait for it, rather than run elsewhere or settle without it. */
+    boolean awaited = true;
+
+    boolean isSpeculative;
+
+    /** How much of its lateness has been counted against its node. */
+    long lagChargedMillis;
+
+    long nodeSeenAtMillis;
+  }
+
+  /** Inputs that something has happened to. No others are looked at, for there may be 100,000. */
+  final TreeSet<Integer> changed = new TreeSet<>();
+
+  /** Inputs that failed or that no node could take, to be tried again at the next tick. */
+  final Set<Integer> unplaced = new HashSet<>();
+
+  private final NodeTracker pod;
+  private final Work<R> work;
+  private final Consumer<Task<R>> onAdded;
+  private final List<InputState<R>> inputs = new ArrayList<>();
+  private final Map<Task<R>, Attempt> attempts = new LinkedHashMap<>();
+  private boolean stopped;
+
+  /**
+   * @param onAdded is given each task before it runs, to follow its outcome
+   */
+  TaskSet(NodeTracker pod, Work<R> work, Consumer<Task<R>> onAdded) {
+    this.pod = pod;
+    this.work = work;
+    this.onAdded = onAdded;
+    for (int input = 0; input < work.inputs(); input++) {
+      inputs.add(new InputState<>());
+      inputs.get(input).runsAlone = work.reruns() != Reruns.FREELY;
+    }
+  }
+
+  int inputCount() {
+    return inputs.size();
+  }
+
+  InputState<R> input(int index) {
+    return inputs.get(index);
+  }
+
+  /** Forgets the input's failures, and counts it as done. */
+  void reset(int index) {
+    InputState<R> fresh = new InputState<>();
+    fresh.runsAlone = inputs.get(index).runsAlone;
+    fresh.hasResult = true;
+    fresh.settled = true;
+    inputs.set(index, fresh);
+  }
+
+  /** A view of the tasks that are queued or running, oldest first. */
+  Set<Task<R>> running() {
+    return attempts.keySet();
+  }
+
+  /** Null once the task has been withdrawn. */
+  Attempt attemptOf(Task<R> task) {
+    return attempts.get(task);
+  }
+
+  boolean allInputsOf(Task<R> task, Predicate<InputState<R>> condition) {
+    return task.inputs().stream().allMatch(index -> condition.test(inputs.get(index)));
+  }
+
+  boolean runsElsewhereToo(Task<R> task) {
+    return allInputsOf(
+        task, input -> input.running.stream().anyMatch(t -> t != task && t.hasStarted()));
+  }
+
+  boolean hasWorkLeft() {
+    return !stopped && !(attempts.isEmpty() && unplaced.isEmpty() && changed.isEmpty());
+  }
+
+  /** Failures come in bursts, so their retries wait for the tick and are launched together. */
+  void retryAtNextTick(int index) {
+    changed.remove(index);
+    unplaced.add(index);
+  }
+
+  void retryUnplaced() {
+    changed.addAll(unplaced);
+    unplaced.clear();
+  }
+
+  /** Cuts these inputs into tasks and runs them. One that repeats running tasks is speculative. */
+  List<Task<R>> launch(Map<Integer, List<Integer>> inputsByNode) {
+    List<Task<R>> tasks = cut(inputsByNode);
+    tasks.forEach(this::add);
+    run(tasks);
+    if (stopped) {
+      return List.of();
+    }
+    tasks.forEach(task -> attempts.get(task).isSpeculative = runsElsewhereToo(task));
+    return tasks;
+  }
+
+  List<Task<R>> cut(Map<Integer, List<Integer>> inputsByNode) {
+    List<Task<R>> tasks = new ArrayList<>();
+    inputsByNode.forEach(
+        (node, mine) ->
+            tasks.addAll(
+                TaskCutter.cut(pod, work, node, mine, input -> inputs.get(input).runsAlone)));
+    return tasks;
+  }
+
+  void add(Task<R> task) {
+    if (stopped) {
+      return;
+    }
+    Attempt attempt = new Attempt();
+    attempt.nodeSeenAtMillis = pod.loop().nowMillis();
+    for (int input : task.inputs()) {
+      attempt.bytes += work.bytes(input);
+      inputs.get(input).awaited++;
+      inputs.get(input).running.add(task);
+      task.noteFailures(input, inputs.get(input).failedTasks);
+    }
+
+    if (work.reruns() == Reruns.FREELY && allInputsOf(task, RetryPolicy::mayBePreempted)) {
+      task.allowPreemption();
+    }
+    attempts.put(task, attempt);
+    pod.cores().assign(task.node());
+    onAdded.accept(task);
+  }
+
+  void run(List<Task<R>> tasks) {
+    if (!stopped && !tasks.isEmpty()) {
+      work.run(tasks);
+    }
+  }
+
+  /** The task runs on and may still win, but its inputs go ahead without it. */
+  void stopAwaiting(Task<R> task) {
+    Attempt attempt = attempts.get(task);
+    if (attempt.awaited) {
+      attempt.awaited = false;
+      task.inputs().forEach(input -> inputs.get(input).awaited--);
+      changed.addAll(task.inputs());
+    }
+  }
+
+  /** Forgets the task, and cancels it unless it has ended. */
+  void withdraw(Task<R> task) {
+    task.preventStart();
+    pod.cores().release(task.node());
+    stopAwaiting(task);
+    attempts.remove(task);
+    task.inputs().forEach(input -> inputs.get(input).running.remove(task));
+    changed.addAll(task.inputs());
+    task.outcome().cancel(false);
+  }
+
+  /** Withdraws all tasks, and launches no more until {@link #resume}. */
+  void stop() {
+    stopped = true;
+    List.copyOf(attempts.keySet()).forEach(this::withdraw);
+  }
+
+  void resume() {
+    stopped = false;
+  }
+
+  boolean isStopped() {
+    return stopped;
+  }
+}

@@ -1,0 +1,120 @@
+package carpool.shuffle.worker;
+
+import carpool.link.Digest;
+import carpool.shuffle.protocol.AdoptOutput;
+import carpool.shuffle.protocol.ChecksumSum;
+import carpool.shuffle.protocol.LocatePartition;
+import carpool.shuffle.protocol.MapReport;
+import carpool.shuffle.protocol.Messages;
+import carpool.shuffle.protocol.PartitionHandle;
+import carpool.shuffle.protocol.PieceLocations;
+import carpool.shuffle.protocol.ScrubStage;
+import carpool.shuffle.protocol.ShuffleRequest;
+import carpool.shuffle.worker.storage.FolderSet;
+import carpool.shuffle.worker.storage.Piece;
+import carpool.shuffle.worker.storage.StageFolder;
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.LongSupplier;
+
+/**
+ * The shuffle as a task sees it: the files of its own node, and blocking calls to its own daemon.
+ * Nothing here crosses the link. Thread-safe.
+ */
+public final class LocalShuffle {
+  private final FolderSet folders;
+  private final Function<byte[], byte[]> daemon;
+  private final LongSupplier tickets;
+  private final long bufferBytes;
+
+  /** For a node with one folder. */
+  public LocalShuffle(
+      Path only, Function<byte[], byte[]> daemon, LongSupplier tickets, long bufferBytes) {
+    this(FolderSet.of(only), daemon, tickets, bufferBytes);
+  }
+
+  /**
+   * @param folders those that the node's {@link ShuffleWorker} was given
+   * @param tickets never the same twice on this node
+   * @param bufferBytes how much a task may hold in memory to spare the disk, of a map output that
+   *     it writes or of a partition that it reads
+   */
+  public LocalShuffle(
+      FolderSet folders, Function<byte[], byte[]> daemon, LongSupplier tickets, long bufferBytes) {
+    this.bufferBytes = bufferBytes;
+    this.folders = folders;
+    this.daemon = daemon;
+    this.tickets = tickets;
+  }
+
+  public MapOutputWriter newOutput(int partitions) {
+    Path incoming = folders.choose(0).resolve(ShuffleWorker.INCOMING);
+    return new MapOutputWriter(incoming, tickets.getAsLong(), partitions, bufferBytes);
+  }
+
+  /** Completes the output and hands it to the daemon. */
+  public MapReport keep(Digest stage, int input, MapOutputWriter output) throws IOException {
+    MapReport report = output.finish(input);
+    AdoptOutput.Builder adopt =
+        AdoptOutput.newBuilder()
+            .setStage(Messages.bytes(stage))
+            .setInput(input)
+            .setTicket(output.ticket());
+    call(Messages.request().setAdoptOutput(adopt));
+    return report;
+  }
+
+  /**
+   * The partition's pieces end to end, in input order. Opening or reading it throws {@link
+   * MissingPieceException} rather than give one byte that is not of the accepted outputs.
+   */
+  public InputStream open(PartitionHandle handle) throws IOException {
+    ByteString stage = Messages.bytes(handle.stage());
+    LocatePartition.Builder locate =
+        LocatePartition.newBuilder()
+            .setStage(stage)
+            .setSession(handle.session())
+            .setPartition(handle.partition());
+    List<Piece> pieces = locate(locate);
+    ChecksumSum sum = new ChecksumSum();
+    for (Piece piece : pieces) {
+      Digest output = ChecksumSum.outputKey(piece.input(), piece.checksum());
+      sum.addPiece(output, handle.partition(), piece.length());
+    }
+    if (!sum.value().equals(handle.checksum())) {
+      throw new MissingPieceException(handle, "is incomplete on this node");
+    }
+    return new PieceStream(
+        new StageFolder(folders, handle.stage().hex()),
+        pieces,
+        bufferBytes,
+        piece -> {
+          call(Messages.request().setScrubStage(ScrubStage.newBuilder().setStage(stage)));
+          return new MissingPieceException(handle, "has a damaged piece of input " + piece.input());
+        });
+  }
+
+  private List<Piece> locate(LocatePartition.Builder request) {
+    List<Piece> pieces = new ArrayList<>();
+    while (true) {
+      byte[] answer = call(Messages.request().setLocatePartition(request));
+      PieceLocations page = Messages.parse(PieceLocations.parser(), answer);
+      page.getPiecesList().forEach(location -> pieces.add(Piece.of(location)));
+      if (page.getNextInput() <= request.getFirstInput()) {
+        pieces.sort(Comparator.comparingInt(Piece::input));
+        return pieces;
+      }
+      request.setFirstInput(page.getNextInput());
+    }
+  }
+
+  private byte[] call(ShuffleRequest.Builder request) {
+    return daemon.apply(Messages.encode(request));
+  }
+}

@@ -1,9 +1,0 @@
-<?xml version="1.0"?>
-<!-- Sends a program's MapReduce jobs to carpool.spark.programs.MapReduceRefusal. -->
-<configuration>
-  <property>
-    <name>mapreduce.framework.name</name>
-    <value>carpool</value>
-    <final>true</final>
-  </property>
-</configuration>

@@ -1,7 +1,0 @@
-package carpool.spark
-
-/**
- * An application's own process: a user's Spark program, on a local Spark context whose jobs are cut
- * into stages and shipped to a host (see [[shipped]]). See journal/applications.md.
- */
-package object app

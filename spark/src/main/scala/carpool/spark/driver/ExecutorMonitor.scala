@@ -1,0 +1,110 @@
+package carpool.spark.driver
+
+import scala.collection.mutable
+
+import org.apache.spark.scheduler.carpool.NodeExecutor
+import org.slf4j.LoggerFactory
+
+import carpool.metadata.membership.HealthReport.Ailment
+
+/**
+ * Pings a pod's executors, whose connections can be stuck while their daemons answer. Spark would
+ * notice after two minutes. Used on the pod's loop.
+ *
+ * After a partition, TCP waits about as long again before it resends, whereas daemons reconnect at
+ * once. Spark cannot reconnect, so an executor that stays silent when its node is back is replaced.
+ */
+private final class ExecutorMonitor(podContext: PodContext) {
+  import ExecutorMonitor._
+  import podContext.{onLoop, pod}
+
+  /** Time is counted in ticks, so that a stall of the driver is not held against executors. */
+  private final class Watched(val executor: NodeExecutor) {
+    var isPinging = false
+    var restedTicks = 0
+    var silentTicks = 0
+    var outages: Int = pod.outages(executor.node)
+    var ticksSinceReturn = 0
+    var isDropped = false
+
+    def isSilent: Boolean = silentTicks >= SilentTicks
+  }
+
+  private val watched = mutable.Map.empty[String, Watched]
+
+  /** The nodes whose executors were dropped, until they have new ones. */
+  private val replacing = mutable.Set.empty[Int]
+
+  /** The nodes whose executors were silent at the last tick. */
+  private var silent = Set.empty[Int]
+
+  /** Call every [[HealthMonitor.TickMillis]], with the executors that are registered. */
+  def tick(registered: Seq[NodeExecutor]): Unit = {
+    val nodes = podContext.nodes.map(_.id).toSet
+    val ours = registered.filter(executor => nodes(executor.node))
+    val ids = ours.map(_.id).toSet
+    watched.filterInPlace((id, _) => ids(id))
+    for (executor <- ours if !watched.contains(executor.id)) {
+      // A node runs one executor at a time, so an earlier one has ended without our hearing of it.
+      watched.values.filter(_.executor.node == executor.node).foreach(drop(_, "it was replaced"))
+      watched(executor.id) = new Watched(executor)
+      replacing -= executor.node
+    }
+    watched.values.filterNot(_.isDropped).foreach(check)
+    silent = watched.values.filter(its => its.isSilent && !its.isDropped).map(_.executor.node).toSet
+    nodes.foreach(node => pod.setExecutorSilent(node, ailment(node).nonEmpty))
+  }
+
+  /** The node's executor was dropped. Its daemon is to kill it, in case it does not exit by itself. */
+  def expectReplacement(node: Int): Unit = replacing += node
+
+  def ailment(node: Int): Option[Ailment] =
+    if (replacing(node)) Some(Ailment.EXECUTOR_DROPPED)
+    else Option.when(silent(node))(Ailment.EXECUTOR_SILENT)
+
+  private def check(its: Watched): Unit = {
+    val node = its.executor.node
+    if (!its.isPinging) {
+      its.restedTicks += 1
+      if (its.restedTicks >= (if (pod.isIdle) IdleRestTicks else RestTicks)) ping(its)
+    } else {
+      its.silentTicks += 1
+      if (its.silentTicks == SilentTicks) log.warn(s"The executor of ${name(node)} does not answer")
+      val hasReturned = pod.isReachable(node) && pod.outages(node) != its.outages
+      its.ticksSinceReturn = if (hasReturned) its.ticksSinceReturn + 1 else 0
+      if (its.isSilent && its.ticksSinceReturn >= ReturnTicks) {
+        drop(its, "it stayed silent when its node was back")
+        replacing += node
+      }
+    }
+  }
+
+  private def ping(its: Watched): Unit = {
+    its.isPinging = true
+    its.restedTicks = 0
+    its.executor.ping().onComplete { _ =>
+      its.isPinging = false
+      its.silentTicks = 0
+      its.ticksSinceReturn = 0
+      its.outages = pod.outages(its.executor.node)
+    }
+  }
+
+  private def drop(its: Watched, reason: String): Unit = if (!its.isDropped) {
+    log.warn(s"An executor of ${name(its.executor.node)} is dropped: $reason")
+    its.isDropped = true
+    its.executor.drop(reason)
+  }
+
+  private def name(node: Int) = podContext.nodes.find(_.id == node).fold(s"node $node")(_.name)
+}
+
+private object ExecutorMonitor {
+  private val log = LoggerFactory.getLogger(classOf[ExecutorMonitor])
+
+  private def ticks(millis: Long) = (millis / HealthMonitor.TickMillis).toInt
+  private val RestTicks = ticks(1000)
+  private val IdleRestTicks = ticks(5000)
+  private val SilentTicks = ticks(4000)
+  private val ReturnTicks = ticks(2000)
+}

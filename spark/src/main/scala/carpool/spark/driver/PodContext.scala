@@ -1,0 +1,154 @@
+package carpool.spark.driver
+
+import java.io.IOException
+import java.nio.file.Path
+
+import scala.concurrent.{ExecutionContext, Future}
+import scala.jdk.CollectionConverters._
+
+import carpool.metadata.Pool
+import carpool.metadata.client.FencedException
+import carpool.metadata.common.UnavailableException
+import carpool.metadata.journal.Attempt
+import carpool.metadata.spec.{NodeSpec, PoolSpec, SharedExecutor, SparkSite}
+import carpool.node.client.MulticastCheck
+import carpool.node.process.{ExitStatus, Jvm}
+import carpool.node.store.StoreClient
+import carpool.shuffle.health.{Loop, NodeTracker}
+import carpool.spark.common.Failures
+import carpool.spark.night.{CrashLoopGuard, NightContext}
+import carpool.spark.stage.{StageFiles, StageJournal, TaskLauncher}
+import org.apache.spark.scheduler.carpool.PinnedCluster
+import org.apache.spark.internal.Logging
+import org.apache.spark.sql.SparkSession
+
+/** Connects one pod's jobs and stages to the real Spark, ZooKeeper and nodes. */
+final class PodContext(val driver: Driver, val podId: Int, val attempt: Attempt)
+    extends NightContext {
+  override val pool: Pool = driver.pool
+  override val session: SparkSession = driver.session
+  override val store: StoreClient = driver.store
+  val multicast: MulticastCheck = driver.multicast
+
+  private var followed = pool.spec
+  @volatile private var members = followed.nodesOf(podId).asScala.toSeq
+
+  override def nodes: Seq[NodeSpec] = members
+
+  override val loop: Loop = Loop.onThread(s"pod-$podId")
+  override val pod: NodeTracker = new NodeTracker(
+    nodes.map(seen).asJava,
+    Neighbours.of(followed, podId).map(seen).asJava,
+    attempt.epoch,
+    loop,
+    driver.calls,
+    new java.security.SecureRandom
+  )
+
+  override implicit val onLoop: ExecutionContext =
+    ExecutionContext.fromExecutor(loop, PodContext.abandon)
+
+  override val tasks: TaskLauncher = new SparkTaskLauncher(session.sparkContext)
+  override val stageJournal: StageJournal = new FencedStageJournal(attempt, podId)
+  override val files: StageFiles = new PoolStageFiles(pool.holdings, store)
+
+  private val link = new LinkRate(this)
+  private val pairs = new MirroredPairs(pool, podId, pod)
+  override private[spark] val crashLoopGuard = new CrashLoopGuard(this)
+
+  override def poolDir: Path = driver.poolDir
+  override def site: SparkSite = driver.site
+  override def home: Option[NodeSpec] = driver.home
+  override private[spark] def turns = driver.turns
+  override private[spark] def programPlaces = driver.programPlaces
+
+  override def background[T](body: => T): Future[T] = driver.background(body)
+
+  override def every(millis: Long)(body: => Unit): Unit = driver.every(millis)(body)
+
+  override def refreshPairs(): Unit = pairs.refresh()
+
+  override def hasMulticast: Boolean = multicast.works
+
+  override def linkBytesPerSecond(bytesToRead: Long): Future[Double] =
+    link.bytesPerSecond(bytesToRead)
+
+  override def endIfItsDiskMayExplain(failure: Throwable): Unit =
+    driver.endIfItsDiskMayExplain(failure)
+
+  override def nodesWithExecutors: Set[Int] = {
+    val hasExecutor = PinnedCluster.hasExecutor(session.sparkContext)
+    nodes.map(_.id).filter(hasExecutor).toSet
+  }
+
+  private def seen(node: NodeSpec) =
+    new NodeTracker.Node(node.member, node.name, followed.failureDomain(node.id))
+
+  /** The nodes that are about to be restarted. Only the loop uses it. */
+  private var cordoned = java.util.Set.of[Integer]()
+
+  private def follow(spec: PoolSpec): Unit = {
+    // Nodes that change their racks change their partners too. No job is running then.
+    if (followed.nodes.asScala.exists(old => spec.node(old.id).rack != old.rack)) {
+      PodContext.abandon(new UnavailableException("the pool's racks have changed", null))
+    }
+    followed = spec
+    val now = spec.nodesOf(podId).asScala.toSeq
+    now.foreach(node => pod.admit(seen(node)))
+    Neighbours.of(spec, podId).foreach(node => pod.befriend(seen(node)))
+    pod.membersAndNeighbours.forEach { node =>
+      if (spec.has(node)) pod.setDraining(node, !spec.takesWork(node) || cordoned.contains(node))
+      else pod.retire(node)
+    }
+    pod.setFailureDomains(spec.failureDomain(_), spec.changes.awaited)
+    members = now
+    noteHeaps()
+  }
+
+  private def noteHeaps(): Unit = {
+    val url = PinnedCluster.driverUrl(session.sparkContext)
+    val crew = driver.site match {
+      case crew: SharedExecutor => Some(crew)
+      case _ => None
+    }
+    for (node <- nodes) {
+      pod.heaps.setBytes(node.id, crew.fold(Jvm.executorHeapBytes(node, url))(_.executorHeapBytes))
+    }
+    val largest = nodes.map(_.memoryBytes).maxOption.getOrElse(0L)
+    pod.heaps.setLargerElsewhere(
+      crew.isEmpty && followed.nodes.asScala.exists(_.memoryBytes > largest)
+    )
+  }
+
+  loop.execute(() => noteHeaps())
+  pool.specStore.follow(spec => loop.execute(() => follow(spec)))
+  pool.membership.watchCordoned { () =>
+    val latest = pool.membership.cordoned
+    loop.execute { () =>
+      cordoned = latest
+      follow(followed)
+    }
+  }
+  loop.execute(() => driver.home.fold(pod.shareAnExecutor())(node => pod.setHome(node.id)))
+
+  every(PodContext.ExecutorPollMillis)(loop.execute(() => pod.setMulticast(multicast.works)))
+
+  every(PodContext.ExecutorPollMillis) {
+    val present = nodesWithExecutors
+    loop.execute(() => nodes.foreach(node => pod.setHasExecutor(node.id, present(node.id))))
+  }
+}
+
+object PodContext extends Logging {
+  val ExecutorPollMillis = 100L
+
+  def abandon(failure: Throwable): Nothing = {
+    logError("This driver is ending, and another will carry on", failure)
+    val isBlameless = Failures.causes(failure).exists {
+      case _: FencedException | _: UnavailableException | _: IOException => true
+      case _ => false
+    }
+    Runtime.getRuntime.halt(if (isBlameless) ExitStatus.BLAMELESS else 1)
+    throw failure
+  }
+}

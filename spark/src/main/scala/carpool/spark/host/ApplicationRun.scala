@@ -1,0 +1,170 @@
+package carpool.spark.host
+
+import java.io.IOException
+import java.util.UUID
+
+import scala.concurrent.Promise
+import scala.jdk.CollectionConverters._
+import scala.util.Using
+
+import carpool.metadata.common.{Json, UserError}
+import carpool.metadata.jobs.{ApplicationSpec, Decisions, JobRecord, Output, ProgramState}
+import carpool.metadata.membership.DriverAddress
+import carpool.metadata.spec.StoredFile
+import carpool.node.client.Uploader
+import carpool.shuffle.health.StageFailure
+import carpool.shuffle.health.StageFailure.FailureKind
+import carpool.spark.common.Failures
+import carpool.spark.program.protocol.{
+  ApplicationProcess,
+  Interpreter,
+  Launch,
+  NodeFault,
+  OutputSpool,
+  ProgramService
+}
+import carpool.spark.stage.{ReplicaLocator, StageOptions, StageRuns}
+import org.apache.spark.scheduler.carpool.PinnedCluster
+
+/** One try at an application: from the start of its process to an output that is fit to commit. */
+private[spark] final class ApplicationRun(
+    podContext: HostContext,
+    runs: StageRuns,
+    record: JobRecord,
+    decided: Decisions,
+    stageOptions: StageOptions
+) extends HostedRun(
+      podContext,
+      runs,
+      record.job.name,
+      decided,
+      stageOptions,
+      mayResume = !ApplicationSpec.isServer(record.job)
+    ) {
+  import podContext.onLoop
+
+  private val name = record.job.name
+  private val tries = new ProgramTries(podContext)
+  private val tryId = UUID.randomUUID.toString.replace("-", "")
+  private val mandate = podContext.attempt.mandate(name, tryId)
+  private val ended = Promise[Unit]()
+
+  /** As this try found it. Until it has begun, nothing may ask for [[desk]] or [[launch]]. */
+  @volatile private var found = ProgramState.NONE
+
+  /** With its files where they are when its process starts. From then on a drain waits for it. */
+  private lazy val job =
+    record.job.withFiles(record.job.files.asScala.map(new ReplicaLocator(podContext).of).asJava)
+  private lazy val launch = Launch(
+    podContext.poolDir.toString,
+    Json.toBytes(job),
+    decided.partitions,
+    tryId,
+    DriverAddress.connectAddress(PinnedCluster.driverUrl(podContext.session.sparkContext)),
+    pins = None,
+    Some(mandate),
+    functionSalt = functionSalt
+  )
+  private lazy val programService =
+    new ProgramService(podContext.session, host, job, launch, s"${decided.salt} $name")
+
+  /** A server that starts again resumes nothing: its queries are new ones. */
+  private def functionSalt =
+    if (ApplicationSpec.isServer(record.job)) tryId else record.program.functionSalt
+
+  /** What it is waiting for, until it has a process. */
+  @volatile private var obstacle =
+    Option(record.program.runningAt).map(_ => "once its earlier try has stopped")
+
+  /** Others share a server, and one's query of a table that is gone must not end their sessions. */
+  override protected def abandon(void: StageFailure): Unit =
+    if (void.blame != FailureKind.POD || !ApplicationSpec.isServer(record.job)) super.abandon(void)
+
+  /** The tables that it reads are known only at its end, and only the reference needs them. */
+  override def decisions: Decisions =
+    if (!output.value.exists(_.isSuccess)) decided
+    else
+      new Decisions(
+        decided.partitions,
+        decided.salt,
+        programService.tableSegments,
+        null,
+        programService.programReads.orNull
+      )
+
+  override def progress: String = obstacle.getOrElse(host.progress)
+
+  override def notes: Seq[String] = programService.notes ++ Option.unless(found.writes.isEmpty) {
+    s"it was started again, as it is restartable, after it had written:\n${found.writes.describe}"
+  }
+
+  /** It is called once the journal has the outcome. Until then the driver must stay. */
+  override def deleteData(): Unit = {
+    ended.trySuccess(())
+    super.deleteData()
+  }
+
+  override protected def work(): Output = {
+    tries.awaitEarlierTry(record)(requireWanted())
+    def waiting(reason: String): Unit = {
+      requireWanted()
+      obstacle = Some(reason)
+    }
+    var files = Seq.empty[StoredFile]
+    try {
+      podContext.programPlaces.run(record, ended.future, waiting) {
+        requireWanted() // It may have been cancelled while it waited.
+        obstacle = None
+        Using.Manager { closeLater =>
+          val repair = runProcess(closeLater)
+          files = confirm(repair, programService.transcript.standardOutput.map(store))
+        }.get
+      }
+    } catch {
+      case fault @ (_: NodeFault | _: IOException) if !output.isCompleted =>
+        throw new StageFailure(
+          if (anotherNodeMayDo) FailureKind.HOME else FailureKind.POD,
+          Failures.explain(fault)
+        )
+    }
+    programService.output.withFiles(files.asJava)
+  }
+
+  private def runProcess(closeLater: Using.Manager): OutputRepair = {
+    found = tries.begin(record, tryId)
+    try {
+      closeLater.acquire(programService.transcript)
+      val repair = closeLater(
+        new OutputRepair(podContext, () => programService.output.files.asScala.toSeq)
+      )
+      val process = new ApplicationProcess(job, programService)
+      output.failed.foreach(_ => podContext.background(process.kill()))
+      process.await()
+      repair
+    } finally {
+      tries.undoUnfinishedSaves(record.job, tryId)
+      if (!podContext.pool.journal.under(mandate).end()) throw new ProgramTries.Superseded
+    }
+  }
+
+  private def confirm(repair: OutputRepair, printed: Option[StoredFile]): Seq[StoredFile] =
+    try repair.confirmed(printed)
+    catch {
+      case lost: UserError =>
+        val why = lost.getMessage.stripSuffix(Uploader.LOST_ADVICE)
+        throw new StageFailure(FailureKind.POD, s"its output could not be kept on two nodes: $why")
+    }
+
+  /** A mistyped interpreter must not cost the pod its driver. */
+  private def anotherNodeMayDo: Boolean = {
+    val spec = ApplicationSpec.of(job)
+    val python = spec.python
+    spec.form != ApplicationSpec.Form.PYTHON ||
+    new ExecutorPoll(podContext).mayAny(() => Interpreter.hasPySpark(python))
+  }
+
+  private def store(printed: OutputSpool): StoredFile =
+    Using.resource(new Uploader(podContext.pool)) { uploader =>
+      printed.storeWith(uploader.uploadForJob(ApplicationSpec.PRINTED, _))(_.digest)
+    }
+}

@@ -1,0 +1,27 @@
+package carpool.spark.host
+
+import java.nio.file.Path
+
+import carpool.metadata.Pool
+import carpool.metadata.journal.Attempt
+import carpool.metadata.spec.PoolSpec
+import carpool.node.store.StoreClient
+import carpool.spark.stage.StageContext
+
+/** What hosting a program needs, besides running its stages: the pool's journal and its store. */
+trait HostContext extends StageContext {
+  def pool: Pool
+  def poolDir: Path
+
+  /** This driver's right to write the records of the pod's jobs. */
+  def attempt: Attempt
+
+  def store: StoreClient
+
+  /** From any thread. */
+  def nodesWithExecutors: Set[Int]
+
+  private[spark] def programPlaces: ProgramPlaces
+
+  final override def spec: PoolSpec = pool.spec
+}

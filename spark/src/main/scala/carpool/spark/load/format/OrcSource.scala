@@ -1,0 +1,104 @@
+package carpool.spark.load.format
+
+import scala.jdk.CollectionConverters._
+import scala.util.Using
+
+import org.apache.hadoop.fs.Path
+import org.apache.hadoop.hive.ql.exec.vector._
+import org.apache.orc.{OrcFile, Reader}
+import org.apache.orc.TypeDescription.Category
+import org.apache.spark.sql.execution.datasources.FileFormat
+import org.apache.spark.sql.execution.datasources.orc.{OrcFileFormat, OrcOptions, OrcUtils}
+import org.apache.spark.sql.types._
+
+import carpool.metadata.common.UserError
+import carpool.spark.hadoop.ReadErrors
+import carpool.spark.load.format.Columns.{lower, named}
+
+/**
+ * `--format orc`. Spark gives nulls for a column that a file lacks, and converts a value to any type
+ * that it is asked for, with a null where that fails.
+ */
+private[load] object OrcSource extends SourceFormat {
+  val name = "orc"
+
+  def reader: FileFormat = new OrcFileFormat
+
+  val defaults: Map[String, String] = Map.empty
+
+  protected def optionNames: Iterable[String] = OrcOptions.getAllOptions
+
+  def examine(files: NewFiles, options: Map[String, String], wanted: Wanted): Reading = {
+    val footers = files.map { file =>
+      val settings = OrcFile.readerOptions(files.conf).filesystem(file.getFileSystem(files.conf))
+      Using.resource(OrcFile.createReader(file, settings)) { orc =>
+        if (!wanted.isChosen) requireWholeMicroseconds(file, orc)
+        val columns = OrcUtils.toCatalystSchema(orc.getSchema)
+        StructType(columns.map(_.copy(metadata = Metadata.empty))) -> file
+      }
+    }
+    // Hive writes a file without rows as one without columns.
+    val kinds = footers.filter(_._1.nonEmpty).groupMap(_._1)(_._2).toSeq.sortBy(_._2.head.toString)
+    val isMerged = options.get("mergeschema").exists(_.toBoolean)
+    def isOfFolder(column: StructField) = named(files.folderColumns, column.name).nonEmpty
+    val columns = wanted.types.getOrElse {
+      val all = (if (isMerged) kinds else kinds.take(1)).flatMap(_._1)
+      StructType(all.distinctBy(column => lower(column.name)))
+    }
+    for ((found, paths) <- kinds) {
+      val (repeated, own) = found.partition(isOfFolder)
+      val asRead = withNames(StructType(own), columns, paths.head)
+      new ColumnComparison(paths.head, wanted, isMerged, widens)
+        .requireFields("", asRead.names.toSeq, asRead(_).dataType, columns.filterNot(isOfFolder))
+      val reading = Reading(options, StructType(repeated))
+      FolderValues.requireRepeated(files.only(paths.toSet), reading, hasNulls = true)
+    }
+    Reading(options, columns)
+  }
+
+  /** Old versions of Hive call the columns `_col0`, `_col1` and so on. Spark reads those by position. */
+  private def withNames(found: StructType, columns: StructType, file: Path): StructType =
+    if (found.isEmpty || !found.forall(_.name.startsWith("_col"))) found
+    else if (found.size == columns.size)
+      StructType(found.lazyZip(columns).map((own, column) => own.copy(name = column.name)))
+    else
+      throw new UserError(
+        s"${ReadErrors.shown(file.toString)} has ${Units.counted(found.size, "column")} without " +
+          "names; give a --schema that names them all, in order"
+      )
+
+  /** ORC converts floats, binary values and dates by way of text, which can change them. */
+  private def widens(from: DataType, to: DataType): Boolean = (from, to) match {
+    case (FloatType, _) => from == to
+    case (_: NumericType, _: NumericType) => ParquetSource.widens(from, to)
+    case _ => from == to
+  }
+
+  private def requireWholeMicroseconds(file: Path, orc: Reader): Unit = {
+    val schema = orc.getSchema
+    val times = Set(Category.TIMESTAMP, Category.TIMESTAMP_INSTANT)
+    val ids = schema.getChildren.asScala.toSeq.map(column => column.getId to column.getMaximumId)
+    val withTimes =
+      ids.indices.filter(ids(_).exists(id => times(schema.findSubtype(id).getCategory)))
+    val included = Array.tabulate(schema.getMaximumId + 1)(withTimes.flatMap(ids).toSet + 0)
+    if (withTimes.nonEmpty) Using.resource(orc.rows(orc.options.include(included))) { rows =>
+      val batch = schema.createRowBatch()
+      while (rows.nextBatch(batch))
+        for (index <- withTimes if hasNanoseconds(batch.cols(index)))
+          throw new UserError(
+            s"${ReadErrors.shown(file.toString)} has times finer than a microsecond in " +
+              s"${schema.getFieldNames.get(index)}, which a TIMESTAMP cannot hold; give --schema to " +
+              "cut them to microseconds"
+          )
+    }
+  }
+
+  /** A slot that this batch does not use is zero, or has a value of an earlier batch. */
+  private def hasNanoseconds(values: ColumnVector): Boolean = values match {
+    case times: TimestampColumnVector => times.nanos.exists(_ % 1000 != 0)
+    case struct: StructColumnVector => struct.fields.exists(hasNanoseconds)
+    case list: ListColumnVector => hasNanoseconds(list.child)
+    case map: MapColumnVector => hasNanoseconds(map.keys) || hasNanoseconds(map.values)
+    case _ => false
+  }
+}

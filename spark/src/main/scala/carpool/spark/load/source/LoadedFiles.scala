@@ -1,0 +1,240 @@
+package carpool.spark.load.source
+
+import scala.collection.concurrent.TrieMap
+import scala.collection.mutable
+import scala.jdk.CollectionConverters._
+import scala.util.Using
+
+import org.apache.hadoop.fs.{FileSystem, LocalFileSystem, Path}
+import org.apache.spark.sql.execution.datasources.PartitionedFile
+
+import carpool.link.Digest
+import carpool.metadata.catalog.{FileConventions, LoadHistory, PartitionFolder, SourceFiles, Table}
+import carpool.metadata.catalog.LoadHistory.SeenFile
+import carpool.spark.hadoop.FileSystems
+import carpool.spark.plan.FolderPaths
+
+/**
+ * What a load has found out about a file.
+ *
+ * @param partition the path of its [[PartitionFolder]]
+ * @param isNew whether its rows are to be stored
+ * @param isKnownHere whether the table has had this content at this path in this root
+ * @param isChanged whether the table has had only other content there
+ * @param isRemembered whether the table's history already has `seen`
+ */
+private[load] final case class FileIdentity(
+    file: PartitionedFile,
+    place: FilePlace,
+    partition: String,
+    root: SourceRoot,
+    seen: SeenFile,
+    isNew: Boolean,
+    isKnownHere: Boolean,
+    isChanged: Boolean,
+    isRemembered: Boolean
+) {
+  def path: Path = file.toPath
+
+  def stamp: Long = seen.stamp
+}
+
+/** Chooses the files that an append or a sync stores. */
+private[load] trait FileSelection {
+  def loaded: LoadedFiles
+
+  /** The source without its other files. */
+  def newIn(source: Source): Source
+}
+
+/**
+ * Recognises the files that a table has had. A file is known by its path below its root and by a
+ * digest of its content, in whichever root it is found. It is not read while its
+ * [[FileVersions version]] is one that the table remembers.
+ *
+ * @param table the one that the rows are to join, if any
+ * @param shard the index of the shard that is being loaded, if any
+ */
+private[load] final class LoadedFiles(
+    val table: Option[Table],
+    val shard: Option[Int],
+    val workers: Workers,
+    digests: TrieMap[(Path, Long), Digest] = TrieMap.empty
+) {
+  import LoadedFiles._
+
+  val history: LoadHistory = table.fold(LoadHistory.EMPTY)(_.history)
+
+  /** Of all the files that the table has had, including those whose rows were dropped. */
+  val stamps: Set[Long] = table.toSeq.flatMap(_.loadedStamps.asScala).map(_.longValue).toSet
+
+  /** The folders whose rows have not been dropped. */
+  val liveFolders: Seq[PartitionFolder] =
+    table.toSeq.flatMap(_.segments.asScala).flatMap(_.loadedFolders.asScala)
+
+  val earlier = new EarlierLoads(table, stamps)
+
+  /** By stamp, each place where the file has been seen: the index of a root, and its entry there. */
+  val sightings: Map[Long, Seq[(Int, SeenFile)]] = history.roots.asScala.toSeq.zipWithIndex
+    .flatMap { case (root, index) => root.files.asScala.map(index -> _) }
+    .groupBy(_._2.stamp)
+
+  private val rootsByName = history.roots.asScala.toSeq.zipWithIndex
+    .flatMap { case (root, index) => root.names.asScala.map(_.longValue -> index) }
+    .groupMap(_._1)(_._2)
+  private val livePartitions = liveFolders.map(_.path).toSet
+  private val dropped = history.droppedPartitions.asScala.toSet
+
+  def conventions: FileConventions = history.conventions
+
+  /** The loads by releases that noted no conventions, the latest first. */
+  def earlierLoads: Seq[SourceFiles] = earlier.sources.reverse
+
+  /** The same for a later version of the table. No file is read twice. */
+  def withTable(latest: Option[Table]) = new LoadedFiles(latest, shard, workers, digests)
+
+  /** The indexes of the history's roots that are this folder. */
+  def recordsOf(root: SourceRoot): Seq[Int] =
+    root.names.flatMap(rootsByName.getOrElse(_, Nil)).distinct
+
+  /** Whether the partition was dropped by its value, and has not been loaded again on purpose. */
+  def isDropped(partition: String): Boolean =
+    dropped.nonEmpty && !livePartitions(partition) && FolderPaths
+      .prefixes(partition)
+      .exists(dropped)
+
+  /**
+   * @param trustsTimes whether to recognise the files of a release that took no digests, by their
+   *   sizes and times. That throws a `UserError` for a file that may or may not be one of them.
+   */
+  def identify(
+      source: Source,
+      files: IndexedSeq[PartitionedFile],
+      trustsTimes: Boolean
+  ): IndexedSeq[FileIdentity] = {
+    val placed = files.map(file => file -> FilePlace.of(file.toPath, source.folderColumns))
+    val roots = workers
+      .map(placed.map(_._2.root).distinct) { path =>
+        val root = SourceRoot.at(path, path.getFileSystem(source.conf), shard)
+        val seen = recordsOf(root).flatMap(history.roots.get(_).files.asScala)
+        val trusted = seen.filter(it => stamps(it.stamp) && (trustsTimes || !it.isEarlier))
+        path -> (root, trusted.groupBy(_.path))
+      }
+      .toMap
+    val identities = workers.map(placed) { case (file, place) =>
+      val (root, seen) = roots(place.root)
+      identify(source, file, place, root, seen.getOrElse(hash(place.below), Nil), trustsTimes)
+    }
+    withDistinctStamps(identities, addsCopies = !trustsTimes)
+  }
+
+  /** A hash of each file's name and content, for the files of `all` that `fresh` was taken from. */
+  def stampsOf(all: Source, fresh: Source): Map[Path, Long] =
+    workers
+      .map(all.files) { file =>
+        def below = FilePlace.of(file.toPath, all.folderColumns).below
+        val stamp = fresh.identities.get(file.toPath).map(_.stamp)
+        file.toPath -> stamp.getOrElse(stampOf(below, digestOf(fresh, file)))
+      }
+      .toMap
+
+  /** @param before what the table has had at the file's path in its root */
+  private def identify(
+      source: Source,
+      file: PartitionedFile,
+      place: FilePlace,
+      root: SourceRoot,
+      before: Seq[SeenFile],
+      trustsTimes: Boolean
+  ): FileIdentity = {
+    val (path, version) = (hash(place.below), source.versions.of(file))
+    lazy val digest = digestOf(source, file)
+    lazy val stamp = stampOf(place.below, digest)
+    def earlierStamp =
+      if (trustsTimes) earlier.stampOf(source, file, digest)(stamps(stamp)) else None
+
+    val same = before.find(_.version == version).orElse {
+      val candidates = Iterator(earlier.stampByTime(source, file)) ++
+        twinStamps(stamp).take(MaxTwinsTried) ++ Iterator(root.stampOfTwin(stamp)) ++ earlierStamp
+      if (before.isEmpty) None
+      else candidates.flatMap(candidate => before.find(_.stamp == candidate)).nextOption()
+    }
+    val (ownStamp, isEarlier) = same
+      .map(it => it.stamp -> it.isEarlier)
+      .orElse(if (before.isEmpty) earlierStamp.map(_ -> true) else None)
+      .getOrElse(stamp -> false)
+    if (trustsTimes && before.isEmpty && !stamps(ownStamp)) earlier.requireNoCopy(file.toPath, path)
+    val rowHashes = sightings.getOrElse(ownStamp, Nil).flatMap(_._2.rowHashes.asScala).distinct
+    FileIdentity(
+      file,
+      place,
+      if (source.folderColumns.isEmpty) place.folders else source.folderOf(file),
+      root,
+      new SeenFile(path, version, ownStamp, isEarlier).withRowHashes(rowHashes.asJava),
+      isNew = !stamps(ownStamp),
+      isKnownHere = same.nonEmpty,
+      isChanged = same.isEmpty && before.nonEmpty,
+      isRemembered = same.exists(it => it.version == version && !it.isRetired)
+    )
+  }
+
+  /**
+   * Two files that are in one source are two, though they are alike, whenever each has arrived.
+   *
+   * @param addsCopies false to pass over any number of copies of a file that the table has had from
+   *   somewhere else
+   */
+  private def withDistinctStamps(
+      files: IndexedSeq[FileIdentity],
+      addsCopies: Boolean
+  ): IndexedSeq[FileIdentity] = {
+    val known = files.filter(_.isKnownHere).map(_.stamp).toSet
+    val unused = mutable.Map.empty[Long, Iterator[Long]]
+    files.map { file =>
+      lazy val stamp =
+        unused.getOrElseUpdate(file.stamp, twinStamps(file.stamp).filterNot(known)).next()
+      def isCopy = !file.isNew && !known(file.stamp) && !stamps(stamp)
+      if (file.isKnownHere || isCopy && !addsCopies) file
+      else file.copy(seen = file.seen.withStamp(stamp), isNew = !stamps(stamp))
+    }
+  }
+
+  def digestOf(source: Source, file: PartitionedFile): Digest = {
+    val path = file.toPath
+    digests.getOrElseUpdate(
+      (path, source.versions.of(file)),
+      source.versions.reading(file)(read(path.getFileSystem(source.conf), path))
+    )
+  }
+}
+
+private[load] object LoadedFiles {
+  def hash(text: String): Long = Digest.hasher.putString(text).finish.low
+
+  def stampOf(path: String, content: Digest): Long =
+    Digest.hasher.putString(path).putDigest(content).finish.low
+
+  /** The stamps of the first, second and further files of a source that have one name and content. */
+  private def twinStamps(first: Long): Iterator[Long] =
+    Iterator.iterate(first)(it => hash(it.toString))
+
+  /** A later twin whose time has changed is taken for a changed file, and refused. */
+  private val MaxTwinsTried = 1000
+
+  def stampsIn(folders: Iterable[PartitionFolder]): Set[Long] =
+    folders.iterator.flatMap(_.fileStamps.asScala).map(_.longValue).toSet
+
+  /** For files that may be outside the source, of which no more than a digest is taken. */
+  def unconfined(files: FileSystem): FileSystem = files match {
+    case local: LocalFileSystem => local.getRawFileSystem
+    case other => other
+  }
+
+  def read(files: FileSystem, file: Path): Digest = FileSystems.explaining("read", file.toString) {
+    val (hasher, buffer) = (Digest.hasher, new Array[Byte](256 << 10))
+    Using.resource(files.open(file)) { in =>
+      Iterator.continually(in.read(buffer)).takeWhile(_ >= 0).foreach(hasher.put(buffer, 0, _))
+    }
+    hasher.finish
+  }
+}

@@ -1,0 +1,64 @@
+package carpool.spark.load.source
+
+import java.nio.file.{Files, Path}
+
+import scala.jdk.CollectionConverters._
+import scala.util.Using
+
+import org.apache.hadoop.conf.Configuration
+import org.apache.hadoop.fs.{Path => HadoopPath}
+
+import carpool.metadata.common.UserError
+import carpool.spark.hadoop.{FileSystems, LocalFiles}
+
+/**
+ * Keeps a load from following symbolic links out of its source. Whoever can write to a folder of
+ * logs could otherwise have any file that the loading user can read put in a table. The path that
+ * the user names may itself be a link, and links within the source are followed.
+ */
+private[load] object SourceLinks {
+
+  /** From then on, this process opens no local file outside the source through Hadoop. */
+  def confineTo(source: String, conf: Configuration): Unit =
+    FileSystems.explaining("open", source) {
+      val path = new HadoopPath(source)
+      path.getFileSystem(conf) match {
+        case files: LocalFiles => confine(files, path)
+        case _ =>
+      }
+    }
+
+  def confine(files: LocalFiles, path: HadoopPath): Unit = {
+    def local(each: HadoopPath) = files.pathToFile(each).toPath
+    // For a glob, that is the last folder before its first wildcard.
+    val named = Iterator.iterate(local(path))(_.getParent).find(Files.exists(_)).get
+    val root = named.toRealPath()
+    // A link that is called `*.csv` is not one that the user has named.
+    val plain = Iterator.iterate(named)(_.getParent).find(!hasWildcard(_)).get
+    if (!root.startsWith(plain.toRealPath())) throw LocalFiles.outsideTheSource(named, root)
+    val matches =
+      if (named == local(path)) Seq(named)
+      else Option(files.globStatus(path)).toSeq.flatten.map(found => local(found.getPath))
+    matches.foreach(check(_, root, Set.empty))
+    // A link may still be made between this look and the reading.
+    files.confineTo(root)
+  }
+
+  private def check(entry: Path, root: Path, above: Set[Path]): Unit = if (Files.exists(entry)) {
+    val real = entry.toRealPath()
+    if (!real.startsWith(root)) throw LocalFiles.outsideTheSource(entry, real)
+    if (above(real)) throw new UserError(s"$entry is a link to a folder that it is in; remove it")
+    if (Files.isDirectory(entry)) {
+      val children = Using.resource(Files.list(entry))(_.toList.asScala)
+      children.filterNot(isHidden).foreach(check(_, root, above + real))
+    }
+  }
+
+  private def hasWildcard(path: Path): Boolean = path.toString.exists("*?[{".contains(_))
+
+  /** Spark does not read these. */
+  private def isHidden(entry: Path): Boolean = {
+    val name = entry.getFileName.toString
+    name.startsWith(".") || name.startsWith("_") && !name.contains("=")
+  }
+}

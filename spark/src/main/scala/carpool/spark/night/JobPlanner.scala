@@ -1,0 +1,171 @@
+package carpool.spark.night
+
+import java.nio.charset.StandardCharsets.UTF_8
+import java.time.Instant
+import java.time.temporal.ChronoUnit
+
+import scala.concurrent.Future
+import scala.jdk.CollectionConverters._
+import scala.jdk.FutureConverters._
+import scala.jdk.OptionConverters._
+import scala.util.{Failure, Try}
+
+import carpool.link.Digest
+import carpool.metadata.Pool
+import carpool.metadata.catalog.Table
+import carpool.metadata.jobs.{Decisions, JobRecord, Night, Output}
+import carpool.metadata.journal.CrashMarkers.Phase
+import carpool.planner.Prices
+import carpool.spark.plan.{JobPlan, Snapshot}
+import org.apache.spark.internal.Logging
+
+/** Plans jobs on the tables as their nights found them, and tells which need not run at all. */
+private[spark] final class JobPlanner(podContext: NightContext) extends Logging {
+  import podContext.onLoop
+
+  private val journal = podContext.pool.journal
+  private val crashLoopGuard = podContext.crashLoopGuard
+
+  /** A job that can't be planned fails alone. */
+  def plan(night: Night, records: Seq[JobRecord]): Future[Seq[Try[JobPlan]]] =
+    podContext
+      .background(JobPlanner.tablesOfEach(podContext.pool, records)(podContext.viewOf))
+      .flatMap { loaded =>
+        crashLoopGuard.each(Phase.PLANNING, records) { record =>
+          val tables =
+            journal.inputs.tablesOf(record.job, loaded(record.job.name).asJava).asScala.toSeq
+          val firstAttempt = record.identity.firstAttemptOf(night)
+          val seed = Digest.of(s"$firstAttempt ${record.job.name}".getBytes(UTF_8)).low
+          val clock = clockOf(night, record)
+          def decisions(read: Seq[Snapshot]) =
+            decide(night, record, JobPlan.segmentsOf(read), read, clock)
+          JobPlan(
+            podContext.session,
+            record.job,
+            tables,
+            decisions,
+            Some(seed),
+            Some(clock),
+            record.program.functionSalt
+          )
+        }
+      }
+
+  /**
+   * Lays the jobs out together. If that goes wrong they share nothing, and those that can't be laid
+   * out by themselves are left out, and given with their failures by name.
+   */
+  def arrange(
+      night: Night,
+      jobs: Seq[(JobRecord, JobPlan)],
+      prices: Prices
+  ): Future[(NightPlan, Map[String, Throwable])] = {
+    val records = jobs.map(_._1)
+    val plans = jobs.map { case (record, plan) => record.job.name -> plan }
+    val outputs = records.flatMap(record => Option(record.output).map(record.job.name -> _)).toMap
+    def apart(isIn: String => Boolean) =
+      new NightPlan(night, plans.filter(job => isIn(job._1)), prices, mayShare = false, outputs)
+    crashLoopGuard
+      .all(Phase.ARRANGING, records)(new NightPlan(night, plans, prices, night.share, outputs))
+      .map(_ -> Map.empty[String, Throwable])
+      .recoverWith { failure =>
+        logError(s"The jobs of night ${night.id} can't be laid out together", failure)
+        for {
+          tries <- crashLoopGuard.each(Phase.ARRANGING, records)(job => apart(_ == job.job.name))
+          failures = plans
+            .map(_._1)
+            .zip(tries)
+            .collect { case (name, Failure(e)) => name -> e }
+            .toMap
+          rest <- podContext.background(apart(!failures.contains(_)))
+        } yield rest -> failures
+      }
+  }
+
+  /** Blocks. Nobody knows which tables an application will read, so it is sized for any. */
+  def decideForApplication(night: Night, record: JobRecord): Decisions = {
+    val all = podContext.pool.snapshots.read.tablesFor(record).asScala.toSeq.map(new Snapshot(_))
+    decide(night, record, java.util.Map.of(), all, clockOf(night, record))
+  }
+
+  /** The time at which the job was first planned for this night, or for the one that it retries. */
+  private def clockOf(night: Night, record: JobRecord): Decisions.Clock = {
+    val firstAttempt = record.identity.firstAttemptOf(night)
+    Option(record.decisions)
+      .flatMap(decisions => Option(decisions.clock))
+      .filter(_.night == firstAttempt)
+      .getOrElse(
+        new Decisions.Clock(firstAttempt, ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now))
+      )
+  }
+
+  /** Earlier decisions stand while the tables do, so that a second attempt has the same stages. */
+  private def decide(
+      night: Night,
+      record: JobRecord,
+      segments: java.util.Map[String, java.util.List[String]],
+      tables: Seq[Snapshot],
+      clock: Decisions.Clock
+  ): Decisions = {
+    val earlier = Option(record.decisions).filter(_.tableSegments == segments)
+    val first =
+      if (record.firstNight == night.id) None else journal.night(record.firstNight).toScala
+    val again = (night +: first.toSeq).find(_.again).map(_.id)
+    val salt =
+      earlier.map(_.salt).filter(salt => again.forall(salt.startsWith) || salt.startsWith(night.id))
+    new Decisions(
+      earlier.fold(Snapshot.partitionsFor(tables, podContext.cores))(_.partitions),
+      salt.orElse(again).getOrElse(""),
+      segments,
+      clock
+    )
+  }
+
+  /** Is the job's last output what this plan would give, and are all its files still safe? */
+  def stillHolds(output: Option[Output], plan: JobPlan): Future[Boolean] =
+    output.filter(_.fingerprint == plan.stages.id.hex).fold(Future.successful(false)) { same =>
+      val checks = same.files.asScala.toSeq.map { file =>
+        val copies = file.holders.asScala.toSeq.map { node =>
+          podContext.store.verify(node, file.digest).asScala.map(_.booleanValue).recover(_ => false)
+        }
+        Future.sequence(copies).map(_.count(identity) >= 2)
+      }
+      Future.sequence(checks).map(_.forall(identity))
+    }
+
+  /**
+   * Blocks. Are the jobs that it needs complete, and their outputs as they were?
+   *
+   * @param loadedToo whether to ask the same of its other tables
+   */
+  def inputsAreUnchanged(record: JobRecord, decisions: Decisions, loadedToo: Boolean): Boolean = {
+    val job = record.job
+    val outputs = journal.inputs.outputsFor(job).asScala.map(_.name).toSet
+    job.needs.values.asScala.forall(journal.job(_).get.hasCompleted) &&
+    // A program may itself have changed the other tables that it read.
+    journal.inputs.areUnchanged(
+      job,
+      decisions,
+      podContext.pool.snapshots.read.tablesFor(record),
+      table => outputs(table) || loadedToo && !job.isProgram
+    )
+  }
+}
+
+private[spark] object JobPlanner {
+
+  /**
+   * Blocks. By job, what `convert` makes of the loaded tables that it reads. Most jobs read the same
+   * ones, and each is converted once.
+   */
+  def tablesOfEach[A](pool: Pool, records: Seq[JobRecord])(
+      convert: Table => A
+  ): Map[String, Seq[A]] = {
+    val catalog = pool.snapshots.read
+    val converted = new java.util.IdentityHashMap[Table, A]().asScala
+    records.map { record =>
+      val tables = catalog.tablesFor(record).asScala.toSeq
+      record.job.name -> tables.map(table => converted.getOrElseUpdate(table, convert(table)))
+    }.toMap
+  }
+}

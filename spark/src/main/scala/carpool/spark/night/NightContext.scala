@@ -1,0 +1,22 @@
+package carpool.spark.night
+
+import scala.concurrent.Future
+
+import carpool.metadata.spec.SparkSite
+import carpool.spark.host.HostContext
+
+/** What running a pod's jobs needs of the driver's process, besides hosting them. */
+trait NightContext extends HostContext {
+
+  /** The node or the shared executor that the driver belongs to. */
+  def site: SparkSite
+
+  /** The link's rate. It is measured again if that costs little beside `bytesToRead`. */
+  def linkBytesPerSecond(bytesToRead: Long): Future[Double]
+
+  /** Ends the driver if its own disk may have caused a job's failure. */
+  def endIfItsDiskMayExplain(failure: Throwable): Unit
+
+  private[spark] def turns: CrashSuspectQueue
+  private[spark] def crashLoopGuard: CrashLoopGuard
+}

@@ -1,0 +1,249 @@
+package carpool.spark.night
+
+import scala.collection.mutable
+import scala.concurrent.{Await, Future}
+import scala.concurrent.duration.Duration
+import scala.jdk.CollectionConverters._
+import scala.util.{Failure, Success}
+
+import carpool.metadata.jobs.{JobRecord, Night}
+import carpool.metadata.journal.CrashMarkers.Phase
+import carpool.planner.{Limits, Prices}
+import carpool.spark.host.{ApplicationRun, ProgramTries}
+import carpool.spark.plan.JobPlan
+import carpool.spark.stage.{JobRun, Run, StageOptions, StageRuns}
+
+/**
+ * Runs whatever the journal says is unfinished and posted to its pod, whoever submitted it and whether or not a client
+ * is still waiting. A new night and one that an earlier driver left take the same path.
+ */
+final class NightRunner(podContext: NightContext) {
+  import NightRunner._
+  import podContext.{onLoop, crashLoopGuard}
+
+  private val journal = podContext.pool.journal
+  private val planner = new JobPlanner(podContext)
+  private val turns = podContext.turns
+  private val runs = new StageRuns(podContext)
+  private val inCare = mutable.Map.empty[String, Submission]
+  private val latestEfforts = mutable.Map.empty[String, Double]
+  private val waiting = mutable.LinkedHashMap.empty[Submission, CrashSuspicion]
+  private val running = mutable.Set.empty[Submission]
+  private var isServing = false
+  private val reading = new Reading(podContext)(() => read())
+
+  /** From any thread. Plans the unfinished jobs. None starts before [[serve]] is called. */
+  def planAhead(): Unit = reading.request()
+
+  def hasWaitingJobs: Boolean = waiting.nonEmpty
+
+  /** Blocks. The pod that is likely to lead also gauges the link. */
+  def warmUp(): Unit = {
+    if (podContext.podId == podContext.pool.spec.pods.get(0)) {
+      Await.ready(Future(podContext.linkBytesPerSecond(0)).flatten, Duration.Inf)
+    }
+    if (WarmUp.isWanted(podContext)) new WarmUp(podContext, runs).run()
+  }
+
+  /** The part of each unfinished job that is done. A waiting job may share stages that have run. */
+  def workDone: Map[String, Double] = ofEach(_.workDone)
+
+  /** Of each unfinished program. */
+  def stagesDone: Map[String, Double] = ofEach(_.stagesDone)
+
+  private def ofEach(figure: Submission => Option[Double]) =
+    inCare.flatMap { case (name, job) => figure(job).map(name -> _) }.toMap
+
+  /** Of finished jobs too, for they are part of what is done. */
+  def efforts: Map[String, Double] = latestEfforts.toMap
+
+  def serve(): Unit = {
+    podContext.loop.execute { () =>
+      isServing = true
+      podContext.pod.setIdleWhen(() => running.isEmpty)
+      startMore()
+    }
+    turns.onVacancy(() => podContext.loop.execute(() => startMore()))
+    journal.watch(() => reading.request())
+    podContext.every(ProgressMillis)(
+      podContext.loop.execute(() => running.foreach(_.showProgress()))
+    )
+    podContext.every(SweepMillis) {
+      podContext.attempt.requireCurrent()
+      reading.request()
+      podContext.loop.execute(() => runs.unusedStages.sweepPeriodically())
+    }
+  }
+
+  /** A reading that overlaps the end of a job could still show it unfinished, and is discarded. */
+  private def read(): Future[Unit] = {
+    val before = inCare.values.toSet
+    podContext.background(readJournal()).map { case (records, nights) =>
+      if (before.forall(job => inCare.get(job.name).contains(job))) admit(records, nights)
+      else reading.request()
+    }
+  }
+
+  /** The pod's records, and their open nights. */
+  private def readJournal() = {
+    val records = journal.jobs.asScala.toSeq.filter(_.posting.pod == podContext.podId)
+    val open = records.filterNot(_.runState.finished).map(_.night).distinct
+    val nights = open.map(journal.night(_).get).sortBy(_.submittedAtMillis)
+    nights.foreach(journal.clock.follow)
+    (records, nights)
+  }
+
+  private def admit(records: Seq[JobRecord], nights: Seq[Night]): Unit = {
+    val byName = records.map(record => record.job.name -> record).toMap
+    inCare.values
+      .filterNot(job =>
+        byName.get(job.name).exists(now => now.isSameRunAs(job.record) && !now.runState.finished)
+      )
+      .foreach(_.cancel())
+    nights.foreach { night =>
+      val mine =
+        night.jobs.asScala.toSeq.flatMap(job => byName.get(job.name)).filter(_.night == night.id)
+      // Jobs that waited for others can share work only with those that were let in with them.
+      mine
+        .groupBy(job => Option.unless(job.job.needs.isEmpty)(job.posting.atMillis))
+        .values
+        .foreach { all =>
+          val fresh =
+            all.filter(record => !record.runState.finished && !inCare.contains(record.job.name))
+          val (programs, planned) = fresh
+            .map(new Submission(podContext, planner, _, night))
+            .partition(_.record.job.isProgram)
+          programs.foreach { job =>
+            inCare(job.name) = job
+            if (ProgramTries.mayStart(job.record)) beginApplication(night, job)
+            else until(job, job.failUnrestarted())
+          }
+          if (planned.nonEmpty) begin(night, all, planned)
+        }
+    }
+    val isResuming =
+      inCare.values.exists(job => job.record.state == JobRecord.State.RUNNING && !job.isServer)
+    runs.unusedStages.follow(records, isResuming)
+  }
+
+  /** Finished jobs are planned too, so that a resumed night has the stages that it began with. */
+  private def begin(night: Night, all: Seq[JobRecord], fresh: Seq[Submission]): Unit = {
+    fresh.foreach(job => inCare(job.name) = job)
+    val started = for {
+      tries <- planner.plan(night, all)
+      sound = all.zip(tries).collect { case (record, Success(plan)) => record -> plan }
+      prices <- pricesFor(fresh, NightPlan.scannedBytes(sound.map(_._2)))
+      ((nightPlan, failures), suspicion) <-
+        planner.arrange(night, sound, prices).zip(crashLoopGuard.suspicions(Phase.RUNNING))
+      plans = all.map(_.job.name).zip(tries).toMap ++ failures.view.mapValues(Failure(_))
+      toRun <- Future.traverse(fresh)(job => triage(job, plans(job.name)))
+    } yield {
+      val byName = toRun.flatten.map { case (job, plan) => job.name -> (job, plan) }.toMap
+      for ((name, last) <- nightPlan.lastStages; (job, plan) <- byName.get(name)) {
+        enqueue(job, suspicion(job.record)) {
+          if (plan.isRecursive) {
+            val stageOptions = nightPlan.stageOptions(last).copy(seatsBySize = false)
+            new RecursiveRun(podContext, runs, name, plan, stageOptions)
+          } else {
+            val run = new JobRun(podContext, runs, plan, last, nightPlan.stageOptions)
+            latestEfforts(name) = run.effort
+            run
+          }
+        }
+      }
+      startMore()
+    }
+    started.failed.foreach(failure => fresh.foreach(job => until(job, job.fail(failure))))
+  }
+
+  /** It plans itself, as it runs. */
+  private def beginApplication(night: Night, job: Submission): Unit = {
+    val started = for {
+      decisions <- podContext.background(planner.decideForApplication(night, job.record))
+      prices <- pricesFor(Seq(job), bytesToRead = 0)
+      suspicion <- crashLoopGuard.suspicions(Phase.RUNNING)
+    } yield {
+      val priority = NightPlan.firstOfBand(job.priority)
+      val stageOptions = StageOptions(
+        priority,
+        priority,
+        seatsBySize = false,
+        night.coding,
+        prices,
+        Seq(job.name),
+        night.isNeeded(job.name)
+      )
+      enqueue(job, suspicion(job.record))(
+        new ApplicationRun(podContext, runs, job.record, decisions, stageOptions)
+      )
+      startMore()
+    }
+    started.failed.foreach(failure => until(job, job.fail(failure)))
+  }
+
+  /** By the share of the link that the leader gave the pod, unless it has the link to itself. */
+  private def pricesFor(jobs: Seq[Submission], bytesToRead: Long): Future[Prices] = {
+    val share = jobs.map(_.record.posting.linkBytesPerSecond).max
+    val rate =
+      if (share > 0) Future.successful(share) else podContext.linkBytesPerSecond(bytesToRead)
+    rate.map { bytesPerSecond =>
+      podContext.pod.setLink(bytesPerSecond)
+      new Prices(bytesPerSecond, podContext.cores)
+    }
+  }
+
+  /** Ends a job that can't run or need not, and returns any other. */
+  private def triage(
+      job: Submission,
+      planned: scala.util.Try[JobPlan]
+  ): Future[Option[(Submission, JobPlan)]] = planned match {
+    case Failure(failure) =>
+      until(job, job.fail(failure))
+      Future.successful(None)
+    case Success(plan) =>
+      planner.stillHolds(Option(job.record.output), plan).map { holds =>
+        if (holds) until(job, job.keepOutput(plan))
+        Option.unless(holds)(job -> plan)
+      }
+  }
+
+  private def enqueue(job: Submission, suspicion: CrashSuspicion)(run: => Run): Unit =
+    if (suspicion == CrashSuspicion.Proven) {
+      until(
+        job,
+        job.fail(CrashLoopGuard.deadly(Phase.RUNNING)).map(_ => crashLoopGuard.noteEnd(job.record))
+      )
+    } else {
+      waiting(job) = suspicion
+      until(job, job.follow(run))
+    }
+
+  private def until(job: Submission, journalled: Future[Unit]): Unit = journalled.onComplete {
+    written =>
+      written.get
+      inCare -= job.name
+      waiting -= job
+      running -= job
+      if (turns.giveBack(job)) crashLoopGuard.noteEnd(job.record)
+      startMore()
+      reading.request()
+  }
+
+  /** The gravest suspects go first: they must otherwise wait until the driver has nothing else. */
+  private def startMore(): Unit =
+    for {
+      (job, suspicion) <- waiting.toSeq.sortBy { case (job, its) => (-its.crashes, -job.priority) }
+      if isServing && running.size < Limits.JOBS_AT_ONCE
+      if job.isServer || turns.take(job, suspicion)
+    } {
+      waiting -= job
+      running += job
+      if (!job.isServer) crashLoopGuard.noteStart(job.record)
+      job.start()
+    }
+}
+
+private[spark] object NightRunner {
+  private val ProgressMillis = 5000L
+  private val SweepMillis = 10000L
+}

@@ -1,0 +1,29 @@
+package carpool.spark.process
+
+import carpool.spark.common.{Settings, ZstdLibrary}
+import org.apache.spark.carpool.TransportGuard
+
+/** The duties of a daemon's child: to say that it is alive, and to end with the daemon. */
+private[spark] object Supervised {
+  def begin(): Unit = {
+    Settings.neutraliseJvm()
+    ZstdLibrary.load()
+    inBackground("alive") {
+      while (true) {
+        System.out.println("alive")
+        Thread.sleep(1000)
+      }
+    }
+    inBackground("parent") {
+      System.in.transferTo(java.io.OutputStream.nullOutputStream())
+      Runtime.getRuntime.halt(0)
+    }
+    TransportGuard.install()
+  }
+
+  private def inBackground(name: String)(body: => Unit): Unit = {
+    val thread = new Thread(() => body, name)
+    thread.setDaemon(true)
+    thread.start()
+  }
+}

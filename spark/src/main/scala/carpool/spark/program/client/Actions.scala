@@ -1,0 +1,245 @@
+package carpool.spark.program.client
+
+import java.io.{ByteArrayInputStream, InputStream, SequenceInputStream}
+import java.nio.file.Path
+import java.util.concurrent.atomic.{AtomicInteger, AtomicLong}
+
+import scala.jdk.CollectionConverters._
+import scala.util.Using
+
+import carpool.link.Digest
+import carpool.metadata.spec.StoredFile
+import carpool.spark.plan.{Binder, Stage}
+import carpool.spark.plan.rules.UserFunctions
+import carpool.spark.program.client.FileTables.Changes
+import carpool.spark.program.compat.{LocalProperties, SideEffects}
+import carpool.spark.program.protocol.{Done, Records, Request}
+import carpool.spark.task.{BlockSource, Router, RowsBroadcast, Sampler}
+import org.apache.spark.{SparkContext, TaskContext}
+import org.apache.spark.carpool.{AddedFiles, Internals}
+import org.apache.spark.rdd.RDD
+import org.apache.spark.scheduler.carpool.RunningAction
+
+/** Has the host run what the program asks for. Thread-safe. */
+private final class Actions(application: Application) extends Internals.Elsewhere {
+  import application.{holdingFiles, host, shipper, workspace}
+
+  private val count = new AtomicLong
+  private val partialReads = new PartialReads(() => new shipper.OneVersionOfFiles)
+
+  /** The latest queries' shuffles, for later queries that have the same. */
+  private val recent = java.util.Collections.synchronizedMap(
+    new java.util.LinkedHashMap[Actions.Key, Shipped](16, 0.75f, true) {
+      override def removeEldestEntry(eldest: java.util.Map.Entry[Actions.Key, Shipped]): Boolean =
+        size > Actions.MaxRecentStages
+    }
+  )
+
+  private val running = new AtomicInteger
+  @volatile private var lastUseNanos = Option.empty[Long]
+
+  /**
+   * For a notebook's server, which may be idle for days. The nodes cannot evict a stage that it holds,
+   * and it lets go of one only once that is garbage.
+   */
+  def forgetStagesIfIdle(): Unit = {
+    val hasBecomeIdle = recent.synchronized {
+      val isIdle =
+        running.get == 0 && lastUseNanos.exists(System.nanoTime() - _ > Actions.IdleNanos)
+      if (isIdle) {
+        lastUseNanos = None
+        recent.clear()
+      }
+      isIdle
+    }
+    if (hasBecomeIdle) {
+      System.gc()
+      application.fileTables.dropEarlierVersions()
+    }
+  }
+
+  private def busy[T](body: => T): T = {
+    recent.synchronized(running.incrementAndGet())
+    try body
+    finally {
+      lastUseNanos = Some(System.nanoTime())
+      running.decrementAndGet()
+    }
+  }
+
+  private def asAction[T](context: SparkContext)(body: RunningAction => T): T =
+    busy(RunningAction.in(context)(body))
+
+  /** Every action ends here, on an RDD or a DataFrame. Its results are one more stage's rows. */
+  override def run[T, U](
+      rdd: RDD[T],
+      function: (TaskContext, Iterator[T]) => U,
+      partitions: Seq[Int],
+      title: String,
+      onStart: Int => Unit
+  ): Option[Iterator[U]] =
+    Option.when(partitions.nonEmpty && !Locally.isOn)(holdingFiles(asAction(rdd.context) { action =>
+      onStart(action.jobId)
+      requireIntactFiles()
+      val bound = Stage.Bound(new ResultRDD(rdd, function, partitions), Router.InTurn(1))
+      var isForeach = false // This is known only once the action's functions are packed.
+      // It may be there for its side effects, so it runs even if the same action ran before.
+      def ship() = shipper.ship(
+        Actions.brief(title),
+        bound,
+        Records.Schema,
+        salt = s"${count.incrementAndGet()}",
+        reruns = { packer =>
+          isForeach = SideEffects.isForeach(title, packer.holdsForeach)
+          SideEffects.rerunsOfAction(isForeach)
+        }
+      )
+      val stage =
+        if (shipper.holdsAVersion || partitions.size == rdd.getNumPartitions) ship()
+        else partialReads.versionFor(rdd, partitions)(ship())
+      Using.resource(stage) { _ =>
+        val mostBytes = Internals.mostResultBytes(rdd.context)
+        val bytes = SideEffects.recorded(isForeach, Actions.brief(title)) {
+          perform(Request.Run(stage.number, mostBytes), stage, action)
+        }
+        ResultRDD.read[U](blocksOf(stage, bytes), mostBytes)
+      }
+    }))
+
+  /**
+   * Writes a query's rows as Parquet files of the job's output.
+   *
+   * @param countsRows whether the program's listeners should hear that they were written
+   */
+  def publish(last: Stage, name: String, countsRows: Boolean): Seq[StoredFile] =
+    asAction(last.plan.session.sparkContext) { action =>
+      requireIntactFiles()
+      Using.resource(ship(last, changesUnder(last))) { stage =>
+        val files =
+          perform(Request.Publish(stage.number, name), stage, action, isOutput = countsRows)
+        action.throwIfCancelled() // The write has yet to deliver them.
+        files
+      }
+    }
+
+  /** What the program has read from its own files must not be written if they are damaged. */
+  private def requireIntactFiles(): Unit = workspace.verify()
+
+  /** Holds a query's rows, once something reads them. */
+  def keep(last: Stage, isWhole: () => Boolean): Cache = {
+    val title = s"$last".replaceFirst("files$", "cache")
+    val rows = bind(last).rows
+    val withOneVersion = new shipper.OneVersionOfFiles
+    def ship(chosen: Seq[Int]) = last.plan.session.withActive {
+      val some = Cache.only(rows, chosen)
+      withOneVersion {
+        shipper.keep(title, some, last.schema, last.isDeterministic, UserFunctions.areIn(last))
+      }
+    }
+    new Cache(s"cached frame ${rows.id}", rows.getNumPartitions, ship, isWhole)
+  }
+
+  /** For actions that each read some partitions of the same rows. */
+  def withOneVersionOfFiles[T](actions: => T): T = new shipper.OneVersionOfFiles().apply(actions)
+
+  /** Ships the stages that this one reads, and runs those whose rows its code must contain. */
+  def bind(stage: Stage): Stage.Bound = busy(bind(stage, changesUnder(stage)))
+
+  /** Runs a stage of one partition, and gives its blocks. */
+  def fetch(from: Stage): Array[Byte] = fetch(from, changesUnder(from))
+
+  /** A stage's id says what its files held when its query was planned, which may be long ago. */
+  private def changesUnder(stage: Stage): Changes =
+    application.fileTables.changesTo(stage.lineage.flatMap(_.scans).map(_.snapshot))
+
+  private def bind(stage: Stage, changes: Changes): Stage.Bound = stage.bind(new Binder {
+    private val earlier = stage.inputs.map(input => input.id -> shipped(input, changes)).toMap
+    private val tables =
+      stage.scans.flatMap(s => s.snapshot.chunks.map(_ -> s.snapshot)).toMap
+
+    // The host knows of the other tables from their chunks.
+    for (snapshot <- stage.scans.map(_.snapshot) if snapshot.chunks.isEmpty)
+      host(Request.ReadNothing(snapshot.table.name, snapshot.segmentIds.toList))
+
+    override def chunk(file: StoredFile): BlockSource =
+      new Wanted.Chunk(s"chunk ${file.digest}", tables(file), file)
+
+    override def partition(from: Stage, partition: Int): BlockSource =
+      Wanted.partition(earlier(from.id), partition)
+
+    override def fetch(from: Stage): Array[Byte] = Actions.this.fetch(from, changes)
+  })
+
+  private def fetch(from: Stage, changes: Changes): Array[Byte] =
+    asAction(from.plan.session.sparkContext) { action =>
+      val stage = shipped(from, changes)
+      // A sample's rows are all computed again by the stage that is sampled.
+      val isSample = from.plan.isInstanceOf[Sampler]
+      val bytes =
+        holdingFiles(perform(Request.Run(stage.number), stage, action, isRehearsal = isSample))
+      RowsBroadcast.requireSmall(bytes)
+      blocksOf(stage, bytes).readAllBytes()
+    }
+
+  private def shipped(stage: Stage, changes: Changes): Shipped = {
+    val sc = stage.plan.session.sparkContext
+    val key = (stage.id, LocalProperties.of(sc).own, AddedFiles.of(sc), changes)
+    // A long query outlasts `recent`, and a second run of the stage could give it other rows.
+    stage.runFor(key) {
+      Option(recent.get(key)).getOrElse {
+        val fresh = ship(stage, changes)
+        recent.put(key, fresh)
+        fresh
+      }
+    }
+  }
+
+  private def ship(stage: Stage, changes: Changes): Shipped = shipper.ship(
+    s"$stage",
+    bind(stage, changes),
+    stage.schema,
+    stage.isDeterministic,
+    holdsFunctions = UserFunctions.areIn(stage),
+    isSpreadOnPurpose = stage.isSpreadOnPurpose
+  )
+
+  /** The host holds only a stretch of them at a time. */
+  private def blocksOf(stage: Shipped, bytes: Long): InputStream = new SequenceInputStream(
+    (0L until bytes by Request.StretchBytes).iterator
+      .map(from => new ByteArrayInputStream(host(Request.Stretch(stage.number, from))))
+      .asJavaEnumeration
+  )
+
+  /** Has the host run a stage, and passes on to accumulators and listeners what its tasks have done. */
+  private def perform[A](
+      request: Request[Done[A]],
+      last: Shipped,
+      action: RunningAction,
+      isRehearsal: Boolean = false,
+      isOutput: Boolean = false
+  ): A = {
+    val pending = last.pending
+    action.announce(pending.map(_.shown))
+    val done = host.cancellable(request, action)
+    val byNumber = pending.map(stage => stage.number -> stage.shown).toMap
+    for (news <- done.news) {
+      val isLast = news.number == last.number
+      if (!(isLast && isRehearsal))
+        news.updates.foreach(added => Internals.accumulate(added.ids, added.values))
+      byNumber.get(news.number).foreach(action.stageEnded(_, news.metrics, isLast && isOutput))
+    }
+    done.value
+  }
+}
+
+private object Actions {
+
+  /** A stage's id, and the local properties, added files and changed files that its tasks are given. */
+  private type Key = (Digest, Seq[(String, String)], Seq[(String, Path)], Changes)
+
+  private val MaxRecentStages = 32
+  private val IdleNanos = 5000000000L
+
+  /** Spark Connect calls an action by its whole request. */
+  private def brief(title: String): String = title.replaceFirst("(?s)( - |\n).*", "").take(100)
+}

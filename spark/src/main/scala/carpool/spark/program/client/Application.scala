@@ -1,0 +1,109 @@
+package carpool.spark.program.client
+
+import java.nio.file.{Files, Path}
+import java.nio.file.StandardOpenOption.DELETE_ON_CLOSE
+
+import scala.jdk.CollectionConverters._
+import scala.util.Using
+
+import carpool.metadata.Pool
+import carpool.metadata.common.Json
+import carpool.metadata.jobs.{ApplicationSpec, Job, Redactor}
+import carpool.metadata.spec.{LocalMetastore, StoredFile}
+import carpool.node.store.{SharedFolders, StoreClient}
+import carpool.spark.lake.CatalogChoice
+import carpool.spark.plan.rules.TodaysDate
+import carpool.spark.program.compat.{LocalSaves, ProgramSettings}
+import carpool.spark.program.protocol.{Launch, NodeJars, Request, Workspace}
+import carpool.spark.stream.ShippedFiles
+import carpool.spark.task.BlockSource
+import org.apache.spark.carpool.AddedFiles
+
+/** The parts of the one application that this process runs. */
+private final class Application {
+  val host = new HostLine
+  val launch: Launch = host(Request.Begin)
+  val job: Job = Json.fromBytes(launch.job, classOf[Job])
+  val spec: ApplicationSpec = ApplicationSpec.of(job)
+  val pool: Pool = Pool.connect(Path.of(launch.poolDir))
+  val store = new StoreClient(pool.newCalls(null))
+
+  val workspace =
+    new Workspace(
+      ShippedFiles(job.files.asScala.toSeq, download),
+      NodeJars.ofThisNode(),
+      added = Map.empty,
+      settings = Nil,
+      spec.python,
+      Redactor.of(job)
+    )
+
+  /** Only a job has a reference, for which this records what it needs. */
+  val reads: Option[ReadsRecorder] =
+    Option.unless(launch.isReference || ApplicationSpec.isServer(job))(
+      new ReadsRecorder(host, launch)
+    )
+
+  val tables = new Tables(pool, job, launch, reads, () => requireIntactFiles())
+  val fileTables = new FileTables(this)
+  val shipper = new Shipper(host, job, () => fileTables.standIns())
+  val actions = new Actions(this)
+  val writes = new Writes(this)
+  val settings = new ProgramSettings(Plugin.fixedFor(job), tell)
+  val catalogChoice =
+    new CatalogChoice(new LocalMetastore(Path.of(launch.poolDir)), launch.isReference)
+
+  TodaysDate.setRun(launch.functionSalt, ApplicationSpec.isServer(job))
+
+  LocalSaves.current = Some(
+    new LocalSaves(Path.of(sys.props("java.io.tmpdir")), Path.of("").toAbsolutePath, isShared)
+  )
+
+  /** What each of its Spark contexts starts from, the operator's system properties included. */
+  lazy val initialSettings: Map[String, String] =
+    sys.props.toMap.filter { case (key, _) => key.startsWith("spark.") } ++ Plugin.settings(this)
+
+  /** Meanwhile the nodes keep what it reads and stores. For any but a server they do so anyway. */
+  def holdingFiles[T](body: => T): T =
+    if (ApplicationSpec.isServer(job)) Using.resource(pool.catalog.lease())(_ => body) else body
+
+  /** What the program has read from its own files must change nothing if they are damaged. */
+  def requireIntactFiles(): Unit = {
+    workspace.verify()
+    AddedFiles.verifyAll()
+  }
+
+  /** Copies one of the part files that it has published. */
+  def downloadPart(file: StoredFile, copy: Path): Unit = launch.replay match {
+    case Some(replay) => Files.copy(replay.writtenFile(file.digest), copy)
+    case None => store.downloadForJob(file, copy, () => pool.membership.live)
+  }
+
+  /** In its log at once, and in its report when it is complete. */
+  private def tell(note: String): Unit = {
+    System.err.println(note)
+    host(Request.Note(note))
+  }
+
+  /** A server outlives changes to the pool, so the nodes are looked up anew. */
+  private def isShared(folder: Path): Boolean =
+    SharedFolders.isShared(
+      folder,
+      pool.spec,
+      () => pool.membership.live,
+      store.seesFolder(_, folder),
+      java.time.Duration.ofMinutes(2)
+    )
+
+  private def download(file: StoredFile): BlockSource = () => {
+    val copy = Files.createTempFile("shipped", "")
+    store.downloadForJob(file, copy, () => pool.membership.live)
+    Files.newInputStream(copy, DELETE_ON_CLOSE)
+  }
+}
+
+private object Application {
+
+  /** Spark makes plug-ins, rules and catalogs from their class names, and they start from here. */
+  lazy val current = new Application
+}

@@ -1,0 +1,134 @@
+package carpool.spark.program.client
+
+import carpool.metadata.common.UserError
+import carpool.metadata.jobs.ApplicationSpec
+import carpool.spark.common.Settings
+import carpool.spark.lake.{Metastore, TableWrites}
+import carpool.spark.plan.{PruneFolders, StoredTable}
+import carpool.spark.plan.rules.{DistinctsInQueryOrder, StableSortExec}
+import carpool.spark.program.compat.{ProgramSettings, RecordedCommandExec}
+import carpool.spark.tables.ShowTablesAndViewsExec
+import org.apache.spark.carpool.AddedFiles
+import org.apache.spark.sql.carpool.StaticSettings
+import org.apache.spark.sql.{SparkSession, SparkSessionExtensions}
+import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan
+import org.apache.spark.sql.catalyst.rules.Rule
+import org.apache.spark.sql.execution.{ColumnarRule, SortExec, SparkPlan}
+import org.apache.spark.sql.execution.datasources.v2.DataSourceV2Relation
+
+/** Makes a session's queries read the pool's tables and run as the pool's stages. */
+final class Extensions extends (SparkSessionExtensions => Unit) {
+  import Extensions._
+
+  override def apply(extensions: SparkSessionExtensions): Unit = {
+    if (!Metastore.isInUse) makePoolTheSessionCatalog(extensions)
+    // Spark asks for a session's parser first of all.
+    extensions.injectParser { (session, parser) =>
+      Application.current.catalogChoice
+        .checkSession(session, StaticSettings.of(session).get(_, null))
+      parser
+    }
+    extensions.injectResolutionRule { session =>
+      // Python that runs as a query is analysed looks only among its own session's artifacts.
+      if (ApplicationSpec.isServer(Application.current.job))
+        Plugin.linkShippedFiles(AddedFiles.folderOf(session))
+      new Rule[LogicalPlan] {
+        override def apply(plan: LogicalPlan) = {
+          Application.current.catalogChoice.checkSession(session, session.conf.get(_, null))
+          plan
+        }
+      }
+    }
+    extensions.injectResolutionRule(_ => rule(_.resolveOperators(Commands.NotingPartitions)))
+    extensions.injectPostHocResolutionRule(_ => rule(bindTablesAndWrites))
+    extensions.injectCheckRule(_ => refuseStreams)
+    extensions.injectPlanNormalizationRule(session => rule(upToDate(session)))
+    extensions.injectOptimizerRule(session => rule(CachedFrames.bypassPlain(session)))
+    extensions.injectPreCBORule(session => rule(prepareToPlan(session, _)))
+    extensions.injectPlannerStrategy(_ => StoredTable.Strategy)
+    extensions.injectPlannerStrategy(_ => CachedFrames)
+    extensions.injectPlannerStrategy(_ => ShowTablesAndViewsExec.strategy(isOurs))
+    extensions.injectColumnar { _ =>
+      new ColumnarRule {
+        override def preColumnarTransitions: Rule[SparkPlan] = new Rule[SparkPlan] {
+          override def apply(plan: SparkPlan) =
+            if (Locally.isOn) withStableSorts(plan)
+            else
+              MultiInsertExec.around(plan)(it =>
+                RecordedCommandExec.around(PoolExec.around(it), isOurs)
+              )
+        }
+      }
+    }
+  }
+}
+
+private object Extensions {
+  private def rule(rewrite: LogicalPlan => LogicalPlan) = new Rule[LogicalPlan] {
+    override def apply(plan: LogicalPlan) = if (Locally.isOn) plan else rewrite(plan)
+  }
+
+  /** Without a metastore, names in `spark_catalog` mean the pool's tables. */
+  private def makePoolTheSessionCatalog(extensions: SparkSessionExtensions): Unit = {
+    extensions.injectHintResolutionRule { session =>
+      rule { plan =>
+        PoolCatalog.restoreAsDefault(session.sessionState.conf)
+        PoolCatalog.Aliases.redirected(plan)
+      }
+    }
+    extensions.injectHintResolutionRule { session =>
+      rule(_.resolveOperators(Commands.droppingViews(session)))
+    }
+    // A name in IDENTIFIER(...) is known only now.
+    extensions.injectResolutionRule(_ => rule(PoolCatalog.Aliases.withTablesRedirected))
+  }
+
+  /** Once it has spilled, Spark's own sort mixes up the rows that have equal keys. */
+  private def withStableSorts(plan: SparkPlan): SparkPlan = plan.transformUp {
+    case sort: SortExec if !sort.global => StableSortExec(sort.sortOrder, sort.child)
+  }
+
+  /** A stream's state would be on whichever node last ran its task. */
+  private def refuseStreams(plan: LogicalPlan): Unit = if (plan.isStreaming)
+    throw new UserError(
+      "Carpool does not run structured streaming. Read the source as a batch, with spark.read, or " +
+        "add each night's files to a table with `carpool load --append`"
+    )
+
+  private def isOurs(catalogOrCommand: AnyRef): Boolean =
+    catalogOrCommand.isInstanceOf[PoolCatalog] || catalogOrCommand.isInstanceOf[InPool]
+
+  /** Spark looks in its cache right after this, so that must see the same tables. */
+  private def upToDate(session: SparkSession)(plan: LogicalPlan): LogicalPlan = {
+    val tables = Application.current.tables
+    CacheRenewal(session, tables)
+    tables.upToDate(plan)
+  }
+
+  private def bindTablesAndWrites(plan: LogicalPlan): LogicalPlan =
+    plan
+      .resolveOperators(MultiInsert.Binding)
+      .resolveOperatorsUp(TableWrites.Binding.orElse(Commands.Replacement).orElse {
+        case relation: DataSourceV2Relation =>
+          relation.table match {
+            case PoolTable.Stored(snapshot, _) => StoredTable(snapshot, relation.output)
+            case _ => relation
+          }
+      })
+
+  private def prepareToPlan(session: SparkSession, plan: LogicalPlan): LogicalPlan = {
+    Application.current.settings.checkSession(key => session.conf.get(key, Settings.Sql(key)))
+    ProgramSettings.SessionKeys.foreach(key => session.conf.set(key, Settings.Sql(key)))
+    val experimental = session.experimental
+    if (!experimental.extraOptimizations.contains(DistinctsInQueryOrder)) {
+      experimental.extraOptimizations ++= Seq(DistinctsInQueryOrder, PruneFolders)
+    }
+    Application.current.tables.lostBy(plan).foreach { table =>
+      throw new UserError(
+        s"table $table was dropped, renamed or given other columns after this DataFrame or view " +
+          "was made, or another table has taken its place: make it again"
+      )
+    }
+    Application.current.fileTables.substitute(plan)
+  }
+}

@@ -1,0 +1,372 @@
+package carpool.spark.program.client
+
+import scala.collection.mutable
+import scala.jdk.CollectionConverters._
+import scala.util.Using
+
+import carpool.link.Digest
+import carpool.metadata.common.{Names, UnavailableException, UserError}
+import carpool.metadata.jobs.ApplicationSpec
+import carpool.spark.hadoop.FileContents
+import carpool.spark.hadoop.FileContents.Content
+import carpool.spark.lake.Metastore
+import carpool.spark.load.{SourceSplits, TableLoad}
+import carpool.spark.load.source.{Source, Workers}
+import carpool.spark.plan.{Snapshot, StoredTable}
+import carpool.spark.plan.rules.TodaysDate
+import carpool.spark.program.protocol.Request
+import carpool.spark.task.{BlockPartition, BlockRDD}
+import com.google.common.cache.CacheBuilder
+import org.apache.hadoop.conf.Configuration
+import org.apache.hadoop.fs.{FileStatus, Path}
+import org.apache.hadoop.hive.serde.serdeConstants
+import org.apache.spark.SparkContext
+import org.apache.spark.carpool.{EnterFile, Internals, TextSplits}
+import org.apache.spark.rdd.RDD
+import org.apache.spark.sql.catalyst.expressions._
+import org.apache.spark.sql.catalyst.plans.logical.{Filter, LogicalPlan, Project, Sample}
+import org.apache.spark.sql.catalyst.types.DataTypeUtils
+import org.apache.spark.sql.catalyst.util.CaseInsensitiveMap
+import org.apache.spark.sql.classic
+import org.apache.spark.sql.execution.{QueryExecution, RowToColumnarExec}
+import org.apache.spark.sql.execution.datasources._
+import org.apache.spark.sql.execution.datasources.csv.CSVFileFormat
+import org.apache.spark.sql.execution.datasources.json.JsonFileFormat
+import org.apache.spark.sql.execution.datasources.orc.OrcFileFormat
+import org.apache.spark.sql.execution.datasources.parquet.ParquetFileFormat
+import org.apache.spark.sql.execution.datasources.text.TextFileFormat
+import org.apache.spark.sql.types.{StructType, TimestampType}
+import org.apache.spark.sql.vectorized.ColumnarBatch
+
+/**
+ * Loads the files that a query or an RDD reads as a table, so that its first shuffle can be coded and no node
+ * needs to reach them. The table is named after the job and the files' names and contents. So a
+ * restart and the job's next run find the same chunks, unless a file has changed. A copy that may
+ * hold [[TodaysDate]] serves only a restart.
+ */
+private final class FileTables(application: Application) extends PredicateHelper {
+  import FileTables._
+  import application.{host, pool}
+
+  private val jobPrefix = s"$Prefix${Digest.of(application.job.name.getBytes).hex.take(12)}_"
+  private val datedPrefix = s"${jobPrefix}run"
+  private val runPrefix =
+    s"$datedPrefix${Digest.of(application.launch.functionSalt.getBytes).hex.take(12)}_"
+  private val contents = new FileContents
+  private val used = new FileCopies(keepsAll = !ApplicationSpec.isServer(application.job))
+  private val origins = mutable.Map.empty[String, Origin]
+  private val texts = CacheBuilder.newBuilder.weakKeys.build[RDD[_], (Snapshot, StoredText)]()
+
+  /** Files that are left as they are, each task reads for itself. */
+  def substitute(plan: LogicalPlan): LogicalPlan = {
+    def uses(kind: Class[_]) = plan.exists(_.expressions.exists(_.exists(kind.isInstance)))
+    val tellsPaths = FileTables.Places.exists(place => uses(place().getClass))
+    // A cache's readers are not known yet, and must see the partitions that they would without it.
+    val showsPartitions = uses(classOf[Nondeterministic]) || plan.exists(_.isInstanceOf[Sample]) ||
+      CachedFrames.isBeingPlanned
+    plan.transformDown {
+      case filter @ Filter(condition, scan: LogicalRelation) =>
+        val conditions = splitConjunctivePredicates(condition)
+        filter.copy(child = stored(scan, conditions, tellsPaths, showsPartitions))
+      case scan: LogicalRelation => stored(scan, Nil, tellsPaths, showsPartitions)
+    }
+  }
+
+  /** It looks at each RDD's files only once, and does not keep the RDD from becoming garbage. */
+  def standIns(): RDD[_] => Option[StandIn] = {
+    val found = mutable.WeakHashMap.empty[RDD[_], Option[StandIn]]
+    rdd =>
+      found.synchronized {
+        found.getOrElseUpdate(
+          rdd,
+          rdd match {
+            case scan: BlockRDD => changedFiles(scan)
+            case _ => storedText(rdd)
+          }
+        )
+      }
+  }
+
+  /** Those of the tables that stand for files which have changed since they were loaded. */
+  def changesTo(tables: Seq[Snapshot]): Changes = tables
+    .map(_.table.name)
+    .distinct
+    .flatMap { name =>
+      for {
+        origin <- synchronized(origins.get(name))
+        now = contentsOf(origin.paths, origin.conf).map(_.map(_.digest))
+        if !now.contains(origin.digests)
+      } yield name -> now
+    }
+    .toMap
+
+  /** Drops what earlier runs of the job loaded and this one did not need. */
+  def dropUnused(): Unit = synchronized {
+    application.tables.all
+      .map(_.name)
+      .filter(name => name.startsWith(jobPrefix) && !used.contains(name))
+      .foreach(application.tables.drop)
+  }
+
+  /** For a server: drops the copies of files that have changed since, unless a query may read them. */
+  def dropEarlierVersions(): Unit = synchronized {
+    try
+      used.dropUnreachable { name =>
+        application.tables.drop(name)
+        origins -= name
+      }
+    catch { case _: UnavailableException => () } // The next call tries again.
+  }
+
+  /** None if this RDD is not one of text files, or if each task must read them for itself. */
+  private def storedText(rdd: RDD[_]): Option[StoredText] = synchronized {
+    for {
+      splits <- TextSplits.of(rdd)
+      // Only the scan of a Hive table sets this, and such a table is read in place.
+      if splits.settings.get(serdeConstants.LIST_COLUMN_TYPES) == null
+      files <- contentsOf(splits.files, splits.settings)
+      name = nameOf(splits.reading ++ files.map(_.identity))
+      table <- tableNamed(name, name, rdd.context)(_.run(splits.heldTo(files)))
+    } yield Option(texts.getIfPresent(rdd)).filter(_._1 eq table).map(_._2).getOrElse {
+      val text = new StoredText(table, new TextSplits.Reader(rdd.context, name))
+      texts.put(rdd, table -> text)
+      text
+    }
+  }
+
+  /** A DataFrame keeps its plan, and so do the RDDs that are made from it. */
+  private def changedFiles(scan: BlockRDD): Option[ChangedFiles] = for {
+    table <- scan.partitions.headOption.collect { case BlockPartition(_, chunk: Wanted.Chunk) =>
+      chunk.table
+    }
+    if changesTo(Seq(table)).nonEmpty
+    origin = synchronized(origins(table.table.name))
+  } yield new ChangedFiles(origin.read(scan.columns.toSeq), scan.getNumPartitions)
+
+  /**
+   * @param showsPartitions whether a row's place decides its id, its random numbers or its being in a
+   *   sample. All such queries read the copy that has the paths, since the files alone say where that
+   *   is cut. Any other copy is cut to suit its name and the nodes.
+   */
+  private def stored(
+      scan: LogicalRelation,
+      conditions: Seq[Expression],
+      tellsPaths: Boolean,
+      showsPartitions: Boolean
+  ): LogicalPlan =
+    scan.relation match {
+      // A metastore's table may be far larger than the pool's disks, so it is read in place.
+      case _ if Metastore.isInUse && scan.catalogTable.nonEmpty => scan
+      case files: HadoopFsRelation if isLoadable(files) && scan.output.size == files.schema.size =>
+        val folderColumns = AttributeSet(
+          scan.output.filter(c => files.partitionSchema.names.contains(c.name))
+        )
+        val onFolders = conditions.filter { condition =>
+          condition.deterministic && condition.references.subsetOf(folderColumns) &&
+          !condition.exists(e => e.isInstanceOf[PlanExpression[_]] || e.isInstanceOf[PythonUDF])
+        }
+        val withPaths = tellsPaths || showsPartitions
+        asInTheJob(files, onFolders, withPaths)(tableOf(scan, files, onFolders, withPaths))
+          .fold[LogicalPlan](scan) { table =>
+            if (withPaths) overPaths(table, scan.output, tellsPaths)
+            else StoredTable(table, scan.output)
+          }
+      case _ => scan
+    }
+
+  /** The reference reads the copy that the job read, since the job may have saved other files there. */
+  private def asInTheJob(files: HadoopFsRelation, onFolders: Seq[Expression], withPaths: Boolean)(
+      load: => Option[Snapshot]
+  ): Option[Snapshot] = {
+    val paths = files.options.getOrElse("path", files.location.rootPaths)
+    val how = Seq(files.fileFormat, files.schema.json, files.options.toSeq.sorted, withPaths)
+    val reading = Digest.of((paths +: how :++ onFolders.map(_.sql)).mkString("\n").getBytes).hex
+    val table = application.tables.replay.flatMap(_.nextCopy(reading)).fold(load) { name =>
+      tableNamed(name, name, files.sparkSession.sparkContext)(_ => ())
+    }
+    application.reads.foreach(_.noteCopy(reading, table.map(_.table.name)))
+    table
+  }
+
+  private def tableOf(
+      scan: LogicalRelation,
+      files: HadoopFsRelation,
+      onFolders: Seq[Expression],
+      withPaths: Boolean
+  ): Option[Snapshot] = {
+    val session = files.sparkSession
+    val conf = hadoopConfOf(files)
+    val folders = files.location.listFiles(onFolders, Nil)
+    val listed = folders.flatMap(_.files).sortBy(_.getPath.toString)
+    for {
+      now <- contentsOf(listed.map(_.getPath), conf)
+      // Spark reads a file as far as it went when the frame was made. That is left to Spark.
+      if now.nonEmpty && now.map(_.status.getLen) == listed.map(_.getLen)
+      source = Source.of(files, withTimesOf(now, folders), withPaths)
+      if !withPaths || source.slices.size <= TextSplits.MaxSplits
+      today = TodaysDate.ofFiles(files)
+      reading = Seq(files.fileFormat, source.schema.json, files.options.toSeq.sorted) ++
+        today ++ timesOf(folders, files.partitionSchema) ++ readersSettings(conf)
+      prefix = if (today.isEmpty) jobPrefix else runPrefix
+      name = nameOf(reading ++ Shipper.settingsOf(session) ++ now.map(_.identity), prefix)
+      place = (files.location.rootPaths ++ onFolders.map(_.sql) :+ withPaths).mkString("\n")
+      table <- tableNamed(name, place, session.sparkContext) { load =>
+        if (today.nonEmpty) dropDatedCopiesOfEarlierRuns()
+        // The source holds each file to the version that it sees first, which must be this one.
+        source.slices.foreach(source.whileUnchanged(_)(()))
+        now.foreach(_.requireUnchanged(conf))
+        if (withPaths) load.run(new SourceSplits(source)) else load.run(source)
+      }
+    } yield {
+      synchronized(origins(name) =
+        Origin(scan, onFolders, now.map(_.path), now.map(_.digest), conf)
+      )
+      table
+    }
+  }
+
+  private def contentsOf(paths: Seq[Path], conf: Configuration): Option[Seq[Content]] =
+    unlessRefused {
+      Using.resource(new Workers(ReadThreads))(_.map(paths.toIndexedSeq)(contents.of(_, conf)))
+    }
+
+  /** No run can use them again, and runs that fail would otherwise leave one copy each. */
+  private def dropDatedCopiesOfEarlierRuns(): Unit =
+    if (!application.launch.isReference)
+      application.tables.all
+        .map(_.name)
+        .filter(name => name.startsWith(datedPrefix) && !name.startsWith(runPrefix))
+        .foreach(application.tables.drop)
+
+  private def nameOf(identity: Seq[Any], prefix: String = jobPrefix): String =
+    prefix + Digest.of(identity.mkString("\n").getBytes).hex
+
+  /** @param place is the same for all versions of the same files */
+  private def tableNamed(name: String, place: String, sc: SparkContext)(
+      run: TableLoad => Unit
+  ): Option[Snapshot] = synchronized {
+    val isNew = !used.contains(name)
+    val table = used.getOrLoad(name, place)(Internals.withSpareIds(sc)(load(name, run)))
+    if (isNew) dropEarlierVersions()
+    table
+  }
+
+  private def load(name: String, run: TableLoad => Unit): Option[Snapshot] = unlessRefused {
+    if (pool.catalog.table(name).isEmpty) application.tables.load(name)(run)
+    application.tables.find(name).map(new Snapshot(_))
+  }.flatten
+
+  /** The program may have asked Spark to bear with malformed records, or with missing files. */
+  private def unlessRefused[T](step: => T): Option[T] =
+    try Some(step)
+    catch {
+      case refusal: UserError =>
+        host(Request.Note(s"files could not be stored in the pool: ${refusal.getMessage}"))
+        None
+    }
+}
+
+private object FileTables {
+
+  /** By a table's name, the digests that its files have now, or None if some cannot be read. */
+  type Changes = Map[String, Option[Seq[Digest]]]
+
+  private val Prefix = Names.CACHED_FILES_PREFIX
+  private val ReadThreads = 3
+
+  /** The functions that give the values of `Source.PathColumns`. */
+  private val Places: Seq[() => Expression] =
+    Seq(() => InputFileName(), () => InputFileBlockStart(), () => InputFileBlockLength())
+
+  /** The scan that a table stands for, and its files as they were loaded. */
+  private final case class Origin(
+      scan: LogicalRelation,
+      onFolders: Seq[Expression],
+      paths: Seq[Path],
+      digests: Seq[Digest],
+      conf: Configuration
+  ) {
+
+    /** Those of the table's columns, from Spark's own readers. */
+    def read(columns: Seq[Int]): RDD[ColumnarBatch] = {
+      val session = scan.relation.sqlContext.sparkSession.asInstanceOf[classic.SparkSession]
+      val all = scan.output ++ Places
+        .lazyZip(Source.PathColumns)
+        .map((place, column) => Alias(place(), column.name)())
+      val rows = Project(columns.map(all), onFolders.foldRight[LogicalPlan](scan)(Filter(_, _)))
+      Locally(session.withActive {
+        RowToColumnarExec(QueryExecution.prepareExecutedPlan(session, rows)).executeColumnar()
+      })
+    }
+  }
+
+  /**
+   * Exactly these classes. A table format such as Delta Lake extends one of them, and hides rows
+   * through its own reader or file index.
+   */
+  private val Formats = Set[Class[_]](
+    classOf[ParquetFileFormat],
+    classOf[OrcFileFormat],
+    classOf[CSVFileFormat],
+    classOf[JsonFileFormat],
+    classOf[TextFileFormat]
+  )
+  private val Indexes = Set[Class[_]](classOf[InMemoryFileIndex])
+
+  def owns(table: String): Boolean = table.startsWith(Prefix)
+
+  /** Not all of `hive.`, since Spark puts the warehouse folder there, which differs in each try. */
+  private val ReadersPrefixes =
+    Seq("orc.", "parquet.", "hive.exec.orc.", "io.compress", "mapreduce.input.", "textinputformat.")
+
+  /**
+   * The Hadoop settings that may change the rows which a reader finds in a file. Hadoop's defaults
+   * are left out, since they appear only as its classes are loaded.
+   */
+  def readersSettings(conf: Configuration): Seq[(String, String)] = {
+    def isDefault(key: String) =
+      Option(conf.getPropertySources(key)).exists(_.exists(_.endsWith("-default.xml")))
+    val keys = conf.asScala.map(_.getKey).filter(key => ReadersPrefixes.exists(key.startsWith))
+    keys.filterNot(isDefault).toSeq.sorted.map(key => key -> conf.get(key))
+  }
+
+  private def hadoopConfOf(files: HadoopFsRelation): Configuration =
+    files.sparkSession.sessionState.newHadoopConfWithOptions(files.options)
+
+  private def isLoadable(files: HadoopFsRelation): Boolean =
+    Formats(files.fileFormat.getClass) && Indexes(files.location.getClass) &&
+      !asksForCorruptRecords(files)
+
+  /** Loading would take that column for a field of the file. */
+  private def asksForCorruptRecords(files: HadoopFsRelation): Boolean = {
+    val conf = files.sparkSession.sessionState.conf
+    val name = CaseInsensitiveMap(files.options)
+      .getOrElse("columnNameOfCorruptRecord", conf.columnNameOfCorruptRecord)
+    val isParsed = files.fileFormat.isInstanceOf[CSVFileFormat] ||
+      files.fileFormat.isInstanceOf[JsonFileFormat]
+    isParsed && files.dataSchema.names.exists(_.equalsIgnoreCase(name))
+  }
+
+  /** A folder such as `at=08:30` got its date from the clock when it was listed. */
+  private def timesOf(folders: Seq[PartitionDirectory], columns: StructType): Seq[Any] =
+    if (columns.exists(_.dataType == TimestampType)) folders.map(_.values.toSeq(columns).toList)
+    else Nil
+
+  /** Loading refuses a file whose time is not the one in its listing. */
+  private def withTimesOf(now: Seq[Content], folders: Seq[PartitionDirectory]) = {
+    val times = now.map(file => file.path -> file.status.getModificationTime).toMap
+    def current(file: FileStatusWithMetadata) =
+      file.copy(new FileStatus(file.getLen, false, 0, 0, times(file.getPath), file.getPath))
+    folders.map(folder => folder.copy(files = folder.files.map(current)))
+  }
+
+  /** Python's operators read many rows ahead, so each of the table's chunks must be from one file. */
+  private def overPaths(table: Snapshot, columns: Seq[Attribute], tellsPaths: Boolean) = {
+    val place = Source.PathColumns.map(DataTypeUtils.toAttribute)
+    val rows = StoredTable(table, columns ++ place)
+    Project(
+      columns,
+      if (tellsPaths) Filter(EnterFile(place(0), place(1), place(2)), rows) else rows
+    )
+  }
+}

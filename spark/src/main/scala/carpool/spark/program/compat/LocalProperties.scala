@@ -1,0 +1,58 @@
+package carpool.spark.program.compat
+
+import carpool.metadata.jobs.SparkSettings
+import carpool.metadata.jobs.SparkSettings.Scope
+import org.apache.spark.SparkContext
+import org.apache.spark.carpool.Internals
+import org.apache.spark.sql.SparkSession
+import org.apache.spark.sql.execution.SQLExecution
+
+/**
+ * The local properties of the thread that starts a stage. Its tasks can read them, as on any Spark
+ * cluster.
+ *
+ * @param own those that the program has made up. A task's rows may depend on them, so they are part
+ *   of the stage's id.
+ * @param labels the job's group, description, tags and scheduler pool. They often hold a time or a
+ *   run's id, so they are not part of the stage's id, or a restart would reuse nothing.
+ */
+final case class LocalProperties(own: Seq[(String, String)], labels: Map[String, String])
+
+object LocalProperties {
+  val Labels: Set[String] = Set(
+    "spark.jobGroup.id",
+    "spark.job.description",
+    "spark.job.interruptOnCancel",
+    "spark.job.tags",
+    "spark.scheduler.pool"
+  )
+
+  /** Spark numbers its queries and its RDD operations in these. */
+  private val Counters = Set(
+    SQLExecution.EXECUTION_ID_KEY,
+    SQLExecution.EXECUTION_ROOT_ID_KEY,
+    "spark.rdd.scope",
+    "spark.rdd.scope.noOverride"
+  )
+
+  def of(sc: SparkContext): LocalProperties = {
+    val all = Internals.localPropertiesOf(sc)
+    val (labels, others) = all.partition { case (key, _) => Labels(key) }
+    val context = Internals.settingsOf(sc)
+    val query =
+      SparkSession.getActiveSession.filter(_ => all.contains(SQLExecution.EXECUTION_ID_KEY))
+
+    // During a query Spark copies its settings here, with ports and ids that differ in each try.
+    def isCopiedSetting(key: String, value: String) =
+      key.startsWith("spark.") && SparkSettings.ruleFor(key).scope != Scope.USER_DEFINED &&
+        (context.getOption(key).contains(value) || query.exists { session =>
+          context.contains(key) || key.startsWith("spark.sql.") && session.sessionState.conf
+            .contains(key)
+        })
+
+    val own = others.filterNot { case (key, value) =>
+      Counters(key) || key.startsWith("callSite.") || isCopiedSetting(key, value)
+    }
+    LocalProperties(own.toSeq.sorted, labels)
+  }
+}

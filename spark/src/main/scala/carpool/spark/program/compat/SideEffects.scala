@@ -1,0 +1,35 @@
+package carpool.spark.program.compat
+
+import carpool.metadata.jobs.WriteLog.Write
+import carpool.shuffle.tasks.Reruns
+
+/** Decides whether the last tasks of the action that this thread is starting may be repeated. */
+object SideEffects {
+
+  /** Delta Lake's tasks write files that count only once its log names them. */
+  private val DeltaLake = "org.apache.spark.sql.delta."
+
+  /**
+   * @param callSite such as "foreachPartition at billing.py:12"
+   * @param hasForeachFunction whether the tasks hold one of the [[ForeachFunctions]]
+   */
+  def isForeach(callSite: String, hasForeachFunction: Boolean): Boolean =
+    hasForeachFunction || callSite.startsWith("foreach")
+
+  /** Tasks that write to a sink or run a `foreach` are repeated only in a restartable program. */
+  def rerunsOfAction(isForeach: Boolean): Reruns =
+    recorderIf(isForeach || _.isWithinAWrite) match {
+      case Some(recorder) => if (recorder.isRestartable) Reruns.IF_LOST else Reruns.NEVER
+      case None => if (isForeach) Reruns.IF_LOST else Reruns.FREELY
+    }
+
+  /** Records a `foreach` as one of the job's writes, so that a retry does not repeat it unasked. */
+  def recorded[T](isForeach: Boolean, callSite: String)(action: => T): T =
+    recorderIf(_ => isForeach).fold(action)(_.record(new Write("run a foreach:", callSite))(action))
+
+  private def recorderIf(writes: WriteRecorder => Boolean): Option[WriteRecorder] =
+    WriteRecorder.current.filter(writes(_) && !isCalledByDeltaLake)
+
+  private def isCalledByDeltaLake: Boolean =
+    Thread.currentThread.getStackTrace.exists(_.getClassName.startsWith(DeltaLake))
+}

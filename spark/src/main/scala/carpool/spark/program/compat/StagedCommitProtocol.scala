@@ -1,0 +1,145 @@
+package carpool.spark.program.compat
+
+import scala.util.Try
+
+import carpool.metadata.common.UserError
+import carpool.spark.program.compat.StagingFolder.IfExists
+import org.apache.hadoop.fs.{FileAlreadyExistsException, FileSystem, Path}
+import org.apache.hadoop.mapreduce.{JobContext, TaskAttemptContext}
+import org.apache.hadoop.mapreduce.lib.output.{FileOutputCommitter, FileOutputFormat}
+import org.apache.spark.internal.io.{FileCommitProtocol, FileNameSpec}
+import org.apache.spark.internal.io.FileCommitProtocol.TaskCommitMessage
+import org.apache.spark.sql.{AnalysisException, SaveMode}
+import org.apache.spark.sql.catalyst.catalog.ExternalCatalogUtils
+import org.apache.spark.sql.execution.datasources.{
+  InsertIntoHadoopFsRelationCommand,
+  SQLHadoopMapReduceCommitProtocol
+}
+import org.apache.spark.sql.internal.SQLConf
+
+/**
+ * Commits a DataFrame's files through a [[StagingFolder]]. Spark's own protocol does the work, but
+ * within that folder. An overwrite deletes nothing until the new files are complete.
+ */
+final class StagedCommitProtocol(jobId: String, path: String, replacesPartitions: Boolean)
+    extends FileCommitProtocol
+    with Serializable {
+  import StagedCommitProtocol._
+
+  @transient private var replaced = Vector.empty[Path]
+  @transient private var staging: StagingFolder = _
+  @transient private var target: Path = _
+  private var stock: FileCommitProtocol = _
+
+  /** Each task has a copy of this object. */
+  private var filesOfTask = 0
+
+  override def deleteWithJob(fs: FileSystem, doomed: Path, recursive: Boolean): Boolean = {
+    replaced :+= fs.makeQualified(doomed)
+    true
+  }
+
+  override def setupJob(job: JobContext): Unit = {
+    val settings = job.getConfiguration
+    val fs = new Path(path).getFileSystem(settings)
+    target = fs.makeQualified(new Path(path))
+    val mode = Option(settings.get(ModeKey)).fold(SaveMode.Append)(SaveMode.valueOf)
+    // Spark names only what exists now, but another write may make the folder before the commit.
+    if (mode == SaveMode.Overwrite && !replacesPartitions) {
+      replaced +:= CommitFiles.below(target, settings.getRaw(PartitionKey))
+    }
+    val ifExists = mode match {
+      case SaveMode.ErrorIfExists => IfExists.Fail
+      case SaveMode.Ignore => IfExists.Skip
+      case _ => IfExists.Proceed
+    }
+    val recorder = WriteRecorder.current.get
+    staging = new StagingFolder(recorder, fs, target, replaced, replacesPartitions, ifExists)
+    LocalSaves.check(fs, staging, target)
+    settings.set(FileOutputFormat.OUTDIR, staging.output.toString)
+    // Spark leaves no marker after it has overwritten some partitions.
+    if (replacesPartitions) {
+      settings.setBoolean(FileOutputCommitter.SUCCESSFUL_JOB_OUTPUT_DIR_MARKER, false)
+    }
+    stock = new ReportedAttemptsProtocol(jobId, staging.output.toString)
+    staging.orAbort(stock.setupJob(job)) // Spark does not call abortJob for this.
+  }
+
+  override def commitJob(job: JobContext, tasks: Seq[TaskCommitMessage]): Unit = {
+    val counted = tasks.map(_.obj.asInstanceOf[Counted])
+    stock.commitJob(job, counted.map(_.message))
+    try staging.commit(counted.map(_.files).sum)
+    catch { case _: FileAlreadyExistsException if isNew(job) => throw pathExists(target) }
+  }
+
+  override def abortJob(job: JobContext): Unit = {
+    Try(stock.abortJob(job))
+    staging.abort()
+  }
+
+  override def setupTask(task: TaskAttemptContext): Unit = {
+    filesOfTask = 0
+    stock.setupTask(task)
+  }
+
+  override def commitTask(task: TaskAttemptContext): TaskCommitMessage =
+    new TaskCommitMessage(Counted(stock.commitTask(task), filesOfTask))
+
+  override def abortTask(task: TaskAttemptContext): Unit = stock.abortTask(task)
+
+  override def newTaskTempFile(
+      task: TaskAttemptContext,
+      folder: Option[String],
+      name: FileNameSpec
+  ): String = {
+    filesOfTask += 1
+    stock.newTaskTempFile(task, folder, name)
+  }
+
+  override def newTaskTempFileAbsPath(
+      task: TaskAttemptContext,
+      folder: String,
+      name: FileNameSpec
+  ): String =
+    throw new UserError(
+      s"a partition with a location of its own can't be written: write to $folder"
+    )
+}
+
+object StagedCommitProtocol {
+  val Key = "spark.sql.sources.commitProtocolClass"
+
+  private val ModeKey = "carpool.save.mode"
+  private val PartitionKey = "carpool.save.partition"
+
+  private final case class Counted(message: TaskCommitMessage, files: Int)
+
+  /** Spark tells a protocol nothing of the write's mode. It does pass on the write's options. */
+  def withIntent(write: InsertIntoHadoopFsRelationCommand): InsertIntoHadoopFsRelationCommand = {
+    val partition = write.partitionColumns.map(_.name).flatMap { name =>
+      write.staticPartitions.get(name).map(ExternalCatalogUtils.getPartitionPathString(name, _))
+    }
+    val intent = Map(ModeKey -> write.mode.name, PartitionKey -> partition.mkString("/"))
+    write.copy(options = write.options ++ intent)
+  }
+
+  /** Spark's own error for a save in the default mode. */
+  def pathExists(target: Path): AnalysisException =
+    new AnalysisException("PATH_ALREADY_EXISTS", Map("outputPath" -> s"$target"))
+
+  private def isNew(job: JobContext) =
+    job.getConfiguration.get(ModeKey) == SaveMode.ErrorIfExists.name
+
+  /**
+   * Puts this protocol in force. It stands in for Spark's default, which it wraps. Throws if the
+   * program has chosen another, whose tries could harm each other.
+   */
+  def putInForce(settings: SQLConf): Unit = {
+    val ours = classOf[StagedCommitProtocol].getName
+    val chosen = settings.fileCommitProtocolClass
+    if (chosen != ours && chosen != classOf[SQLHadoopMapReduceCommitProtocol].getName) {
+      throw new UserError(s"Carpool commits a program's files itself: remove the setting $Key")
+    }
+    settings.setConfString(Key, ours)
+  }
+}

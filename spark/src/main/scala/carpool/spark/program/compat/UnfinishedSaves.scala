@@ -1,0 +1,123 @@
+package carpool.spark.program.compat
+
+import java.io.IOException
+
+import scala.collection.mutable
+import scala.concurrent.duration.FiniteDuration
+import scala.util.Try
+
+import carpool.spark.program.compat.CommitFiles.below
+import org.apache.hadoop.conf.Configuration
+import org.apache.hadoop.fs.{FileSystem, GlobPattern, Path}
+import org.apache.hadoop.mapred.{FileInputFormat => OldFileInputFormat, JobConf}
+import org.apache.hadoop.mapreduce.JobContext
+import org.apache.hadoop.mapreduce.lib.input.FileInputFormat
+
+/**
+ * Keeps readers from a folder in which a commit has made only some of its renames. A program that
+ * read such a folder and saved the result over it would lose the files that had been moved aside.
+ *
+ * It finds the commits to a path or a glob's matches, and to any folder above or below those.
+ */
+object UnfinishedSaves {
+
+  /** Makes a program's DataFrames and RDDs settle them, and note their paths, before they list files. */
+  def install(): Unit = {
+    before(BytecodePatch.DataSourcePaths) { case Seq(names: Seq[_], conf: Configuration, _*) =>
+      names.map(name => new Path(s"$name")) -> conf
+    }
+    before(BytecodePatch.OldInputListing) { case Seq(job: JobConf) =>
+      OldFileInputFormat.getInputPaths(job).toSeq -> job
+    }
+    before(BytecodePatch.NewInputListing) { case Seq(job: JobContext) =>
+      FileInputFormat.getInputPaths(job).toSeq -> job.getConfiguration
+    }
+  }
+
+  /** The lock of one such commit, for a reader that must change nothing. */
+  def lockAt(fs: FileSystem, path: Path): Option[Path] = {
+    val files = new CommitFiles(fs)
+    locksAround(files, Seq(fs.makeQualified(path)), looksBelow = true).find(isHalfDone(files, _))
+  }
+
+  /**
+   * Waits for those that are under way, and undoes those that were killed.
+   *
+   * @param looksBelow false if the folders below are only moved or deleted, with their locks
+   */
+  private[compat] def settle(
+      fs: FileSystem,
+      paths: Seq[Path],
+      owner: String,
+      patience: FiniteDuration = CommitLock.Patience,
+      looksBelow: Boolean = true
+  ): Unit = HadoopWrites.unobserved {
+    val files = new CommitFiles(fs)
+    // If the file system is down, each look would wait as long as the caller's own call will.
+    val answers = Try(files.exists(paths.head)).isSuccess
+    val locks =
+      if (answers) locksAround(files, paths.map(fs.makeQualified), looksBelow) else Iterator.empty
+    for (lock <- locks if isHalfDone(files, lock)) {
+      try new CommitLock(files, lock, owner, patience).awaitFree()
+      catch {
+        case e: IOException =>
+          throw new IOException(s"a save that $lock records is half done, and cannot be undone", e)
+      }
+    }
+  }
+
+  private def before(patch: BytecodePatch)(
+      inputs: PartialFunction[Seq[AnyRef], (Seq[Path], Configuration)]
+  ): Unit = Interception.around(patch) { call =>
+    for (recorder <- WriteRecorder.current) {
+      val (paths, conf) = inputs(call.arguments)
+      for (some <- paths.groupBy(path => (path.toUri.getScheme, path.toUri.getAuthority)).values) {
+        settle(some.head.getFileSystem(conf), some, recorder.stagingPrefix)
+      }
+    }
+    call.proceed()
+  }
+
+  /** Outermost first, and lazily, since an undo may bring back a folder with a lock in it. */
+  private def locksAround(files: CommitFiles, paths: Seq[Path], looksBelow: Boolean) = {
+    val visited = mutable.Set.empty[(AnyRef, List[String])]
+
+    /** @param glob what the names on the next levels must match */
+    def locksFrom(folder: Path, glob: List[String]): Iterator[Path] = {
+      def entries = Try(files.list(folder)).getOrElse(Nil)
+      val found = entries
+      val locks = found.map(_.name).filter(_.startsWith(CommitLock.Name)).map(below(folder, _))
+      def subfolders = (if (locks.isEmpty) found else entries)
+        .filterNot(entry => entry.isFile || entry.name.startsWith(CommitFiles.HiddenPrefix))
+        .filter(entry => glob.headOption.fold(!isHidden(entry.name))(matches(_, entry.name)))
+        .map(entry => below(folder, entry.name))
+        // Symbolic links may lead in a circle.
+        .filter(it => Try(visited.add(files.identityOf(it) -> glob.drop(1))).getOrElse(false))
+      locks.iterator ++ (if (looksBelow) subfolders else Nil).iterator
+        .flatMap(locksFrom(_, glob.drop(1)))
+    }
+
+    paths.iterator.flatMap { path =>
+      val lineage = Iterator.iterate(path)(_.getParent).takeWhile(_ != null).toList.reverse
+      val (fixed, glob) = lineage.span(!_.getName.exists("*?[{".contains(_)))
+      // One alternative in braces may have several levels, so from there on any name may match.
+      val levels = glob.map(_.getName).takeWhile(name => Try(new GlobPattern(name)).isSuccess)
+      CommitLock.above(fixed.last, CommitLock.inside(fixed.last)).iterator ++
+        locksFrom(fixed.last, levels)
+    }.distinct
+  }
+
+  private def matches(glob: String, name: String) =
+    glob == name || new GlobPattern(glob).matches(name)
+
+  /** Spark does not look in these. */
+  private def isHidden(name: String) =
+    name.startsWith(".") || name.startsWith("_") && !name.contains("=")
+
+  /** A reader needs no right to look at the folders above its own, and some cannot be listed. */
+  private def isHalfDone(files: CommitFiles, path: Path): Boolean = Try {
+    val lock = new CommitLock(files, path, "", CommitLock.Patience)
+    val plans = lock.holders.flatMap(holder => CommitPlan.read(files, below(path, holder)))
+    plans.exists(!_.hasHappened) && !lock.isAnotherUsers
+  }.getOrElse(false)
+}

@@ -1,0 +1,130 @@
+package carpool.spark.program.compat
+
+import scala.jdk.CollectionConverters._
+
+import carpool.metadata.jobs.{ProgramState, Redactor, WriteLog}
+import carpool.metadata.jobs.WriteLog.Write
+import org.apache.hadoop.fs.{FileSystem, Path}
+
+/**
+ * Enters a program's writes in its job's record, each before it starts. The pool's own tables are
+ * not its concern: the catalog records a change in the transaction that makes it. Thread-safe.
+ *
+ * @param tryId names this try's staging folders
+ * @param redactor hides the job's passwords, which a target's name may hold
+ * @param journal changes the record durably, and throws if this try has been deposed
+ * @param requireFresh throws if this try was deposed more than a moment ago: see [[TryLease]]
+ * @param requireIntactFiles throws if a file is damaged, from which the program may have its target
+ */
+final class WriteRecorder(
+    tryId: String,
+    redactor: Redactor,
+    journal: (ProgramState => ProgramState) => ProgramState,
+    val requireFresh: () => Unit,
+    requireIntactFiles: () => Unit = () => ()
+) {
+
+  /** Whether this thread is within a recorded write, of which any other write is only a part. */
+  private val isWriting = ThreadLocal.withInitial[Boolean](() => false)
+
+  private val revoking = new Object
+  private var foldersOfEarlierTries = journal(identity).stagingFolders.asScala.toSeq
+
+  /** Begins the name of each of this try's staging folders. Spark and Hadoop skip such names. */
+  val stagingPrefix: String = WriteRecorder.stagingPrefixOf(tryId)
+
+  /** Whether this thread is within [[record]]. */
+  def isWithinAWrite: Boolean = isWriting.get
+
+  /** It asks the journal, because a user may make a running program restartable. */
+  def isRestartable: Boolean = synchronized(journal(identity)).restartable
+
+  /** Call it before any of the program's own code runs, for that may write unseen. */
+  def beginProgram(): Unit = {
+    update(_.withBegun(true))
+    requireFresh()
+  }
+
+  /** Records `write` as begun, runs `body`, and confirms the write if that returns. */
+  def record[T](write: Write)(body: => T): T = {
+    val pending = begin(write)
+    val result = asPartOfAWrite(body)
+    pending.confirm()
+    result
+  }
+
+  /** Nothing that `body` writes on this thread gets an entry of its own. */
+  def asPartOfAWrite[T](body: => T): T = {
+    val before = isWriting.get
+    isWriting.set(true)
+    try body
+    finally isWriting.set(before)
+  }
+
+  /** Returns once the write, and the folder in which it will prepare its files, are on record. */
+  def begin(write: Write, stagingFolder: Option[Path] = None): PendingWrite = {
+    if (!isWriting.get) requireIntactFiles()
+    val withinTarget = Redactor.ofCommand(write.target, java.util.Map.of())
+    val shown = new Write(write.operation, redactor.redact(withinTarget.redact(write.target)))
+    val pending =
+      new PendingWrite(Option.unless(isWriting.get)(shown), stagingFolder.map(_.toString))
+    pending.begin()
+    // This process may have been paused while the journal's answer was on its way.
+    requireFresh()
+    pending
+  }
+
+  /** Throws if this try has been deposed. Linearizable. */
+  def requireCurrent(): Unit = update(identity)
+
+  /**
+   * Makes sure that no earlier try can commit files to this file system. Call it before changing
+   * anything there. It waits until then because only the program knows how to reach a file system.
+   */
+  def revokeEarlierTries(fs: => FileSystem, on: Path): Unit = revoking.synchronized {
+    def rootOf(path: Path) = (path.toUri.getScheme, path.toUri.getAuthority)
+    val (here, elsewhere) = foldersOfEarlierTries.partition(f => rootOf(new Path(f)) == rootOf(on))
+    if (here.nonEmpty) {
+      here.foreach(folder => StagingFolder.revoke(fs, new Path(folder)))
+      update(changeFolders(_.diff(here)))
+      foldersOfEarlierTries = elsewhere
+    }
+  }
+
+  /** A write that has begun. Call at most one of its methods. */
+  final class PendingWrite private[WriteRecorder] (write: Option[Write], folder: Option[String]) {
+    private[WriteRecorder] def begin(): Unit = change(_.begin(_), _ ++ folder)
+
+    /** The write has finished, and its staging folder is gone. */
+    def confirm(): Unit = change(_.confirm(_), _.diff(folder.toSeq))
+
+    /** The write has failed without changing its target, and its staging folder is gone. */
+    def withdraw(): Unit = change(_.withdraw(_), _.diff(folder.toSeq))
+
+    private def change(entry: (WriteLog, Write) => WriteLog, folders: Seq[String] => Seq[String]) =
+      if (write.nonEmpty || folder.nonEmpty) {
+        update(changeFolders(folders).andThen(_.withWrites(write.foldLeft(_)(entry))))
+      }
+  }
+
+  private def changeFolders(change: Seq[String] => Seq[String]): ProgramState => ProgramState =
+    state => state.withStagingFolders(change(state.stagingFolders.asScala.toSeq).asJava)
+
+  /** One at a time, or the program's threads would keep repeating each other's transactions. */
+  private def update(change: ProgramState => ProgramState): Unit = synchronized(journal(change))
+}
+
+object WriteRecorder {
+
+  /**
+   * That of the program that this process runs. The reference has none, since it makes no writes.
+   * Spark and Hadoop make the classes that need it, so it cannot be passed to them.
+   */
+  @volatile var current: Option[WriteRecorder] = None
+
+  /** For a writer that is no job's try, such as `carpool get`. It records nothing. */
+  def withoutJob(id: String): WriteRecorder =
+    new WriteRecorder(id, new Redactor(java.util.List.of()), _(ProgramState.NONE), () => ())
+
+  def stagingPrefixOf(tryId: String): String = s".carpool-staging-${tryId.take(16)}-"
+}

@@ -1,0 +1,34 @@
+package carpool.spark.program.protocol
+
+import scala.concurrent.Future
+
+import carpool.metadata.catalog.Table
+import carpool.metadata.spec.StoredFile
+import carpool.spark.plan.Stage
+import carpool.spark.task.BlockSource
+
+/** Runs an application's stages. Every method may block, and is called from many threads. */
+trait Host {
+
+  /** The table as this host's tasks should read it. */
+  def view(table: Table): Table
+
+  /** How a task reads one of the job's own files. */
+  def source(file: StoredFile): BlockSource
+
+  /** Each claim is followed by at most one release. */
+  def claim(stage: Stage): Unit
+  def release(stage: Stage): Unit
+
+  /** See the [[Request]]s of these names. Those that wait throw once `cancelled` completes. */
+  def run(stage: Stage, mostBytes: Long, cancelled: Future[Unit]): Long
+  def stretch(stage: Stage, from: Long): Array[Byte]
+  def stow(bytes: Array[Byte]): BlockSource
+  def publish(stage: Stage, cancelled: Future[Unit]): Seq[StoredFile]
+
+  /** By input, the memos of a stage that has run. None if it left no map outputs. */
+  def memos(stage: Stage): Seq[Array[Byte]]
+
+  /** Some lines for the job's log. */
+  def log(lines: String): Unit
+}

@@ -1,0 +1,235 @@
+package carpool.spark.program.protocol
+
+import java.io.ByteArrayInputStream
+import java.util.concurrent.ConcurrentHashMap
+
+import scala.collection.concurrent.TrieMap
+import scala.collection.mutable
+import scala.concurrent.Future
+import scala.jdk.CollectionConverters._
+
+import carpool.link.Digest
+import carpool.metadata.catalog.Table
+import carpool.metadata.common.Json
+import carpool.metadata.jobs.{ApplicationSpec, Job, Output, ProgramReads, Redactor}
+import carpool.metadata.spec.StoredFile
+import carpool.spark.plan.{BroadcastCost, Snapshot}
+import carpool.spark.program.protocol.Request._
+import carpool.spark.stream.ShippedFiles
+import carpool.spark.task.BlockSource
+import com.google.common.cache.CacheBuilder
+import org.apache.spark.broadcast.Broadcast
+import org.apache.spark.carpool.{AttachedBroadcast, Internals, PackedValue}
+import org.apache.spark.sql.SparkSession
+
+/**
+ * Answers one application's requests, and remembers what the job's record needs. Thread-safe.
+ *
+ * @param salt part of the name of every stage
+ */
+final class ProgramService(
+    session: SparkSession,
+    host: Host,
+    job: Job,
+    launch: Launch,
+    salt: String
+) {
+  private val sc = session.sparkContext
+  private val stages = new ConcurrentHashMap[Long, ShippedStage]
+  private val localData = new LocalData(ProgramService.MaxHeldBytes)
+  private val stowed = TrieMap.empty[Digest, BlockSource]
+  private val stowedSizes = TrieMap.empty[Digest, Long]
+  private val written = mutable.SortedMap.empty[String, (ShippedStage, Seq[StoredFile])]
+  private val said = mutable.LinkedHashSet.empty[String]
+  private val read = mutable.Map.empty[String, Seq[String]]
+  private val ownSegmentsRead = mutable.Set.empty[String]
+  private var seen = Option(ProgramReads.NONE)
+  private var seenBytes = 0L
+
+  /** Every request brings all that it needs. What several stages share is kept, and sent, once. */
+  private val shared = CacheBuilder.newBuilder.weakValues.build[Digest, AnyRef]()
+
+  private val redactor = Redactor.of(job)
+
+  val transcript = new Transcript(host.log, redactor, keepsOutput = !ApplicationSpec.isServer(job))
+
+  def answer(request: Request[_], cancelled: Future[Unit]): Any = request match {
+    case Begin => launch
+    case Define(number, spec) =>
+      val stage = define(number, spec)
+      stages.put(number, stage)
+      host.claim(stage)
+    case Run(number, mostBytes) => done(stages.get(number))(host.run(_, mostBytes, cancelled))
+    case Stretch(number, from) => host.stretch(stages.get(number), from)
+    case Stow(bytes) =>
+      val digest = Digest.of(bytes)
+      stowedSizes(digest) = bytes.length
+      stowed(digest) = host.stow(bytes)
+    case Publish(number, name) =>
+      val stage = stages.get(number)
+      val published = done(stage)(host.publish(_, cancelled))
+      if (!ApplicationSpec.isServer(job)) synchronized(written(name) = stage -> published.value)
+      published
+    case Cancel(_) => ()
+    case Withdraw(name) => synchronized[Unit](written -= name)
+    case Forget(number) =>
+      for (stage <- Option(stages.remove(number))) {
+        host.release(stage)
+        localData.release(stage.shippedId)
+      }
+    case ReadNothing(table, Seq()) => synchronized(if (!read.contains(table)) read(table) = Nil)
+    case ReadNothing(table, segmentIds) => noteRead(table, segmentIds)
+    case Saw(json) =>
+      synchronized {
+        seenBytes += json.length
+        seen = seen
+          .filter(_ => seenBytes <= ProgramService.MaxSeenBytes)
+          .map(_.plus(Json.fromBytes(json, classOf[ProgramReads])))
+      }
+    case Note(text) => synchronized(if (said.size < ProgramService.MaxNotes) said += text)
+    case Print(bytes) => transcript.printed(bytes)
+  }
+
+  def isForReference: Boolean = launch.isReference
+
+  def notes: Seq[String] = synchronized(said.toSeq)
+
+  /** The segments of each table, as it was last read, but for those that it saved itself. */
+  def tableSegments: java.util.Map[String, java.util.List[String]] =
+    synchronized {
+      // Spark looks for each table that the program is about to create.
+      val wasCreated = (table: String) => seen.exists(_.tables.containsKey(table))
+      read
+        .collect { case (table, ids) if ids.nonEmpty || !wasCreated(table) => table -> ids.asJava }
+        .toMap
+        .asJava
+    }
+
+  /** None if they are too large for the job's record. */
+  def programReads: Option[ProgramReads] = synchronized {
+    seen
+      .map(_.withSegmentsThat(segment => segment.chunks.isEmpty || ownSegmentsRead(segment.id)))
+      .map(_.compacted)
+      .filter(Json.toBytes(_).length <= ProgramService.MaxRecordedBytes)
+  }
+
+  /** Its files have their final names: if it wrote more than once, each write has a folder. */
+  def output: Output = synchronized {
+    val files = written.toSeq.flatMap { case (name, (_, parts)) =>
+      val folder = if (written.size > 1) s"$name/" else ""
+      parts.map(p => new StoredFile(folder + p.name, p.digest, p.bytes, p.rows, p.holders))
+    }
+    val schema = Option.when(written.size == 1)(written.head._2._1.schema.json)
+    new Output(launch.run, files.asJava, schema.orNull, java.util.Map.of())
+  }
+
+  /** Call it once the application has ended. */
+  def close(): Unit = {
+    localData.close()
+    // Otherwise executors keep the program's broadcasts until the driver next collects its garbage.
+    if (!sc.isStopped) shared.asMap.values.forEach {
+      case sent: Broadcast[_] if sent.value.isInstanceOf[PackedValue] => sent.unpersist(false)
+      case _ =>
+    }
+  }
+
+  private def done[A](stage: ShippedStage)(run: ShippedStage => A): Done[A] = {
+    val value = run(stage)
+    def newsOf(each: ShippedStage) = each.takeNews(host.memos(each))
+    val earlier = stage.lineage.init.collect { case each: ShippedStage => newsOf(each) }
+    Done(value, earlier.flatten ++ newsOf(stage))
+  }
+
+  private def define(number: Long, spec: StageSpec): ShippedStage = {
+    val tables = spec.tables.map { json =>
+      once("table", json)(new Snapshot(host.view(Json.fromBytes(json, classOf[Table]))))
+    }
+    tables.foreach(snapshot => noteRead(snapshot.table.name, snapshot.segmentIds))
+    val values = spec.broadcasts.map {
+      case Value.Enclosed(bytes) => once("value", bytes)(sc.broadcast(PackedValue.enclosing(bytes)))
+      case Value.Stowed(all) => once(s"$all")(sc.broadcast(new PackedValue(all.map(stowed))))
+    }
+    val costs = spec.broadcasts.zip(values).map { case (value, broadcast) =>
+      val stowedBytes = value match {
+        case Value.Stowed(all) => all.map(stowedSizes).sum
+        case _ => 0L
+      }
+      once(s"cost ${broadcast.id}")(new BroadcastCost(Internals.sentBytes(broadcast) + stowedBytes))
+    }
+    val listing = spec.addedFiles.toSeq.sortBy(_._1).flatMap { case (name, value) =>
+      (name +: value.digests.map(_.hex)).map(_.getBytes)
+    }
+    val settings = spec.settings.flatMap { case (key, value) => Seq(key, value).map(_.getBytes) }
+    val workspace = once(spec.context, listing ++ settings: _*) {
+      val added = spec.addedFiles.transform {
+        case (_, Value.Enclosed(bytes)) => Seq(ProgramService.sourceOf(bytes))
+        case (_, Value.Stowed(all)) => all.map(stowed)
+      }
+      val files = ShippedFiles(job.files.asScala.toSeq, host.source)
+      sc.broadcast(
+        new Workspace(
+          files,
+          spec.nodeJars,
+          added,
+          spec.settings,
+          ApplicationSpec.of(job).python,
+          redactor
+        )
+      )
+    }
+    val earlier = spec.earlier.map(number => number -> stages.get(number)).toMap
+    val keys = spec.broadcasts.map(value => AttachedBroadcast.keyOf(value.digests))
+    val inherited = earlier.values.flatMap(_.heldValues).toMap
+    val held = localData.hold(spec.id, Vector(spec.code, spec.router) ++ spec.inputs.map(_.split))
+    val packed = ShippedStage.Packed(held(0), held(1), held.drop(2))
+    val rest = spec.copy(
+      code = Array.emptyByteArray,
+      router = Array.emptyByteArray,
+      inputs = spec.inputs.map(_.copy(split = Array.emptyByteArray)),
+      tables = Nil,
+      broadcasts = Nil,
+      addedFiles = Map.empty,
+      settings = Nil
+    )
+    session.withActive(
+      new ShippedStage(
+        sc,
+        number,
+        rest,
+        packed,
+        tables,
+        earlier,
+        Cargo(workspace, inherited ++ keys.zip(values)),
+        costs,
+        saltOf(spec)
+      )
+    )
+  }
+
+  private def noteRead(table: String, segmentIds: Seq[String]): Unit = synchronized {
+    val (own, others) = segmentIds.partition(launch.owns)
+    if (!ApplicationSpec.isServer(job)) ownSegmentsRead ++= own
+    if (others.nonEmpty) read(table) = others
+  }
+
+  /** An action's tasks may write, and each try of the program needs all of those writes. */
+  private def saltOf(spec: StageSpec): String =
+    if (spec.isAction) s"$salt ${launch.run}"
+    else if (spec.holdsFunctions) s"$salt ${launch.functionSalt}"
+    else salt
+
+  private def once[T <: AnyRef](kind: String, parts: Array[Byte]*)(make: => T): T = {
+    val key = Digest.hasher().putString(kind)
+    parts.foreach(part => key.putDigest(Digest.of(part)))
+    shared.get(key.finish(), () => make).asInstanceOf[T]
+  }
+}
+
+private object ProgramService {
+  private val MaxNotes = 20
+  private val MaxSeenBytes = 16 << 20
+  private val MaxRecordedBytes = 256 << 10
+  private val MaxHeldBytes = Runtime.getRuntime.maxMemory / 8
+
+  private def sourceOf(bytes: Array[Byte]): BlockSource = () => new ByteArrayInputStream(bytes)
+}

@@ -1,0 +1,180 @@
+package carpool.spark.program.protocol
+
+import java.net.InetSocketAddress
+import java.nio.file.Path
+
+import carpool.link.Digest
+import carpool.metadata.jobs.FencingToken
+import carpool.metadata.spec.StoredFile
+import carpool.shuffle.tasks.Reruns
+
+/** What an application asks of its host. `A` is the answer. */
+sealed trait Request[A] extends Serializable
+
+object Request {
+  val StretchBytes: Int = 32 << 20
+
+  case object Begin extends Request[Launch]
+
+  /** Runs nothing yet. The application calls the stage by `number` from then on. */
+  final case class Define(number: Long, stage: StageSpec) extends Request[Unit]
+
+  /**
+   * Runs a stage that has one partition, and gives the size of its blocks.
+   *
+   * @param mostBytes the application gives up on results that are larger
+   */
+  final case class Run(number: Long, mostBytes: Long = Long.MaxValue) extends Request[Done[Long]]
+
+  /** Gives the next [[StretchBytes]] of those blocks, or the rest. */
+  final case class Stretch(number: Long, from: Long) extends Request[Array[Byte]]
+
+  /** Stores a stretch of a large broadcast value or added file. Stages then name it by its digest. */
+  final case class Stow(bytes: Array[Byte]) extends Request[Unit]
+
+  /** Makes a stage's rows a part of the job's output, under a name that it has not used before. */
+  final case class Publish(number: Long, name: String) extends Request[Done[Seq[StoredFile]]]
+
+  /** Takes what was published under that name out of the job's output. Its files can still be read. */
+  final case class Withdraw(name: String) extends Request[Unit]
+
+  /** Makes a [[Run]] or [[Publish]] of the channel's number `request` fail, unless it has ended. */
+  final case class Cancel(request: Long) extends Request[Unit]
+
+  /** No later stage will read this one. */
+  final case class Forget(number: Long) extends Request[Unit]
+
+  /** It has found no chunk that it wants in a table with these segments, or no table of that name. */
+  final case class ReadNothing(table: String, segmentIds: Seq[String]) extends Request[Unit]
+
+  /** The next of its `ProgramReads`, as JSON. */
+  final case class Saw(reads: Array[Byte]) extends Request[Unit]
+
+  /** Something that the job's report should say. */
+  final case class Note(text: String) extends Request[Unit]
+
+  /** The next stretch of its standard output. */
+  final case class Print(bytes: Array[Byte]) extends Request[Unit]
+}
+
+/** With the news of the stage and of those before it. Each stage's is told once. */
+final case class Done[A](value: A, news: Seq[StageNews])
+
+/** What a stage's inputs have measured (encoded `InputMetrics`, by index) and have added to accumulators. */
+final case class StageNews(number: Long, metrics: Seq[(Int, Array[Byte])], updates: Seq[Update])
+
+/** What one input added to its stage's accumulators. It calls each by its place among `ids`. */
+final case class Update(ids: IndexedSeq[Long], values: Array[Byte])
+
+/**
+ * @param job as JSON
+ * @param run the id of this try, or for the reference that of the try that completed
+ * @param connectAddress where it should listen, if it is a Spark Connect server
+ * @param pins for the reference alone: the segments of each table that the job read
+ * @param mandate for all but the reference
+ * @param replay for the reference alone
+ * @param functionSalt is the same only for the tries that resume each other's work
+ */
+final case class Launch(
+    poolDir: String,
+    job: Array[Byte],
+    partitions: Int,
+    run: String,
+    connectAddress: InetSocketAddress,
+    pins: Option[Map[String, Seq[String]]],
+    mandate: Option[FencingToken],
+    replay: Option[ReplayInputs] = None,
+    functionSalt: String = ""
+) {
+
+  /** Begins the id of each segment that this try saves. The reference knows them by it. */
+  def segmentPrefix: String = s"$run-"
+
+  /** Did this very try save that segment? */
+  def owns(segmentId: String): Boolean = segmentId.startsWith(segmentPrefix)
+
+  /** The reference changes no table and no file. */
+  def isReference: Boolean = pins.nonEmpty
+}
+
+/**
+ * @param reads the job's `ProgramReads`, as JSON
+ * @param folder where the host keeps chunks, and the part files that it has written
+ */
+final case class ReplayInputs(reads: Array[Byte], folder: String) {
+  def writtenFile(digest: Digest): Path = Path.of(folder, s"written-$digest")
+}
+
+/**
+ * @param id equal only for stages that give the same bytes
+ * @param partitions of its output, or 0 if it writes files
+ * @param isAction whether its rows are an action's result
+ * @param holdsFunctions false only if its rows follow from its inputs by Spark's own code alone
+ * @param runsUserCode whether its tasks are known to call the program's own code
+ * @param reruns as far as the write or the action that it belongs to restricts them
+ * @param code a packed [[Code]]
+ * @param router a packed `Router`
+ * @param tables those that it scans, as JSON
+ * @param earlier the numbers of the stages that it reads
+ * @param broadcasts the values that its packed objects refer to
+ * @param accumulators the program's ids of those that it may add to
+ * @param addedFiles by name, those that the program added while it ran
+ * @param settings those of the Spark context that its tasks see
+ * @param context names the Spark context, for each numbers its broadcasts from zero
+ * @param labels local properties for its tasks that are not part of its id
+ * @param isSpreadOnPurpose see [[carpool.spark.plan.Stage]]
+ * @param keepsPartitions whether each input's rows all go to the partition of the same number
+ */
+final case class StageSpec(
+    id: Digest,
+    title: String,
+    schemaJson: String,
+    partitions: Int,
+    isDeterministic: Boolean,
+    isAction: Boolean,
+    holdsFunctions: Boolean,
+    runsUserCode: Boolean,
+    reruns: Reruns,
+    code: Array[Byte],
+    router: Array[Byte],
+    inputs: IndexedSeq[InputSpec],
+    tables: Seq[Array[Byte]],
+    earlier: Seq[Long],
+    broadcasts: Seq[Value],
+    accumulators: IndexedSeq[Long],
+    addedFiles: Map[String, Value],
+    nodeJars: NodeJars,
+    settings: Seq[(String, String)],
+    context: String,
+    labels: Map[String, String],
+    isSpreadOnPurpose: Boolean,
+    keepsPartitions: Boolean
+)
+
+/** A packed broadcast value, or the contents of an added file. */
+sealed trait Value extends Serializable {
+  def digests: Seq[Digest] = this match {
+    case Value.Enclosed(bytes) => Seq(Digest.of(bytes))
+    case Value.Stowed(stretches) => stretches
+  }
+}
+
+object Value {
+  final case class Enclosed(bytes: Array[Byte]) extends Value
+
+  /** See [[Request.Stow]]. */
+  final case class Stowed(stretches: Seq[Digest]) extends Value
+}
+
+/**
+ * @param split a packed partition of the code's rows
+ * @param reads by the keys that the code knows them by
+ */
+final case class InputSpec(split: Array[Byte], reads: Map[String, Read])
+
+sealed trait Read extends Serializable
+
+object Read {
+  final case class Chunk(table: Int, name: String, digest: Digest) extends Read
+  final case class Partition(stage: Long, partition: Int) extends Read
+}

@@ -1,0 +1,177 @@
+package carpool.spark.program.protocol
+
+import scala.jdk.CollectionConverters._
+
+import carpool.shuffle.health.StageFailure
+import carpool.shuffle.health.StageFailure.FailureKind
+import carpool.shuffle.worker.MissingPieceException
+import carpool.spark.common.Failures
+import carpool.spark.program.compat.{LocalProperties, SettingsTurns, SyncOnClose}
+import carpool.spark.scratch.DamagedFileException
+import carpool.spark.task.{OutOfHeap, ReadsBlocks, Router, RowSource, RowsWithMemo, TaskNotes}
+import org.apache.spark.{Partition, SparkContext, TaskContext, TaskKilledException}
+import org.apache.spark.broadcast.Broadcast
+import org.apache.spark.carpool.{
+  AddedFiles,
+  AttachedBroadcast,
+  CheckedRowQueues,
+  EnterFile,
+  Internals,
+  LocalInputs,
+  PackedValue,
+  Unpacker
+}
+import org.apache.spark.rdd.RDD
+import org.apache.spark.scheduler.carpool.{InputMetrics, Subtask}
+import org.apache.spark.sql.catalyst.InternalRow
+import org.apache.spark.util.CollectionAccumulator
+
+/**
+ * What a stage computes. `settings` become its tasks' local properties.
+ */
+final case class Code(
+    rows: RDD[InternalRow],
+    settings: Seq[(String, String)],
+    files: LocalInputs
+)
+
+/** One of the partitions that a stage computes, with some of the local files that it reads. */
+final case class SplitWithFiles(partition: Partition, files: LocalInputs.Own)
+
+/**
+ * What a stage's packed objects need beside them. Each part reaches an executor once.
+ *
+ * @param values by their keys, its own broadcasts and any that the records of earlier stages may hold
+ */
+final case class Cargo(
+    workspace: Broadcast[Workspace],
+    values: Map[String, Broadcast[PackedValue]]
+) {
+
+  /** A task keeps to one copy of the program's files, even if another task finds it damaged. */
+  @transient lazy val current: Workspace = workspace.value.intact()
+
+  def unpacker(sources: Map[String, RowSource]): Unpacker =
+    new Unpacker(current, values, sources)
+}
+
+final case class ShippedInput(index: Int, split: HeldBytes, sources: Map[String, RowSource])
+    extends ReadsBlocks {
+  override def reads: Seq[RowSource] = sources.values.toSeq
+}
+
+/** Unpacks the code anew for each input, so that its accumulators count that input alone. */
+private final class ShippedRDD(
+    sc: SparkContext,
+    code: HeldBytes,
+    labels: Map[String, String],
+    cargo: Cargo,
+    reported: CollectionAccumulator[(Int, Array[Byte])],
+    @transient private val inputs: Seq[ShippedInput]
+) extends RDD[InternalRow](sc, Nil) {
+  override protected def getPartitions: Array[Partition] = inputs.toArray
+
+  override def compute(split: Partition, task: TaskContext): Iterator[InternalRow] = {
+    val input = split.asInstanceOf[ShippedInput]
+    CheckedRowQueues.install()
+    SyncOnClose.inTasks
+    cargo.current.nodeJars.locate()
+    val unpack = cargo.unpacker(input.sources)
+    val (thread, before) = (Thread.currentThread, Thread.currentThread.getContextClassLoader)
+    task.addTaskCompletionListener[Unit](_ => thread.setContextClassLoader(before))
+    thread.setContextClassLoader(cargo.current.classLoader)
+    cargo.current.classLoader.environment.enter(task)
+    AttachedBroadcast.offer(cargo.values, cargo.current, task)
+    AddedFiles.lookIn(cargo.current.folder, task)
+    RedactedConsole.hide(cargo.current.redactor)
+    task.addTaskCompletionListener[Unit](_ => SettingsTurns.leave(thread))
+    SettingsTurns.enter(cargo.current.classLoader, thread)
+    EnterFile.reset()
+    // The program's listeners may add to accumulators, or fail, so they run before the rows are kept.
+    val own = Subtask.within(task)
+    def blamingTheJob[T](step: => T): T = ShippedRDD.blamingTheJob(cargo.current)(own.run(step))
+    val startNanos = ShippedRDD.idleNanos
+    val (meter, startCpuNanos) = (new InputMetrics.Meter(task), TaskNotes.cpuNanos)
+    val opened = blamingTheJob(unpack[Code](code.get))
+    val rows = blamingTheJob {
+      // The reference runs its tasks in a job group of its own, which the program must not see.
+      LocalProperties.Labels.foreach(Internals.propertiesOf(task).remove)
+      Internals.propertiesOf(task).putAll((labels ++ opened.settings).asJava)
+      val mine = unpack[SplitWithFiles](input.split.get)
+      opened.files.requireReachable(mine.files)
+      opened.rows.iterator(mine.partition, own.context)
+    }
+    new RowsWithMemo {
+      private var count = 0L
+
+      /** The input's metrics, and then its updates to accumulators, if there are any. */
+      override lazy val memo: Option[Array[Byte]] = {
+        val metrics = meter.finish(count, TaskNotes.cpuNanos - startCpuNanos)
+        Some(metrics.encoded ++ unpack.updates.getOrElse(Array.emptyByteArray))
+      }
+
+      private var hasEnded = false
+
+      private def end(): Unit = {
+        blamingTheJob(own.complete())
+        cargo.current.verify()
+        cargo.current.nodeJars.locate() // One may have been replaced while the task ran.
+        memo.foreach(bytes => reported.add(input.index -> bytes))
+        // A Python worker's time can't be asked for, but this thread waited that long.
+        if (unpack.usesPython) TaskNotes.spentOutside(ShippedRDD.idleNanos - startNanos)
+        hasEnded = true
+      }
+
+      override def hasNext: Boolean = !hasEnded && (blamingTheJob(rows.hasNext) || { end(); false })
+      override def next(): InternalRow = {
+        count += 1
+        blamingTheJob(rows.next())
+      }
+    }
+  }
+}
+
+private object ShippedRDD {
+  private def idleNanos: Long = System.nanoTime() - TaskNotes.cpuNanos
+
+  /** A shuffle's keys are the program's expressions too, and may throw what it wants to catch. */
+  def router(partitions: Int, packed: HeldBytes, cargo: Cargo): Router = Router.Deferred(
+    partitions,
+    () =>
+      new Router.Route {
+        private val route = cargo.unpacker(Map.empty)[Router](packed.get).open()
+        override def begin(input: Int): Unit = route.begin(input)
+        override def apply(row: InternalRow): Int = blamingTheJob(cargo.current)(route(row))
+      }
+  )
+
+  /** Or a program's own I/O errors would be held against the nodes, and slow every other job. */
+  private def blamingTheJob[T](workspace: Workspace)(step: => T): T =
+    try step
+    catch {
+      case e: Throwable if !isOfTheJvm(e) && !Failures.causes(e).exists(isOurs) =>
+        workspace.verify() // A damaged file may be why it failed.
+        val redactor = workspace.redactor
+        throw new StageFailure(
+          FailureKind.JOB,
+          redactor.redact(explain(e)),
+          Refusal.pack(e, redactor)
+        )
+    }
+
+  /** The root cause of a worker's crash is only the end of a stream. */
+  private def explain(failure: Throwable): String = Option(failure.getMessage)
+    .filter(_.startsWith("Python worker exited"))
+    .getOrElse(Failures.explain(failure))
+
+  /** A stack overflow is the program's doing, and would happen on any node. */
+  private def isOfTheJvm(failure: Throwable): Boolean =
+    failure.isInstanceOf[VirtualMachineError] && !failure.isInstanceOf[StackOverflowError]
+
+  private def isOurs(failure: Throwable): Boolean = failure match {
+    case _: StageFailure | _: MissingPieceException | _: TaskKilledException => true
+    case _: DamagedFileException => true
+    case _ if OutOfHeap.hasBrokenAClass(failure) => true
+    case _ => failure.isInstanceOf[OutOfMemoryError] || s"$failure".contains("No space left")
+  }
+}

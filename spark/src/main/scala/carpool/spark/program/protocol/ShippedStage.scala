@@ -1,0 +1,156 @@
+package carpool.spark.program.protocol
+
+import scala.jdk.CollectionConverters._
+
+import carpool.link.Digest
+import carpool.metadata.spec.StoredFile
+import carpool.shuffle.tasks.Reruns
+import carpool.spark.common.Identified
+import carpool.spark.plan.{Binder, BroadcastCost, ChunkScan, Snapshot, Stage, StageScan}
+import carpool.spark.task.RowSource
+import org.apache.spark.SparkContext
+import org.apache.spark.broadcast.Broadcast
+import org.apache.spark.carpool.PackedValue
+import org.apache.spark.rdd.RDD
+import org.apache.spark.scheduler.carpool.InputMetrics
+import org.apache.spark.sql.catalyst.InternalRow
+import org.apache.spark.sql.catalyst.expressions.Attribute
+import org.apache.spark.sql.catalyst.plans.physical.UnknownPartitioning
+import org.apache.spark.sql.catalyst.types.DataTypeUtils
+import org.apache.spark.sql.execution.SparkPlan
+import org.apache.spark.sql.types.{DataType, StructType}
+
+/**
+ * A stage of an application. Its plan says only what it reads, for its code is opened in tasks.
+ *
+ * @param earlier by the application's numbers
+ */
+final class ShippedStage(
+    sc: SparkContext,
+    number: Long,
+    spec: StageSpec,
+    packed: ShippedStage.Packed,
+    tables: Seq[Snapshot],
+    earlier: Map[Long, Stage],
+    cargo: Cargo,
+    broadcasts: Seq[BroadcastCost],
+    salt: String
+) extends Stage(
+      ShippedStage.outline(spec, tables, spec.earlier.map(earlier)),
+      Option.when(spec.partitions > 0)(UnknownPartitioning(spec.partitions)),
+      None,
+      salt,
+      spec.isSpreadOnPurpose
+    ) {
+  private val reported = sc.collectionAccumulator[(Int, Array[Byte])]
+  private var isCounted = false
+
+  def shippedId: Digest = spec.id
+
+  /** The broadcasts that its records may hold. */
+  def heldValues: Map[String, Broadcast[PackedValue]] = cargo.values
+
+  override def isDeterministic: Boolean = spec.isDeterministic
+
+  /** An unfinished input would add too little to the program's accumulators. */
+  override def mayBeSampled: Boolean = false
+
+  /** An action runs again on purpose. Unless it reads a table, it is a reducer that writes no file. */
+  override def countsAsMaps: Boolean = !spec.isAction || scans.nonEmpty
+
+  /** Whatever the action is called, the program's code in its last tasks may be sending rows. */
+  override def reruns: Reruns =
+    if (spec.reruns == Reruns.FREELY && spec.isAction && spec.runsUserCode) Reruns.IF_LOST
+    else spec.reruns
+
+  override def mayRunAnew: Boolean = spec.reruns == Reruns.FREELY
+
+  override def isReusable: Boolean = !spec.isAction
+
+  override def keepsPartitions: Boolean = spec.keepsPartitions
+
+  override def partitionsRead: Seq[Seq[(Digest, Int)]] = spec.inputs.map {
+    _.reads.values.toSeq.collect { case Read.Partition(stage, p) => earlier(stage).id -> p }
+  }
+
+  override def chunksRead: Seq[Seq[StoredFile]] = {
+    val chunks = chunksByTable
+    spec.inputs.map {
+      _.reads.values.toSeq.collect { case Read.Chunk(table, name, digest) =>
+        chunks(table)((name, digest))
+      }
+    }
+  }
+
+  private def chunksByTable =
+    tables.map(_.table.chunks.asScala.map(c => (c.name, c.digest) -> c).toMap)
+
+  override def toString: String = spec.title
+
+  override def bind(binder: Binder): Stage.Bound = {
+    val chunks = chunksByTable
+    def sourceOf(read: Read): RowSource = read match {
+      case Read.Chunk(table, name, digest) => binder.chunk(chunks(table)((name, digest)))
+      case Read.Partition(stage, partition) => binder.partition(earlier(stage), partition)
+    }
+    val inputs = spec.inputs.zipWithIndex.map { case (input, index) =>
+      ShippedInput(index, packed.splits(index), input.reads.transform((_, read) => sourceOf(read)))
+    }
+    Stage.Bound(
+      new ShippedRDD(sc, packed.code, spec.labels, cargo, reported, inputs),
+      ShippedRDD.router(partitions, packed.router, cargo),
+      broadcasts = broadcasts
+    )
+  }
+
+  /**
+   * What the inputs measured and added to the program's accumulators, once it has run. Each input is told of once, however many
+   * holders, trials, retries and twins ran it.
+   *
+   * @param memos by input, of its map outputs. Those may be an earlier attempt's, and then no task ran.
+   */
+  def takeNews(memos: => Seq[Array[Byte]]): Option[StageNews] = synchronized {
+    Option.unless(isCounted) {
+      val kept = memos.zipWithIndex.collect { case (memo, input) if memo.nonEmpty => input -> memo }
+      val all = (kept ++ reported.value.asScala).distinctBy(_._1).sortBy(_._1)
+      isCounted = true
+      val updates = all.map(_._2.drop(InputMetrics.Bytes)).filter(_.nonEmpty)
+      StageNews(
+        number,
+        all.map { case (input, memo) => input -> memo.take(InputMetrics.Bytes) },
+        updates.map(Update(spec.accumulators, _))
+      )
+    }
+  }
+}
+
+object ShippedStage {
+
+  /** The parts of a stage's spec that may hold local data, which the spec then no longer has. */
+  final case class Packed(code: HeldBytes, router: HeldBytes, splits: IndexedSeq[HeldBytes])
+
+  private def outline(spec: StageSpec, tables: Seq[Snapshot], earlier: Seq[Stage]): SparkPlan = {
+    val scans = tables.map { table =>
+      ChunkScan(table, table.schema.indices, DataTypeUtils.toAttributes(table.schema))
+    }
+    val schema = DataType.fromJson(spec.schemaJson).asInstanceOf[StructType]
+    Outline(
+      s"shipped ${spec.id}",
+      DataTypeUtils.toAttributes(schema),
+      scans ++ earlier.map(StageScan(_))
+    )
+  }
+
+  private final case class Outline(
+      identity: String,
+      output: Seq[Attribute],
+      children: Seq[SparkPlan]
+  ) extends SparkPlan
+      with Identified {
+    override protected def doExecute(): RDD[InternalRow] =
+      throw new IllegalStateException("only tasks open a shipped stage")
+
+    override protected def withNewChildrenInternal(others: IndexedSeq[SparkPlan]): SparkPlan =
+      copy(children = others)
+  }
+}

@@ -1,0 +1,188 @@
+package carpool.spark.stage
+
+import java.util.concurrent.CompletableFuture
+
+import scala.collection.concurrent.TrieMap
+import scala.concurrent.{Future, Promise}
+import scala.jdk.CollectionConverters._
+import scala.jdk.FutureConverters._
+
+import carpool.link.Digest
+import carpool.metadata.jobs.{Decisions, Output}
+import carpool.metadata.metrics.{StageReport, StageSize}
+import carpool.metadata.spec.StoredFile
+import carpool.shuffle.coordinator.{OutputCommitter, Part, PartitionAssignment, ReplicaWriterInput}
+import carpool.shuffle.health.StageFailure
+import carpool.shuffle.health.StageFailure.FailureKind
+import carpool.spark.plan.{Choices, JobPlan, Stage}
+import carpool.spark.task.{PartWriter, Written}
+
+/**
+ * One try at a job: from claiming its stages to an output that is fit to commit.
+ *
+ * @param isClaimed whether the caller answers for the stages before the last
+ */
+private[spark] final class JobRun(
+    podContext: StageContext,
+    runs: StageRuns,
+    plan: JobPlan,
+    last: Stage,
+    stageOptions: Stage => StageOptions,
+    isClaimed: Boolean = false
+) extends Run {
+  import podContext.onLoop
+
+  private val earlier = if (isClaimed) Nil else last.lineage.init
+  private val result = Promise[Output]()
+  private var publication = Option.empty[OutputCommitter]
+  private var writing = Option.empty[SparkWork[Written, Part]]
+  private var printout = Option.empty[Printout]
+  private val counted = TrieMap.empty[(Int, Part), Map[String, Long]]
+  private var seconds = 0.0
+  private var size = Option.empty[StageSize]
+  private var unused = Seq.empty[Digest]
+
+  runs.claim(earlier, stageOptions)
+
+  override def decisions: Decisions = plan.decisions
+
+  override def plannedChunks: Seq[StoredFile] =
+    plan.stages.lineage.flatMap(_.scans).flatMap(_.snapshot.chunks)
+
+  override def output: Future[Output] = result.future
+
+  override def start(): Unit = if (!result.isCompleted) {
+    result.completeWith(runs.prepare(last).flatMap { case (_, inputs) =>
+      output.onComplete(_ => podContext.background(inputs.bound.unpersistBroadcasts()))
+      publish(inputs)
+    })
+  }
+
+  override def progress: String = s"${earlier.count(runs.isReady)} of ${earlier.size + 1} stages"
+
+  /** Its share of each stage's [[CostEstimate]]. */
+  private lazy val efforts =
+    (earlier :+ last).map(stage => (1 + CostEstimate.of(stage)) / stageOptions(stage).jobs.size)
+
+  def effort: Double = efforts.sum
+
+  /** From 0 to 1. */
+  def workDone: Double = {
+    val written = CostEstimate.done(writing.fold(0.0)(_.done), publication.fold(0.0)(_.partSafe))
+    val parts = earlier.map(runs.started(_).fold(0.0)(_.workDone)) :+ written
+    if (result.isCompleted) 1 else parts.lazyZip(efforts).map(_ * _).sum / effort
+  }
+
+  override def takePrinted(): Seq[String] =
+    (earlier.flatMap(runs.started).flatMap(_.printout) ++ printout).flatMap(_.take())
+
+  override def isRepeatable: Boolean =
+    plan.isRepeatable && !writersDiffered &&
+      !earlier.flatMap(runs.started).exists(_.replicasDiffered)
+
+  def writersDiffered: Boolean = publication.exists(_.writersDiffered)
+
+  override def evictionNotes: Seq[String] = earlier.flatMap(runs.started).flatMap(_.evictionNotes)
+
+  override def cancel(): Unit =
+    result.tryFailure(new StageFailure(FailureKind.FINAL, "the job was replaced"))
+
+  override def deleteData(): Unit = runs.delete(unused)
+
+  override def close(keepData: Boolean): Seq[StageReport] = {
+    publication.foreach(_.cancel())
+    val (reports, released) = runs.release(earlier, keepData)
+    unused = released
+    reports ++ publication.map { written =>
+      val figures =
+        StageAccounting.of(
+          written.tally,
+          last,
+          podContext.nodes,
+          writing.fold(InputTraffic.None)(_.inputTraffic)
+        )
+      val why = "it writes the output"
+      new StageReport(last.id.hex, s"$last", 1, why, 1, figures, seconds, size.orNull)
+    }
+  }
+
+  private def publish(inputs: StageInputs): Future[Output] =
+    if (result.isCompleted) result.future
+    else {
+      val writer = PartWriter(plan.format)
+      val priority = stageOptions(last).priority
+      val label = StageLabel(stageOptions(last).jobs, last.id, last)
+      val work = new SparkWork[Written, Part](podContext, label, priority, inputs, writer, note)
+      writing = Some(work)
+      printout = Some(inputs.printout)
+      val startMillis = podContext.loop.nowMillis
+      publication = Some(
+        new OutputCommitter(
+          podContext.pod,
+          work,
+          twinning(inputs),
+          podContext.files,
+          stageOptions(last).isNeeded
+        )
+      )
+      publication.get.start().asScala.map { parts =>
+        seconds = (podContext.loop.nowMillis - startMillis) / 1000.0
+        size = Some(work.size(0))
+        manifest(parts.asScala.toSeq, inputs.bound)
+      }
+    }
+
+  private def manifest(parts: Seq[OutputCommitter.Kept], lastBound: Stage.Bound): Output = {
+    val files = parts.map(p => file(plan.format.fileName(p.input), p.part, p.holders))
+    val counts = parts.flatMap(p => counted.getOrElse(p.input -> p.part, Nil))
+    val totals = counts.groupMapReduce(_._1)(_._2)(_ + _).view.mapValues(Long.box).toMap
+    val bound = last.lineage.init.flatMap(s => runs.started(s).flatMap(_.bound).map(s -> _))
+    val choices = Choices.of(plan, bound :+ (last -> lastBound))
+    new Output(plan.stages.id.hex, files.asJava, plan.format.columns.json, totals.asJava, choices)
+  }
+
+  private def note(written: Written): Part = {
+    if (written.counters.nonEmpty) counted += (written.input -> written.part) -> written.counters
+    written.part
+  }
+
+  private def twinning(inputs: StageInputs): ReplicaWriterInput = new ReplicaWriterInput {
+    private val shuffles = inputs.alignedShuffles.filter(_ => plan.isRepeatable)
+
+    override def holders(input: Int): java.util.List[Integer] = shuffles
+      .fold(Seq.empty[Int])(_.map(_.holders(input)).reduce(_ intersect _))
+      .map(Int.box)
+      .asJava
+
+    override def pays(outputBytes: Long, taskMillis: Long, isSent: Boolean): Boolean =
+      shuffles.exists { all =>
+        // A mirrored table's code serves only its pairs, so other nodes would get the rows uncoded.
+        val cost =
+          if (isSent) 0.0
+          else if (podContext.pod.pairs.isEmpty)
+            all.map(_.exchange.tally.computedBytes).sum.toDouble
+          else all.map(_.exchange.tally.uncodedBytes).sum
+        stageOptions(last).prices.twinsPay(outputBytes - cost, taskMillis / 1000.0)
+      }
+
+    override def regroup(twins: java.util.List[Integer]): java.util.List[Integer] = {
+      val coarsest = shuffles.get.minBy(_.shares.count)
+      val chosen = twins.asScala.toIndexedSeq.map(_.toInt)
+      ShareWriters
+        .regroup(chosen, coarsest.shares, coarsest.holders, podContext.pod.areApart)
+        .map(Int.box)
+        .asJava
+    }
+
+    override def supply(twins: java.util.List[Integer]): CompletableFuture[java.lang.Long] = {
+      val offers = shuffles.get.map { case Shuffled(exchange, shares, _, _, _) =>
+        val byShare = (0 until shares.count).map(share => twins.get(shares.firstPartition(share)))
+        exchange.sendAgain(new PartitionAssignment(byShare.asJava))
+      }
+      CompletableFuture.allOf(offers: _*).thenApply(_ => offers.map(_.join.measuredBytes).sum)
+    }
+  }
+
+  private def file(name: String, part: Part, holders: java.util.List[Integer]) =
+    new StoredFile(name, part.digest, part.bytes, part.rows, holders)
+}

@@ -1,0 +1,43 @@
+package carpool.spark.stage
+
+import scala.concurrent.Future
+
+import carpool.metadata.jobs.{Decisions, Output}
+import carpool.metadata.metrics.StageReport
+import carpool.metadata.spec.StoredFile
+
+/** One try at a job of any kind, as its [[Submission]] sees it. */
+private[spark] trait Run {
+
+  /** Fit to commit. */
+  def output: Future[Output]
+
+  def decisions: Decisions
+
+  /** The chunks that it reads, with the holders that they had when it was planned. */
+  def plannedChunks: Seq[StoredFile] = Nil
+
+  def start(): Unit
+
+  def progress: String
+
+  def cancel(): Unit
+
+  /** What its tasks have printed since the last call. Not after [[close]]. */
+  def takePrinted(): Seq[String]
+
+  /** False if its logic can give other rows each time. Not after [[close]]. */
+  def isRepeatable: Boolean
+
+  /** What else its report should say. */
+  def notes: Seq[String] = Nil
+
+  /** When and why nodes had given up maps that it could have reused. Not after [[close]]. */
+  def evictionNotes: Seq[String]
+
+  /** Call once, when the output is done. */
+  def close(keepData: Boolean): Seq[StageReport]
+
+  /** Only once the outcome is in the journal: until then a successor could use the data. */
+  def deleteData(): Unit
+}

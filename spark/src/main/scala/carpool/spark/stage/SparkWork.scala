@@ -1,0 +1,230 @@
+package carpool.spark.stage
+
+import java.util.concurrent.CompletableFuture
+
+import scala.collection.mutable
+import scala.concurrent.Future
+import scala.jdk.CollectionConverters._
+import scala.jdk.FutureConverters._
+import scala.util.Failure
+
+import carpool.link.Meter
+import carpool.metadata.metrics.StageSize
+import carpool.shuffle.health.StageFailure
+import carpool.shuffle.health.StageFailure.FailureKind
+import carpool.shuffle.tasks.{Reruns, Task, Work}
+import carpool.spark.columnar.BlockSizeSample
+import carpool.spark.common.Failures
+import carpool.spark.task.{InputWriter, Outcome, TaskRDD}
+import org.apache.spark.scheduler.carpool.Pins
+import org.slf4j.LoggerFactory
+
+/**
+ * Runs a stage's tasks as Spark jobs. A task is launched only when its node has verified all the
+ * partitions that it reads, so no core ever waits for the link.
+ *
+ * Tasks that are started together are one job, however long each node waits for its partitions. A job
+ * for each node would cost the square of their number: Spark offers every executor to every job, and
+ * tells every executor when a job's code can be deleted.
+ *
+ * @param read turns what `writer` sends back into the result, on any thread
+ * @param meter counts the copies of the writer's codebook
+ */
+private[spark] final class SparkWork[W, R](
+    podContext: StageContext,
+    title: String,
+    urgency: Int,
+    stage: StageInputs,
+    writer: InputWriter[W],
+    read: W => R,
+    meter: Meter = new Meter
+) extends Work[R] {
+  import SparkWork.log
+  import podContext.onLoop
+
+  private var cpuNanos = 0L
+  private var inputsTimed = 0
+  private var inputsLaunched = 0
+  private val supplied = mutable.BitSet.empty
+  private var inputsEnded = 0
+  private var sampledBlocks = BlockSizeSample.NONE
+
+  /** From the tasks that have finished. */
+  def blockSizes: BlockSizeSample = sampledBlocks
+
+  def inputTraffic: InputTraffic = stage.traffic
+
+  /** The part of the runs of inputs, on all their nodes, that has ended. */
+  def done: Double = inputsEnded.toDouble / math.max(1, inputsLaunched)
+
+  /** Judged by the tasks that have finished, on however many nodes each input ran. */
+  def size(outputBytes: Long): StageSize = new StageSize(
+    stage.tables.asJava,
+    stage.alignedShuffles.toSeq.flatten.map(_.id.hex).asJava,
+    outputBytes,
+    cpuNanos / 1e9 * stage.count / math.max(1, inputsTimed)
+  )
+
+  override def inputs(): Int = stage.count
+  override def bytes(input: Int): Long = stage.bytes(input)
+  override def bytesToFetch(input: Int, node: Int): Long = stage
+    .partitionsOf(input)
+    .collect { case (from, p) if !from.holders(p).contains(node) => from.bytes(p) }
+    .sum
+  override def describe(input: Int): String = stage.describe(input)
+  override def reruns(): Reruns = stage.reruns
+  override def candidates(input: Int): java.util.List[Integer] =
+    stage.candidates(input).map(Int.box).asJava
+
+  override def run(tasks: java.util.List[Task[R]]): Unit = {
+    tasks.forEach(follow)
+    val all = tasks.asScala.toIndexedSeq
+    val byNode = all.groupBy(_.node)
+    countCodebooks(byNode.size)
+    val inputRecovery = byNode.map { case (node, mine) => node -> supply(mine) }
+    def isSupplied(node: Int) =
+      inputRecovery(node).isDone && !inputRecovery(node).isCompletedExceptionally
+    val submitted = submit(all, isSupplied)
+    for ((node, mine) <- byNode) {
+      inputRecovery(node).asScala.onComplete {
+        case Failure(e) => mine.foreach(_.failed(StageFailure.of(e, FailureKind.NODE)))
+        case _ =>
+          submitted.foreach { job =>
+            mine.foreach(_.queued())
+            job.wake()
+          }
+      }
+    }
+    for ((task, index) <- all.zipWithIndex; _ <- task.outcome.asScala.failed if task.hasStarted) {
+      submitted.foreach(job => podContext.background(job.kill(index)))
+    }
+  }
+
+  /** Codebooks travel in a Spark job's code, of which each of its nodes gets one copy. */
+  private def countCodebooks(nodes: Int): Unit = {
+    writer.codebook.foreach(codebook => meter.add(codebook.bytes.toLong * nodes))
+    for (from <- stage.shufflesRead; codebook <- from.codebook)
+      from.exchange.tally.control.add(codebook.bytes.toLong * nodes)
+  }
+
+  /** Succeeds once all these tasks have ended, if one was withdrawn or has failed. */
+  private def anyGivenUp(tasks: Seq[Task[R]]): Future[Throwable] =
+    CompletableFuture.allOf(tasks.map(_.outcome): _*).asScala.failed
+
+  private def follow(task: Task[R]): Unit = {
+    inputsLaunched += task.inputs.size
+    task.outcome.asScala.onComplete { outcome =>
+      inputsEnded += task.inputs.size
+      outcome match {
+        case Failure(failure: StageFailure) =>
+          log.warn(s"${where(task)} failed: ${failure.getMessage}")
+        case _ =>
+          if (log.isDebugEnabled)
+            log.debug(s"${where(task)} ${outcome.fold(_ => "was withdrawn", _ => "is done")}")
+      }
+    }
+  }
+
+  private def where(task: Task[R]) = {
+    def name(node: Int) = podContext.spec.node(node).name
+    val inputs = task.inputs.asScala.toSeq.map(_.toInt)
+    val batches = inputs.flatMap(stage.batchesOf).distinct.map(_.map(name).mkString("+"))
+    val batch = if (batches.isEmpty) "" else batches.mkString(" batch=", ",", "")
+    val others = if (inputs.size > 1) s" (and ${inputs.size - 1} more)" else ""
+    s"$title node=${name(task.node)}$batch: ${stage.describe(inputs.head)}$others"
+  }
+
+  private lazy val isSmall = (0 until stage.count).map(stage.bytes).sum < (podContext.cores << 18)
+
+  private def partitionsOf(task: Task[R]) =
+    if (stage.readsPartitions) task.inputs.asScala.flatMap(stage.partitionsOf(_)) else Nil
+
+  private def supply(tasks: Seq[Task[R]]): CompletableFuture[Void] = {
+    // Only an input's first task is due its rows. What a retry or a copy fetches is waste.
+    for {
+      task <- tasks
+      input <- task.inputs.asScala if stage.needsSecondReceivers(input) && supplied.add(input)
+      (from, partition) <- stage.partitionsOf(input)
+    } from.addReceiver(task.node, partition)
+    val deliveries =
+      tasks.flatMap(partitionsOf).groupMap(_._1)(_._2).map { case (from, partitions) =>
+        from.deliver(tasks.head.node, partitions)
+      }
+    CompletableFuture.allOf(deliveries.toSeq: _*)
+  }
+
+  private def submit(
+      tasks: IndexedSeq[Task[R]],
+      isSupplied: Int => Boolean
+  ): Future[LaunchedTasks] = {
+    val submitted = podContext.background {
+      val inputs = tasks.map { task =>
+        task.node -> task.inputs.asScala.toSeq.map(input => input.toInt -> task.failuresOf(input))
+      }
+      val holders = stage.latestHolders(inputs.flatMap(_._2).map(_._1))
+      val sc = podContext.session.sparkContext
+      val rdd = new TaskRDD(sc, stage.bound.rows, writer, stage.codebooksRead, holders, inputs)
+      val job = podContext.tasks.launch(title, rdd, pins(tasks, isSupplied)) { (index, outcome) =>
+        // Decoding a large stage's results takes seconds in all, which the loop cannot spare.
+        val decoded = outcome.copy(results = outcome.results.map(read))
+        val task = tasks(index)
+        Future {
+          stage.noteFetches(task.node, task.inputs.asScala.map(_.toInt), outcome.fetchedChunks)
+          report(task, decoded)
+        }.failed.foreach(onLoop.reportFailure)
+      }
+      // Spark would wait for ever for the tasks that were withdrawn or lost.
+      anyGivenUp(tasks).foreach(_ => job.cancel())
+      job
+    }
+    submitted.flatMap(_.completion).failed.foreach { e =>
+      // Spark has given up all these tasks, and some of them may have written their rows.
+      val blame = if (stage.reruns == Reruns.NEVER) FailureKind.FINAL else FailureKind.JOB
+      lazy val failure = new StageFailure(blame, Failures.explain(e))
+      tasks.filterNot(_.outcome.isDone).foreach(_.failed(failure))
+    }
+    submitted
+  }
+
+  private def pins(tasks: IndexedSeq[Task[R]], isSupplied: Int => Boolean): Pins = new Pins {
+    // A small stage holds up its job for longer than it would hold up anything else.
+    override val priority: Int = if (isSmall) -1 else urgency
+    override def node(task: Int): Int = tasks(task).node
+    override def cores(node: Int): Int = podContext.spec.node(node).cores
+    override def isReady(node: Int): Boolean = isSupplied(node)
+    override def mayLaunch(task: Int): Boolean = tasks(task).started()
+    override def isPreemptible(task: Int): Boolean =
+      tasks(task).isPreemptible || tasks(task).outcome.isDone
+    override def preempted(task: Int): Unit = tasks(task).preempted()
+    override def exited(task: Int): Unit = {
+      val message = "the job's code called System.exit in a task, which ends the node's executor"
+      tasks(task).failed(
+        if (stage.reruns != Reruns.NEVER) new StageFailure(FailureKind.JOB, message)
+        else new StageFailure(FailureKind.FINAL, s"$message. The task may have written its rows")
+      )
+    }
+    override def lost(task: Int, reason: String): Unit =
+      tasks(task).failed(new StageFailure(FailureKind.NODE, reason))
+    override def lostWithExecutor(task: Int, reason: String): Unit =
+      tasks(task).failed(new StageFailure(FailureKind.EXECUTOR, reason))
+  }
+
+  private def report(task: Task[R], outcome: Outcome[R]): Unit = outcome.failure match {
+    case None =>
+      stage.noteTaskOn(task.node)
+      cpuNanos += outcome.cpuNanos
+      sampledBlocks = sampledBlocks.plus(outcome.blockSizes)
+      inputsTimed += outcome.results.size
+      task.inputs.asScala.lazyZip(outcome.printed).foreach(stage.printout.add(_, _))
+      task.finished(outcome.results.asJava)
+    case Some(failure) =>
+      if (failure.blame == FailureKind.INPUT)
+        partitionsOf(task).foreach(_._1.distrust(task.node))
+      if (failure.blame == FailureKind.GONE) stage.moved.look()
+      task.failed(failure)
+  }
+}
+
+private[spark] object SparkWork {
+  private val log = LoggerFactory.getLogger(classOf[SparkWork[_, _]])
+}

@@ -1,0 +1,116 @@
+package carpool.spark.stage
+
+import carpool.metadata.metrics.{CostMetrics, UnicastCopies}
+import carpool.metadata.spec.NodeSpec
+import carpool.shuffle.coordinator.ShuffleMetrics
+import carpool.spark.plan.Stage
+import scala.jdk.CollectionConverters._
+
+/**
+ * What a stage's tasks brought across the link besides shuffled rows: broadcasts, and chunks that
+ * their nodes do not hold.
+ *
+ * @param neededBytes the part that any run needs. No code makes it smaller, so it is part of the
+ *   computed and uncoded loads alike.
+ */
+private[spark] final case class InputTraffic(sentBytes: Long, neededBytes: Long) {
+  def plus(sent: Long, needed: Long): InputTraffic =
+    InputTraffic(sentBytes + sent, neededBytes + needed)
+}
+
+private[spark] object InputTraffic {
+  val None: InputTraffic = InputTraffic(0, 0)
+}
+
+/** From the exchange's running counts to the figures of a report. */
+private[spark] object StageAccounting {
+
+  /**
+   * @param inLargeBlocks the part of its bytes that the stage's rows would take in large blocks.
+   *   The uncoded figure is that of the best uncoded shuffle, which would have such blocks.
+   */
+  def of(
+      tally: ShuffleMetrics,
+      stage: Stage,
+      nodes: Seq[NodeSpec],
+      inputs: InputTraffic,
+      inLargeBlocks: Double = 1
+  ): CostMetrics = {
+    val nobody = java.util.Set.of[Integer]()
+    new CostMetrics(
+      tally.total(_.measuredBytes) + inputs.sentBytes,
+      tally.total(_.computedBytes) + inputs.neededBytes,
+      (tally.theoryBytes * tally.countedPart).round + inputs.neededBytes,
+      (tally.uncodedBytes * tally.countedPart * inLargeBlocks).round + inputs.neededBytes,
+      tally.copyBytes,
+      tally.total(_.frameBytes),
+      tally.total(_.frameHeaderBytes),
+      tally.total(_.pullBytes),
+      tally.total(_.pulls),
+      tally.total(_.repairPulls),
+      if (stage.countsAsMaps) tally.mapsRun else 0,
+      if (stage.countsAsMaps) tally.mapsReused else 0,
+      if (stage.scans.nonEmpty) millisByClass(tally, nodes) else java.util.Map.of(),
+      if (stage.scans.nonEmpty) tally.ranOn else nobody,
+      if (stage.inputs.nonEmpty) tally.ranOn else nobody,
+      new UnicastCopies(tally.total(_.extraCopyBytes), tally.total(_.computedExtraCopyBytes))
+    )
+  }
+
+  private def millisByClass(tally: ShuffleMetrics, nodes: Seq[NodeSpec]) =
+    nodes
+      .groupBy(_.nodeClass)
+      .map { case (nodeClass, same) =>
+        val millis = same.map(node => tally.taskMillis.getOrDefault(node.id, 0L).toLong).sum
+        nodeClass -> Long.box(millis / same.map(_.cores).sum)
+      }
+      .asJava
+
+  /** One payer's part of what `total` has beyond `charged`. */
+  def share(total: CostMetrics, charged: CostMetrics, payers: Int): CostMetrics = {
+    def part(figure: CostMetrics => Long) = (figure(total) - figure(charged)) / payers
+    new CostMetrics(
+      part(_.shuffleBytes),
+      part(_.computedShuffleBytes),
+      part(_.theoryShuffleBytes),
+      part(_.uncodedShuffleBytes),
+      part(_.outputCopyBytes),
+      part(_.frameBytes),
+      part(_.frameHeaderBytes),
+      part(_.pullBytes),
+      part(_.pulls),
+      part(_.repairPulls),
+      part(_.mapsRun),
+      part(_.mapsReused),
+      total.mapMillis.asScala.map { case (nodeClass, _) =>
+        nodeClass -> Long.box(part(_.mapMillis.getOrDefault(nodeClass, 0L)))
+      }.asJava,
+      total.mappedOn,
+      total.reducedOn,
+      new UnicastCopies(part(_.unicastCopies.shuffleBytes), part(_.unicastCopies.computedBytes))
+    )
+  }
+
+  /** For a job whose output still holds: it ran nothing, and reused all. */
+  def allReused(maps: Long): CostMetrics = {
+    val tally = CostMetrics.NONE
+    new CostMetrics(
+      0,
+      0,
+      0,
+      0,
+      0,
+      0,
+      0,
+      0,
+      0,
+      0,
+      0,
+      maps,
+      tally.mapMillis,
+      tally.mappedOn,
+      tally.reducedOn,
+      tally.unicastCopies
+    )
+  }
+}

@@ -1,0 +1,21 @@
+package carpool.spark.stage
+
+import java.io.InputStream
+
+import carpool.metadata.BlobReference
+import carpool.metadata.catalog.Table
+import carpool.shuffle.coordinator.OutputCommitter
+import carpool.shuffle.protocol.PartitionHandle
+
+/** What a stage needs of the pool's store: to find its inputs, and to copy its output files. */
+trait StageFiles extends OutputCommitter.Copier {
+
+  /** Blocks. The latest tables come first, and then the snapshots that nights still read. */
+  def tables(): Seq[Table]
+
+  /** Blocks. Every stored file, with the holders that it has now. */
+  def all(): Seq[BlobReference]
+
+  /** Blocks. Opens a shuffled partition that is whole on a node of the driver's own machine. */
+  def openLocal(node: Int, partition: PartitionHandle): InputStream
+}

@@ -1,0 +1,292 @@
+package carpool.spark.stage
+
+import scala.collection.mutable
+import scala.jdk.CollectionConverters._
+
+import carpool.coding.{Layout, Member, Ownership}
+import carpool.link.Digest
+import carpool.metadata.catalog.{Segment, Table}
+import carpool.metadata.membership.DriverAddress
+import carpool.metadata.spec.StoredFile
+import carpool.shuffle.tasks.Reruns
+import carpool.spark.columnar.Shares
+import carpool.spark.columnar.codebook.Codebook
+import carpool.spark.plan.{Binder, Stage}
+import carpool.spark.task._
+
+/**
+ * A stage bound to this pod's data, with what each of its inputs reads and where that is. It is made
+ * off the loop, and works out beforehand what the loop will ask about each of up to 100,000 inputs.
+ */
+private[spark] final class StageInputs(
+    podContext: StageContext,
+    stage: Stage,
+    earlier: Map[Stage, Shuffled],
+    fetched: Map[Stage, Array[Byte]],
+    val destinations: Destinations
+) {
+  import StageInputs._
+
+  private val replicaLocator = new ReplicaLocator(podContext)
+  private val partCopies = new PartCopies(podContext.nodes)
+
+  /** By the file that the plan has. */
+  private val planned = (for {
+    scan <- stage.scans
+    (before, now) <- segmentsThenAndNow(scan.snapshot.table)
+    (file, moved) <- before.chunks.asScala.zip(now.chunks.asScala)
+    layout = now.layouts.asScala.headOption.orElse(partCopies.layoutOf(moved))
+  } yield file -> Chunk(scan.snapshot.toString, moved, layout)).toMap
+  private val chunks = planned.values.map(chunk => chunk.file -> chunk).toMap
+
+  private val chunkDigests = chunks.keySet.map(_.digest)
+
+  val moved = new MovedFiles(podContext, chunkDigests)
+
+  /** Of the chunks that these inputs read and of the jobs' files, as far as they were looked up. */
+  def latestHolders(inputs: => Iterable[Int]): Map[Digest, Seq[Int]] = {
+    val all = moved.holders
+    lazy val read = inputs.flatMap(chunksOf).map(_.file.digest).toSet
+    all.filter { case (digest, _) => !chunkDigests(digest) || read(digest) }
+  }
+
+  def reruns: Reruns = stage.reruns
+
+  /** A job may have been planned hours ago, and all the holders that it knows of have left since. */
+  private def segmentsThenAndNow(table: Table): Seq[(Segment, Segment)] = {
+    val spec = podContext.spec
+    // The latest tables come first, and then the snapshots, which may have what was dropped since.
+    lazy val stored =
+      podContext.files.tables().filter(_.name == table.name).flatMap { all =>
+        podContext.viewOf(all).segments.asScala
+      }
+    table.segments.asScala.toSeq.map { before =>
+      if (spec.changes.count == 0) before -> before
+      else if (before.layouts.isEmpty) before -> outputNow(before)
+      else before -> stored.find(_.id == before.id).getOrElse(before)
+    }
+  }
+
+  /** For another job's output that is read as a table. */
+  private def outputNow(output: Segment): Segment =
+    output.withChunks(output.chunks.asScala.map(replicaLocator.of).asJava)
+
+  val bound: Stage.Bound = stage.bind(new Binder {
+    // A file that was shipped with the job is no table's.
+    override def chunk(file: StoredFile) =
+      ChunkSource(planned.get(file).fold(replicaLocator.of(file))(_.file))
+    override def partition(from: Stage, partition: Int) =
+      earlier(from).source(partition)
+    override def fetch(from: Stage) = fetched(from)
+  })
+
+  private val shuffles = earlier.values.map(from => from.id -> from).toMap
+
+  private val reads: IndexedSeq[Seq[RowSource]] =
+    bound.rows.partitions.indices.map(BlockPartition.sourcesOf(bound.rows, _))
+
+  val printout = new Printout(describe)
+
+  private var trafficSoFar = InputTraffic.None
+  private val chargedChunks = mutable.Set.empty[(Int, Digest)]
+
+  def traffic: InputTraffic = trafficSoFar
+
+  /**
+   * An input needs each chunk once. What a retry or a copy of its task fetches is waste, and so is
+   * the repair of a holder's own copy. Shipped files and stored broadcasts are not counted here.
+   */
+  def noteFetches(node: Int, inputs: Iterable[Int], fetched: Map[Digest, Long]): Unit =
+    if (fetched.nonEmpty) {
+      val readers = inputs.toSeq.flatMap(input => chunksOf(input).map(_.file -> input))
+      for ((digest, same) <- readers.groupBy(_._1.digest); sentBytes <- fetched.get(digest)) {
+        val isFirst = same.count { case (_, input) => chargedChunks.add(input -> digest) } > 0
+        val file = same.head._1
+        val isNeeded = isFirst && !file.holders.contains(node)
+        trafficSoFar = trafficSoFar.plus(sentBytes, if (isNeeded) file.bytes else 0)
+      }
+    }
+
+  /**
+   * A crew has one executor for all its nodes. The one on the driver's own machine fetches nothing
+   * across the link, except in a pool on one host, whose link is the loopback device.
+   */
+  def noteTaskOn(node: Int): Unit = {
+    val home = podContext.home
+    if (!home.exists(own => own.id == node && !own.isOnLoopback)) {
+      val executor = if (home.isEmpty) DriverAddress.CREW else node
+      val bytes = bound.broadcasts.map(_.ofTaskIn(executor)).sum
+      trafficSoFar = trafficSoFar.plus(bytes, bytes)
+    }
+  }
+
+  def count: Int = reads.size
+
+  /** At most so many inputs, evenly spread, since a table's rows are often in order of time. */
+  def spread(wanted: Int): Seq[Int] =
+    (0L until wanted).map(i => ((2 * i + 1) * count / (2 * wanted)).toInt).distinct
+
+  def shufflesRead: Seq[Shuffled] = stage.inputs.distinctBy(_.id).map(earlier)
+
+  def codebooksRead: Seq[Codebook] = shufflesRead.flatMap(_.codebook).toList
+
+  def tables: Seq[String] = stage.scans.map(_.snapshot.table.name).distinct
+
+  private def holdersHere(file: StoredFile): Seq[Int] =
+    file.holders.asScala.toSeq.map(_.toInt).filter(podContext.spec.node(_).pod == podContext.podId)
+
+  /** The layouts of the inputs that are chunks of one batch of this pod's and nothing else. Only they can be coded. */
+  val layouts: Map[Int, Layout] = reads.zipWithIndex.flatMap {
+    case (Seq(ChunkSource(file), rest @ _*), input)
+        if holdersHere(file).nonEmpty && rest.forall(isBeside(file)) =>
+      chunks(file).layout.map(input -> _)
+    case _ => None
+  }.toMap
+
+  private def isBeside(file: StoredFile)(source: RowSource): Boolean = source match {
+    case ChunkSource(other) => holdersHere(other).toSet == holdersHere(file).toSet
+    case _ => false
+  }
+
+  val readsPartitions: Boolean = reads.exists(_.exists(_.isInstanceOf[ShufflePartition]))
+
+  def partitionsOf(input: Int): Seq[(Shuffled, Int)] = reads(input).collect {
+    case read: ShufflePartition => shuffles(read.stage) -> read.partition
+  }
+
+  /**
+   * Whether an input reads what no choice of owners could have brought together. That is so in a
+   * cartesian product, and where a program regroups partitions that an earlier action has placed.
+   */
+  val needsSecondReceivers: Int => Boolean =
+    reads.indices.filter { input =>
+      val partitions = partitionsOf(input)
+      val turns = partitions.map { case (from, p) => from.destinations.turns(p) }.distinct
+      turns.size > 1 || turns.nonEmpty && chunksOf(input).nonEmpty &&
+      (hasRepeatedReads || partitions.exists(!_._1.destinations.followsChunks))
+    }.toSet
+
+  private lazy val hasRepeatedReads = {
+    val all = reads.indices.flatMap(partitionsOf).map { case (from, p) => from.id -> p }
+    all.distinct.size < all.size
+  }
+
+  /** The shuffles that it reads, if each input is the same partition of all and nothing else. */
+  def alignedShuffles: Option[Seq[Shuffled]] = {
+    val all = partitionsOf(0).map(_._1)
+    Option
+      .when(all.nonEmpty && stage.scans.isEmpty && stage.inputs.forall(_.partitions == count))(
+        all.distinct
+      )
+      .filter(_ => reads.indices.forall(input => partitionsOf(input) == all.map(_ -> input)))
+  }
+
+  private def chunksOf(input: Int) = reads(input).collect { case ChunkSource(f) => chunks(f) }
+
+  /** The batch of each chunk that it reads, as the pod's holders of the chunk. */
+  def batchesOf(input: Int): Seq[Seq[Int]] =
+    chunksOf(input).map(chunk => holdersHere(chunk.file)).filter(_.nonEmpty)
+
+  private val bytesByInput = Array.tabulate(count) { input =>
+    chunksOf(input).map(_.file.bytes).sum + partitionsOf(input).map { case (s, p) =>
+      s.bytes(p)
+    }.sum
+  }
+
+  def bytes(input: Int): Long = bytesByInput(input)
+
+  /** The pod's holders of each input's largest chunk, if it reads any chunk. */
+  private val holdersByInput = reads.indices.map { input =>
+    chunksOf(input).maxByOption(_.file.bytes).map(chunk => holdersHere(chunk.file))
+  }
+
+  val chunkRows: Long = reads.indices.iterator.flatMap(chunksOf).map(_.file.rows).sum
+
+  /** How its output's partitions are grouped. A stage that writes files has none. */
+  val shares: Shares = {
+    val shuffledRows = stage.inputs.map { from =>
+      val bytes = (0 until from.partitions).map(earlier(from).bytes).sum
+      bytes.toDouble / (BytesPerValue * math.max(1, from.schema.size))
+    }
+    ShareRules.of(podContext).choose(stage, count, chunkRows + shuffledRows.sum, destinations)
+  }
+
+  /** A chunk is read where it is stored. A partition is best read where it was sent. */
+  def candidates(input: Int): Seq[Int] = holdersByInput(input) match {
+    case Some(here) =>
+      val holders = if (here.nonEmpty) here else podContext.nodes.map(_.id)
+      val (before, after) = holders.splitAt(input % holders.size)
+      val usual =
+        if (!readsPartitions || partitionsOf(input).isEmpty || hasRepeatedReads) after ++ before
+        else byBytesHeld.getOrElseUpdate(input, mostBytesFirst(input, after ++ before))
+      if (usual.exists(podContext.pod.isAvailable)) usual
+      else (latestHoldersHere(input) ++ usual).distinct
+    case None =>
+      // All tasks of a cartesian product go to its larger side, so that only the smaller is copied.
+      val largest = partitionsOf(input).maxByOption { case (from, p) =>
+        (if (needsSecondReceivers(input)) from.totalBytes else 0L, from.bytes(p))
+      }
+      val holders = largest.toSeq.flatMap { case (from, p) => from.holders(p) }
+      // A holder of every partition that the input reads has nothing to fetch.
+      val (complete, others) = holders.partition { node =>
+        partitionsOf(input).forall { case (from, p) => from.holders(p).contains(node) }
+      }
+      val dealtAs = largest.collect { case (from, `input`) => from.dealtAs(input) }
+      val best = (complete ++ others ++ heirs().map(_(dealtAs.getOrElse(input)))).distinct
+      best ++ podContext.nodes.iterator.map(_.id).filterNot(best.contains)
+  }
+
+  /** The scheduler asks again while an input waits, and so learns what the catalog has answered. */
+  private def latestHoldersHere(input: Int): Seq[Int] = {
+    moved.look()
+    moved.holders
+      .getOrElse(chunksOf(input).maxBy(_.file.bytes).file.digest, Nil)
+      .filter(node => podContext.nodes.exists(_.id == node))
+  }
+
+  private val byBytesHeld = mutable.Map.empty[Int, Seq[Int]]
+
+  /** For an input that reads both chunks and partitions: these nodes and the partitions' holders. */
+  private def mostBytesFirst(input: Int, nodes: Seq[Int]): Seq[Int] = {
+    val ofPartitions = partitionsOf(input).flatMap { case (from, p) =>
+      from.holders(p).map(_ -> from.bytes(p))
+    }
+    val ofChunks = chunksOf(input).flatMap(c => holdersHere(c.file).map(_ -> c.file.bytes))
+    val held = (ofPartitions ++ ofChunks).groupMapReduce(_._1)(_._2)(_ + _)
+    (nodes ++ ofPartitions.map(_._1)).distinct.sortBy(node => -held.getOrElse(node, 0L))
+  }
+
+  private var lastHeirs = Option.empty[Heirs]
+
+  /**
+   * Where each input goes if its owner is away: the node that later stages deal it to. It is dealt
+   * again only when the available nodes have changed, for that takes as long as all the inputs do.
+   */
+  private def heirs(): Option[Array[Int]] = {
+    val (members, available) = (podContext.pod.members, podContext.pod.availableMembers)
+    if (!lastHeirs.exists(last => last.members == members && last.available == available)) {
+      val live = available.asScala.map(member => Int.box(member.node)).toSet.asJava
+      lastHeirs = Option.unless(live.isEmpty) {
+        Heirs(members, available, Ownership.dealToPairs(count, members, podContext.pod.pairs, live))
+      }
+    }
+    lastHeirs.map(_.byInput)
+  }
+
+  def describe(input: Int): String = chunksOf(input).headOption
+    .fold(s"partition $input of stage '$stage'")(c => s"${c.file.name} of table ${c.table}")
+}
+
+private[spark] object StageInputs {
+
+  /** About what a value takes in a block. The exchange counts only bytes, and not rows. */
+  private val BytesPerValue = 2
+
+  private final case class Heirs(
+      members: java.util.List[Member],
+      available: java.util.List[Member],
+      byInput: Array[Int]
+  )
+
+  private final case class Chunk(table: String, file: StoredFile, layout: Option[Layout])
+}

@@ -1,0 +1,34 @@
+package carpool.spark.stage
+
+import carpool.planner.Prices
+import carpool.spark.plan.Stage
+
+/**
+ * How a stage is run. None of it can change the stage's bytes.
+ *
+ * @param coding the r that the user forced, or 0
+ * @param priority for cores; lower goes first
+ * @param linkPriority the same, for its frames
+ * @param jobs those that need it, for the logs
+ * @param isNeeded whether another job will read the output, if it writes one
+ * @param outputs those that its jobs write straight from its rows
+ * @param readers the stages that read its partitions, if they were planned with it
+ */
+private[spark] final case class StageOptions(
+    priority: Int,
+    linkPriority: Int,
+    seatsBySize: Boolean,
+    coding: Int,
+    prices: Prices,
+    jobs: Seq[String],
+    isNeeded: Boolean = false,
+    outputs: Seq[ExpectedOutput] = Seq(ExpectedOutput.Unknown),
+    readers: Seq[Stage] = Nil
+)
+
+/** The r that a stage runs at, and why if that is 1. */
+private[spark] final case class Coding(r: Int, uncodedReason: Option[String])
+
+private[spark] object Coding {
+  def uncoded(reason: String): Coding = Coding(1, Some(reason))
+}

@@ -1,0 +1,175 @@
+package carpool.spark.stage
+
+import scala.collection.mutable
+import scala.concurrent.{Future, Promise}
+import scala.util.Try
+
+import carpool.link.Digest
+import carpool.metadata.metrics.StageReport
+import carpool.spark.plan.Stage
+
+/** The stages that unfinished jobs need. Each runs once, and its data goes when its last job does. */
+private[spark] final class StageRuns(podContext: StageContext) {
+  import podContext.onLoop
+
+  private final class Entry(val id: Digest, val stageOptions: StageOptions) {
+    var users = 0
+    var mostUsers = 0
+    var run = Option.empty[StageRun]
+
+    /** By their ids. Later actions may read them again, so they are kept as long as this stage. */
+    val regrouped = mutable.LinkedHashMap.empty[Digest, RegroupedStage]
+  }
+
+  private val policy = new CodingPolicy(podContext)
+  private val readers = new StageReaders(podContext)
+  private val entries = mutable.Map.empty[Digest, Entry]
+
+  /** By stage, how many actions of programs are waiting for it or for a stage that reads it. */
+  private val waiters = mutable.Map.empty[Digest, Int]
+
+  val unusedStages =
+    new UnusedStages(podContext, () => entries.values.flatMap(_.run).flatMap(_.storedAs).toSeq)
+
+  /** A job says what it will need, which may be long before it starts. */
+  def claim(stages: Seq[Stage], stageOptions: Stage => StageOptions): Unit = stages.foreach {
+    stage =>
+      val entry = entries.getOrElseUpdate(stage.id, new Entry(stage.id, stageOptions(stage)))
+      readers.add(stage, stageOptions(stage).readers)
+      entry.users += 1
+      entry.mostUsers = math.max(entry.mostUsers, entry.users)
+  }
+
+  /**
+   * Gives the job's share of the costs, and the data that may now be deleted. Data that is kept or
+   * not deleted becomes one of the [[UnusedStages]].
+   */
+  def release(stages: Seq[Stage], keepData: Boolean): (Seq[StageReport], Seq[Digest]) = {
+    val mine = stages.map(stage => entries(stage.id))
+    val reports = mine.flatMap(entry => entry.run.flatMap(_.charge(entry.users, entry.mostUsers)))
+    mine.foreach(_.users -= 1)
+    val unwanted =
+      mine.distinct.filter(entry => unusedStages.release(entry.id, keepData, entry.users))
+    entries.filterInPlace((_, entry) => entry.users > 0)
+    readers.retain(entries.contains)
+    val unused = mine.filter(_.users == 0)
+    unused.flatMap(_.run).foreach(_.cancel())
+    val deletable = unwanted.flatMap(_.run).flatMap(_.storedAs)
+    val ofRegrouped =
+      unused
+        .filter(_.regrouped.nonEmpty)
+        .map(it => release(it.regrouped.values.toSeq, keepData = !unwanted.contains(it)))
+    (reports ++ ofRegrouped.flatMap(_._1), deletable ++ ofRegrouped.flatMap(_._2))
+  }
+
+  def delete(stored: Seq[Digest]): Unit = unusedStages.delete(stored)
+
+  /**
+   * A program keeps its claims for later actions, so they do not show what should be running. When
+   * an action ends early, this cancels the unfinished stages of its lineage that no other action
+   * waits for. A later one starts them again, and reuses their map outputs.
+   */
+  def forAction[T](last: Stage)(action: => Future[T]): Future[T] = {
+    val lineage = last.lineage
+    lineage.foreach(stage => waiters.updateWith(stage.id)(count => Some(count.getOrElse(0) + 1)))
+    Future.fromTry(Try(action)).flatten.andThen { _ =>
+      for (stage <- lineage if waiters.updateWith(stage.id)(_.map(_ - 1).filter(_ > 0)).isEmpty) {
+        val own = stage +: entries.get(stage.id).toSeq.flatMap(_.regrouped.values)
+        own.flatMap(started).filterNot(_.ready.isCompleted).foreach(_.cancel())
+      }
+    }
+  }
+
+  def started(stage: Stage): Option[StageRun] = entries.get(stage.id).flatMap(_.run)
+
+  def isReady(stage: Stage): Boolean = started(stage).exists(_.ready.isCompleted)
+
+  /**
+   * Runs all that the stage needs, and binds it. Also gives the name for its data, which covers the
+   * accepted roots of what it reads: so even a job that is not deterministic can never mix outputs
+   * that were made from different rows. The name covers its shares too.
+   */
+  def prepare(stage: Stage): Future[(Digest, StageInputs)] = {
+    val chosen = stage match {
+      case regrouped: RegroupedStage => Future.successful(regrouped.destinations)
+      case _ => readers.destinationsOf(stage)
+    }
+    val needed = stage.fetched ++ stage.inputs
+    val runs = needed.map(from => from -> run(from)).toMap
+    val blocks = stage.fetched.map(runs(_).blocks)
+    StageRuns.all(needed.map(runs(_).ready)).zip(StageRuns.all(blocks)).zip(chosen).flatMap {
+      case ((shuffles, bytes), destinations) =>
+        val name = Digest.hasher().putDigest(stage.id)
+        shuffles.foreach(_.exchange.acceptedChecksums.forEach(name.putDigest(_)))
+        val (earlier, fetched) = (needed.zip(shuffles).toMap, stage.fetched.zip(bytes).toMap)
+        regroup(stage, earlier).flatMap { regrouped =>
+          podContext.background {
+            podContext.refreshPairs()
+            val inputs = new StageInputs(podContext, stage, regrouped, fetched, destinations)
+            inputs.shares.qualify(name.finish()) -> inputs
+          }
+        }
+    }
+  }
+
+  /**
+   * Puts a [[RegroupedStage]] in the place of each shuffle that needs one. That only saves bytes, so
+   * if it fails the reader fetches its rows from where they are.
+   */
+  private def regroup(reader: Stage, earlier: Map[Stage, Shuffled]): Future[Map[Stage, Shuffled]] =
+    if (!reader.inputs.exists(earlier(_).shares.isMerged)) Future.successful(earlier)
+    else
+      podContext
+        .background(
+          podContext.session.withActive(
+            RegroupedStage.before(reader, earlier, podContext.nodes.size)
+          )
+        )
+        .flatMap { stages =>
+          Future.traverse(stages) { stage =>
+            val source = entries(stage.source.id)
+            if (source.regrouped.put(stage.id, stage).isEmpty)
+              claim(Seq(stage), _ => source.stageOptions)
+            run(stage).ready.map(stage.source.id -> _)
+          }
+        }
+        .map(_.toMap)
+        .map(byId => earlier.transform((stage, placed) => byId.getOrElse(stage.id, placed)))
+        .recover { case _ => earlier }
+
+  /** A stage that failed for one job is tried afresh for the next. */
+  def run(stage: Stage): StageRun = {
+    val entry = entries(stage.id)
+    if (entry.run.forall(_.ready.value.exists(_.isFailure))) {
+      entry.run = Some(new StageRun(podContext, stage, entry.stageOptions, policy, prepare(stage)))
+    }
+    entry.run.get
+  }
+
+  /**
+   * Like [[run]], but a stage that failed starts again under a new name, so that none of its outputs
+   * are reused and it may give other rows. It never became ready, so nothing has read the old ones.
+   */
+  def runAnew(stage: Stage): StageRun = {
+    val entry = entries(stage.id)
+    if (entry.run.forall(_.ready.value.exists(_.isFailure))) {
+      val renamed = prepare(stage).map { case (name, inputs) =>
+        Digest.hasher().putDigest(name).putLong(podContext.pod.newId()).finish() -> inputs
+      }
+      entry.run = Some(new StageRun(podContext, stage, entry.stageOptions, policy, renamed))
+    }
+    entry.run.get
+  }
+}
+
+private[spark] object StageRuns {
+
+  /** Like `Future.sequence`, but fails as soon as any one does. */
+  private def all[T](futures: Seq[Future[T]]): Future[Seq[T]] = {
+    implicit val sameThread: scala.concurrent.ExecutionContext =
+      scala.concurrent.ExecutionContext.parasitic
+    val result = Promise[Seq[T]]().completeWith(Future.sequence(futures))
+    futures.foreach(_.failed.foreach(result.tryFailure))
+    result.future
+  }
+}

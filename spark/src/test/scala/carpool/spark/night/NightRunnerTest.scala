@@ -1,0 +1,162 @@
+package carpool.spark.night
+
+import java.nio.file.Path
+
+import scala.concurrent.Await
+import scala.concurrent.duration._
+import scala.jdk.CollectionConverters._
+
+import carpool.link.Digest
+import carpool.metadata.jobs.{Decisions, Job, Night}
+import carpool.metadata.jobs.JobRecord.State
+import carpool.node.TwoNodes
+import carpool.planner.Prices
+import carpool.shuffle.health.StageFailure
+import carpool.spark.driver.{InProcessDriver, InProcessPool, LocalTaskLauncher}
+import carpool.spark.plan.JobPlan
+import carpool.spark.stage.{JobRun, StageOptions, StageRuns}
+import org.assertj.core.api.Assertions.assertThat
+import org.junit.jupiter.api.{AfterAll, BeforeAll, Test, TestInstance}
+import org.junit.jupiter.api.Assertions.{assertEquals, assertThrows, assertTrue}
+import org.junit.jupiter.api.io.TempDir
+
+/** The real runner, stages and shuffle run SQL jobs, with no process but the test's own. */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+class NightRunnerTest {
+  private var local: InProcessPool = _
+
+  @BeforeAll def start(@TempDir dir: Path): Unit = local = new InProcessPool(dir)
+
+  @AfterAll def stop(): Unit = local.close()
+
+  @Test def aJobIsCommittedOnTwoNodesAndItsShuffleIsDeleted(): Unit = local.withDriver() { driver =>
+    driver.serve()
+    local.submit("sums" -> "SELECT k, sum(id) AS total FROM t GROUP BY k")
+
+    val done = local.awaitEnd("sums")
+    assertEquals(State.COMPLETE, done.state, done.error)
+    assertEquals(Seq("0,1683", "1,1717", "2,1650"), local.rowsOf(done.output))
+    assertEquals(Set(2), done.output.files.asScala.map(_.holders.size).toSet)
+    val shuffle = done.stages.get(0).id
+    TwoNodes.await(() => local.mapOutputsOf(shuffle) == 0)
+    TwoNodes.await(() => !driver.stageJournal.stages().contains(Digest.parse(shuffle)))
+  }
+
+  @Test def jobsShareAShuffleAndOneThatCannotBePlannedFailsAlone(): Unit = local.withDriver() {
+    driver =>
+      driver.serve()
+      def where(rank: String) = s"SELECT id FROM (SELECT id, $rank AS n FROM t) WHERE n IS NULL"
+      local.submit(
+        "firsts" -> where("lag(id) OVER (PARTITION BY k ORDER BY id)"),
+        "lasts" -> where("lead(id) OVER (PARTITION BY k ORDER BY id)"),
+        "typo" -> "SELECT idd FROM t"
+      )
+
+      val (firsts, lasts) = (local.awaitEnd("firsts"), local.awaitEnd("lasts"))
+      assertEquals(Seq("1", "2", "3"), local.rowsOf(firsts.output))
+      assertEquals(Seq("100", "98", "99"), local.rowsOf(lasts.output))
+      assertEquals(firsts.stages.get(0).id, lasts.stages.get(0).id)
+      assertEquals(chunks, firsts.figures.mapsRun + lasts.figures.mapsRun)
+      assertThat(local.awaitEnd("typo").error).contains("idd")
+  }
+
+  @Test def aRetrySeesTheTimeAndTheRandomValuesOfItsFirstAttempt(): Unit = local.withDriver() {
+    driver =>
+      driver.serve()
+      val job = new Job("stamped", Job.SQL, "SELECT unix_micros(now()) AS at, uuid() AS id")
+      def valuesOf(id: String, runId: String) = {
+        local.pool.journal.submit(
+          new Night(
+            id,
+            Seq(job).asJava,
+            1,
+            true,
+            false,
+            System.currentTimeMillis,
+            "",
+            0,
+            null,
+            false,
+            runId,
+            null
+          )
+        )
+        local.rowsOf(local.awaitEnd("stamped").output).flatMap(_.split(","))
+      }
+      val first = valuesOf("first", "monday")
+
+      assertEquals(first, valuesOf("retry", "monday"))
+      assertEquals(Nil, first.intersect(valuesOf("next", "tuesday")))
+  }
+
+  @Test def aFailedJobKeepsItsShuffleForTheCorrectedOne(): Unit = local.withDriver() { driver =>
+    driver.serve()
+    def dividedBy(offset: Int) = s"SELECT k, 66 div (count(id) - $offset) AS n FROM t GROUP BY k"
+    local.submit("ratio" -> dividedBy(33))
+    assertThat(local.awaitEnd("ratio").error).contains("DIVIDE_BY_ZERO")
+
+    local.submit("ratio" -> dividedBy(32))
+    val done = local.awaitEnd("ratio")
+    assertEquals(Seq("0,66", "1,33", "2,66"), local.rowsOf(done.output))
+    assertEquals((0L, chunks), (done.figures.mapsRun, done.figures.mapsReused))
+  }
+
+  @Test def theNextDriverReusesTheMapsOfOneThatWasLost(): Unit = {
+    // Only the first launch, which is that of the maps, starts its tasks.
+    lazy val onlyMaps: LocalTaskLauncher = new LocalTaskLauncher(_ != onlyMaps.titles.head)
+    local.withDriver(onlyMaps) { lost =>
+      lost.serve()
+      local.submit("highest" -> "SELECT k, max(id) AS highest FROM t GROUP BY k")
+      TwoNodes.await(() => onlyMaps.titles.distinct.size == 2)
+    }
+
+    local.withDriver() { next =>
+      next.serve()
+      val done = local.awaitEnd("highest")
+      assertEquals(Seq("0,99", "1,100", "2,98"), local.rowsOf(done.output))
+      assertEquals((0L, chunks), (done.figures.mapsRun, done.figures.mapsReused))
+    }
+  }
+
+  @Test def aJobRunKeepsItsShuffleUntilItIsToldToDeleteIt(): Unit = local.withDriver() { driver =>
+    val run = jobRun(driver, "SELECT k, min(id) AS lowest FROM t GROUP BY k")
+    assertEquals(("0 of 2 stages", 0.0), driver.ask((run.progress, run.workDone)))
+    driver.ask(run.start())
+
+    assertEquals(Seq("0,3", "1,1", "2,2"), local.rowsOf(Await.result(run.output, 2.minutes)))
+    val shuffle = driver.ask(run.close(keepData = false)).head.id
+    assertEquals(
+      Some(chunks),
+      driver.stageJournal.checksums(Digest.parse(shuffle)).map(_.size.toLong)
+    )
+    assertTrue(local.mapOutputsOf(shuffle) > 0)
+    driver.ask(run.deleteData())
+    TwoNodes.await(() => local.mapOutputsOf(shuffle) == 0)
+  }
+
+  @Test def aJobRunThatWasCancelledLaunchesNoTask(): Unit = {
+    val tasks = new LocalTaskLauncher
+    local.withDriver(tasks) { driver =>
+      val run = jobRun(driver, "SELECT DISTINCT k FROM t")
+      driver.ask(run.cancel())
+      driver.ask(run.start())
+
+      assertThrows(classOf[StageFailure], () => Await.result(run.output, 2.minutes))
+      assertEquals(Nil, driver.ask(run.close(keepData = true)))
+      assertEquals(Nil, tasks.titles)
+    }
+  }
+
+  private def chunks: Long = local.pool.catalog.table("t").get.chunks.size.toLong
+
+  private def jobRun(driver: InProcessDriver, sql: String): JobRun = {
+    val plan = JobPlan(
+      driver.session,
+      new Job("j", Job.SQL, sql),
+      local.pool.catalog.tables.asScala.toSeq,
+      read => new Decisions(2, "", JobPlan.segmentsOf(read))
+    )
+    val stageOptions = StageOptions(0, 0, false, 1, new Prices(1e8, driver.cores), Seq("j"))
+    driver.ask(new JobRun(driver, new StageRuns(driver), plan, plan.stages, _ => stageOptions))
+  }
+}

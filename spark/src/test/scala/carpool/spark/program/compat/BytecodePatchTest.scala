@@ -1,0 +1,83 @@
+package carpool.spark.program.compat
+
+import java.nio.charset.StandardCharsets.UTF_8
+import java.nio.file.{Files, Path}
+
+import scala.jdk.CollectionConverters._
+import scala.util.Using
+
+import carpool.link.Digest
+import javassist.{ClassPool, CtBehavior, CtClass}
+import javassist.bytecode.InstructionPrinter
+import org.junit.jupiter.api.Assertions.{assertEquals, assertTrue}
+import org.junit.jupiter.api.Test
+
+class BytecodePatchTest {
+  private val classes = new ClassPool(true)
+
+  /** Programs bring Delta Lake themselves, so only the system tests have it. */
+  private val onClassPath = BytecodePatch.all.filter(_ != BytecodePatch.DeltaOptimizedWrite)
+
+  @Test def everyPatchFindsItsMethods(): Unit =
+    assertEquals(Nil, onClassPath.filter(_.members.isEmpty).map(_.className))
+
+  /** The JDK is left out, because Carpool runs on several. */
+  @Test def thePatchedMethodsAreThoseThatThePatchesWereWrittenFor(): Unit = {
+    val found = for {
+      patch <- onClassPath if patch != BytecodePatch.EnumHashCode
+      code <- patch.members.map(Interception.codeOf(_, classes.get(patch.className)))
+    } yield s"${code.getLongName.replaceAll("""(?<=[(,])[\w.]+\.""", "")} ${digestOf(code)}"
+    val now = Files.write(Path.of("target/patched-methods.txt"), found.sorted.asJava)
+    val reviewed = Path.of("src/test/resources/patched-methods.txt")
+
+    val before = Files.readAllLines(reviewed).asScala.toSeq
+    assertEquals(
+      before.diff(found).mkString("\n"),
+      found.diff(before).mkString("\n"),
+      s"Check that the patches of these methods are still right, and then copy $now to $reviewed"
+    )
+  }
+
+  @Test def theDataPathUsesNoClassThatPatches(): Unit = {
+    val dataPath =
+      Set("columnar", "output", "plan", "scratch", "sort", "stage", "stream", "task", "window")
+    val agent = outermost(Interception.getClass.getName)
+    val uses = ownClasses.groupMapReduce(it => outermost(it.getName))(
+      _.getRefClasses.asScala.map(outermost).toSet
+    )(_ ++ _)
+    val patching = uses.keySet.filter(uses(_)(agent))
+    val onDataPath = uses.keySet.filter(_.split('.').exists(dataPath))
+
+    assertTrue(patching(outermost(HadoopWrites.getClass.getName)) && onDataPath.nonEmpty)
+    assertEquals(
+      Set.empty,
+      for (user <- onDataPath; used <- uses(user) & patching) yield user -> used
+    )
+  }
+
+  private def outermost(className: String) = className.takeWhile(_ != '$')
+
+  private def ownClasses: Seq[CtClass] =
+    Using
+      .resource(Files.walk(Path.of("target/classes")))(_.toList.asScala.toSeq)
+      .filter(_.toString.endsWith(".class"))
+      .map(file => Using.resource(Files.newInputStream(file))(classes.makeClass(_)))
+
+  /** Covers the method's lambdas too, and leaves out the positions of constants in its class. */
+  private def digestOf(member: CtBehavior): String = {
+    val lambdas = member.getDeclaringClass.getDeclaredMethods
+      .filter(_.getName.startsWith(s"$$anonfun$$${member.getName}$$"))
+    val text = (member +: lambdas.toSeq.sortBy(_.getName)).flatMap(instructionsOf).mkString("\n")
+    Digest.of(text.replaceAll("""(#|invokedynamic )\d+""", "").getBytes(UTF_8)).hex.take(12)
+  }
+
+  private def instructionsOf(member: CtBehavior): Seq[String] = {
+    val (code, constants) =
+      (member.getMethodInfo.getCodeAttribute.iterator, member.getMethodInfo.getConstPool)
+    Iterator
+      .continually(code)
+      .takeWhile(_.hasNext)
+      .map(it => InstructionPrinter.instructionString(it, it.next(), constants))
+      .toSeq
+  }
+}
