@@ -122,13 +122,11 @@ One page for each bug. [The README](../README.md#known-issues) says how to avoid
 ### Stated limits
 
 - [A jar's cache holds copies of its objects, and not the objects themselves](bug-cached-objects-are-copies.md)
-- [A program finds that its catalog is called `carpool`, and not `spark_catalog`](bug-default-catalog-is-called-carpool.md)
 - [Other tools can see half of a killed save](bug-other-tools-see-half-of-a-killed-save.md)
 - [A program sees no metrics of its shuffles, its caches or its plans' operators](bug-program-sees-no-shuffle-or-plan-metrics.md)
 
 ### Fixed
 
-- [An INSERT outside the pool commits apart from the rest of its statement](bug-insert-outside-the-pool-commits-by-itself.md)
 - [`TRUNCATE TABLE ... PARTITION` accepts a partition that does not exist](bug-truncate-accepts-a-partition-that-does-not-exist.md)
 - [After `--accept-catalog`, a table could not be read although all its chunks were on the nodes](bug-accepted-catalog-cannot-find-chunks-that-have-moved.md)
 - [An `add` that waited for a large machine failed the programs of a healthy pod](bug-add-that-waits-for-a-large-machine-fails-programs.md)

@@ -11,7 +11,7 @@ class FullSizeNightTest {
   @Test
   def thinSamplesShowWhatASmallNightHides(@TempDir scratch: Path): Unit = {
     val night = NightSpec(
-      Path.of("../night"),
+      Path.of("../benchmarks/night"),
       Seq("25_enriched_scans"),
       rows = 1000000000000L,
       chunks = 50000000,
