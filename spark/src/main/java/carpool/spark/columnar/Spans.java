@@ -25,6 +25,25 @@ public final class Spans {
     return (int) span;
   }
 
+  public static int end(long span) {
+    return offset(span) + length(span);
+  }
+
+  /**
+   * Returns the eight bytes after a span's first {@code skipped}, padded with zeros, as a signed
+   * number that compares as those bytes do unsigned.
+   *
+   * @param flip the bits to invert in the bytes, but not in the padding
+   */
+  public static long sortKey(byte[] bytes, long span, int skipped, long flip) {
+    int left = length(span) - skipped;
+    if (left <= 0) {
+      return Long.MIN_VALUE;
+    }
+    long word = word(bytes, offset(span) + skipped) ^ flip;
+    return Long.reverseBytes(left < Long.BYTES ? firstBytes(word, left) : word) ^ Long.MIN_VALUE;
+  }
+
   /** The same in every JVM, and best in its high bits. */
   public static long hash(byte[] bytes, long span) {
     int at = offset(span);

@@ -57,7 +57,7 @@ final class ColumnPages implements AutoCloseable {
     metadata.setData_page_offset(out.position());
     writeDataPages(column, choice);
 
-    Statistics<?> statistics = dictionary.map(Dictionary::entries).orElse(values).bounds();
+    Statistics<?> statistics = Bounds.of(dictionary.map(Dictionary::entries).orElse(values));
     statistics.incrementNumNulls(column.entryCount() - values.count());
     return metadata
         .setStatistics(ParquetMetadataConverter.toParquetStatistics(statistics, MAX_BOUND_BYTES))

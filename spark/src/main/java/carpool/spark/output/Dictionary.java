@@ -1,7 +1,6 @@
 package carpool.spark.output;
 
 import carpool.spark.columnar.Spans;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 
@@ -73,14 +72,12 @@ record Dictionary(Values entries, int[] ids, int idBits) {
   }
 
   private static Dictionary sorted(Values entries, int[] ids) {
-    Integer[] order = new Integer[entries.count()];
-    Arrays.setAll(order, id -> id);
-    Arrays.sort(order, entries::compare);
+    long[] order = DictionaryOrder.of(entries);
     long[] sorted = new long[order.length];
     int[] newIds = new int[order.length];
     for (int i = 0; i < order.length; i++) {
-      sorted[i] = entries.array()[order[i]];
-      newIds[order[i]] = i;
+      sorted[i] = entries.array()[(int) order[i]];
+      newIds[(int) order[i]] = i;
     }
     for (int i = 0; i < ids.length; i++) {
       ids[i] = newIds[ids[i]];

@@ -1,9 +1,6 @@
 package carpool.spark.output;
 
 import carpool.spark.columnar.Spans;
-import java.util.Arrays;
-import org.apache.parquet.column.statistics.Statistics;
-import org.apache.parquet.io.api.Binary;
 import org.apache.parquet.schema.PrimitiveType;
 import org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName;
 
@@ -27,35 +24,5 @@ record Values(PrimitiveType type, long[] array, byte[] bytes, int from, int to) 
 
   Values slice(int sliceFrom, int sliceTo) {
     return new Values(type, array, bytes, sliceFrom, sliceTo);
-  }
-
-  /** Orders two values, given by index, so that similar ones are close. It is not SQL's order. */
-  int compare(int first, int second) {
-    if (!areSpans()) {
-      return Long.compare(array[first], array[second]);
-    }
-    int a = Spans.offset(array[first]);
-    int b = Spans.offset(array[second]);
-    return Arrays.compare(
-        bytes, a, a + Spans.length(array[first]), bytes, b, b + Spans.length(array[second]));
-  }
-
-  /** The least and the greatest, which let readers skip a row group. */
-  Statistics<?> bounds() {
-    Statistics<?> statistics = Statistics.createStats(type);
-    for (int i = from; i < to; i++) {
-      long value = array[i];
-      switch (typeName()) {
-        case BOOLEAN -> statistics.updateStats(value != 0);
-        case INT32 -> statistics.updateStats((int) value);
-        case INT64 -> statistics.updateStats(value);
-        case FLOAT -> statistics.updateStats(Float.intBitsToFloat((int) value));
-        case DOUBLE -> statistics.updateStats(Double.longBitsToDouble(value));
-        default ->
-            statistics.updateStats(
-                Binary.fromConstantByteArray(bytes, Spans.offset(value), Spans.length(value)));
-      }
-    }
-    return statistics;
   }
 }

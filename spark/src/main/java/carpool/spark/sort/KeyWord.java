@@ -8,7 +8,7 @@ import java.util.Arrays;
  * <p>It learns which bits can decide a comparison, so that the sort looks at no others. A word that
  * is the same in all rows, like the null flag of a column without nulls, takes no memory.
  */
-final class KeyWord {
+public final class KeyWord {
   private static final int BLOCK_SHIFT = 11;
   static final int BLOCK_ROWS = 1 << BLOCK_SHIFT;
 
@@ -25,12 +25,12 @@ final class KeyWord {
   private long max;
   private long varyingBits;
 
-  KeyWord(boolean ascending) {
+  public KeyWord(boolean ascending) {
     flip = ascending ? 0 : -1;
   }
 
   /** Rows that are never set tie with each other. */
-  void set(int row, long word) {
+  public void set(int row, long word) {
     long value = word ^ flip;
     if (empty) {
       empty = false;

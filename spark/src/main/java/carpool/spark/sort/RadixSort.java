@@ -12,7 +12,7 @@ import java.util.function.IntBinaryOperator;
  * every stretch that ties is refilled with the next bits and sorted again. Because the row number
  * is the least significant part of an entry, the sort is stable.
  */
-final class RadixSort {
+public final class RadixSort {
   /** What {@link #sort} allocates: the entries, and as much again to move them. */
   static final int BYTES_PER_ROW = 2 * Long.BYTES;
 
@@ -34,7 +34,7 @@ final class RadixSort {
    *
    * @param lastResort orders rows whose words all tie; null if such rows are equal
    */
-  static long[] sort(int rows, List<KeyWord> words, IntBinaryOperator lastResort) {
+  public static long[] sort(int rows, List<KeyWord> words, IntBinaryOperator lastResort) {
     RadixSort sort = new RadixSort(rows, words, lastResort);
     Arrays.setAll(sort.entries, row -> row);
     sort.sortStretch(0, rows, 0);
