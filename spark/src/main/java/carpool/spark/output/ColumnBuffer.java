@@ -6,7 +6,6 @@ import org.apache.parquet.column.ColumnDescriptor;
 import org.apache.parquet.column.ColumnWriter;
 import org.apache.parquet.io.api.Binary;
 import org.apache.spark.unsafe.Platform;
-import org.apache.spark.unsafe.types.UTF8String;
 
 /**
  * One leaf column of the current row group, not yet encoded. It has an entry, with its two levels,
@@ -18,7 +17,10 @@ final class ColumnBuffer implements ColumnWriter {
     long bytes;
   }
 
-  private static final int ENTRY_BYTES = Long.BYTES + 2;
+  static final int ENTRY_BYTES = Long.BYTES + 2;
+
+  /** Up to this length, a loop over words is cheaper than a call that copies memory. */
+  private static final int MAX_WORD_COPY_BYTES = 64;
 
   private final ColumnDescriptor descriptor;
   private final Gauge gauge;
@@ -98,19 +100,41 @@ final class ColumnBuffer implements ColumnWriter {
 
   @Override
   public void write(Binary value, int repetitionLevel, int definitionLevel) {
-    write(UTF8String.fromBytes(value.getBytesUnsafe()), repetitionLevel, definitionLevel);
+    byte[] source = value.getBytesUnsafe();
+    long span = reserve(source.length);
+    System.arraycopy(source, 0, bytes, Spans.offset(span), source.length);
+    write(span, repetitionLevel, definitionLevel);
+    gauge.bytes += source.length;
   }
 
-  void write(UTF8String value, int repetitionLevel, int definitionLevel) {
-    int length = value.numBytes();
-    if (bytes.length - Spans.SLACK - byteCount < length) {
-      int needed = Math.addExact(byteCount + Spans.SLACK, length);
-      bytes = Arrays.copyOf(bytes, Math.max(needed, 2 * bytes.length));
+  /**
+   * Adds an entry to a top-level optional column, whose repetition levels are always zero. The
+   * caller counts its bytes.
+   *
+   * @param definitionLevel 1 for a value, or 0 for a null, whose value is ignored
+   */
+  void addFlat(int definitionLevel, long value) {
+    if (entryCount == values.length) {
+      grow();
     }
-    value.writeToMemory(bytes, (long) Platform.BYTE_ARRAY_OFFSET + byteCount);
-    write(Spans.span(byteCount, length), repetitionLevel, definitionLevel);
-    byteCount += length;
-    gauge.bytes += length;
+    definitionLevels[entryCount++] = (byte) definitionLevel;
+    values[valueCount] = value;
+    valueCount += definitionLevel;
+  }
+
+  /** Like {@link #addFlat}, for a string that is padded to whole words, as in an unsafe row. */
+  void addFlatString(Object base, long address, int length) {
+    long span = reserve(length);
+    byte[] target = bytes;
+    long at = (long) Platform.BYTE_ARRAY_OFFSET + Spans.offset(span);
+    if (length > MAX_WORD_COPY_BYTES) {
+      Platform.copyMemory(base, address, target, at, length);
+    } else {
+      for (long i = 0; i < length; i += Long.BYTES) {
+        Platform.putLong(target, at + i, Platform.getLong(base, address + i));
+      }
+    }
+    addFlat(1, span);
   }
 
   @Override
@@ -128,6 +152,18 @@ final class ColumnBuffer implements ColumnWriter {
     repetitionLevels[entryCount] = (byte) repetitionLevel;
     definitionLevels[entryCount++] = (byte) definitionLevel;
     gauge.bytes += ENTRY_BYTES;
+  }
+
+  /**
+   * Returns the span of the next string, with at least {@link Spans#SLACK} bytes of room after it.
+   */
+  private long reserve(int length) {
+    if (bytes.length - Spans.SLACK - byteCount < length) {
+      int needed = Math.addExact(byteCount + Spans.SLACK, length);
+      bytes = Arrays.copyOf(bytes, Math.max(needed, 2 * bytes.length));
+    }
+    byteCount += length;
+    return Spans.span(byteCount - length, length);
   }
 
   private void grow() {

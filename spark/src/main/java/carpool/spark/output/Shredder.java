@@ -12,6 +12,8 @@ import org.apache.parquet.io.ColumnIOFactory;
 import org.apache.parquet.io.api.RecordConsumer;
 import org.apache.parquet.schema.MessageType;
 import org.apache.spark.sql.catalyst.InternalRow;
+import org.apache.spark.sql.catalyst.expressions.UnsafeProjection;
+import org.apache.spark.sql.catalyst.expressions.UnsafeRow;
 import org.apache.spark.sql.execution.datasources.parquet.ParquetWriteSupport;
 import org.apache.spark.sql.internal.SQLConf;
 import org.apache.spark.sql.types.ArrayType;
@@ -21,27 +23,32 @@ import org.apache.spark.sql.types.StructType;
 
 /**
  * Takes rows apart into Parquet's leaf columns. Spark's own write support defines the mapping, and
- * does the work unless every field is a {@link FlatField}.
+ * does the work unless every field is one of the {@link FlatFields}.
  */
 final class Shredder {
   /** Spark's defaults, so that a session's settings cannot change the calendar in a file. */
   private static final SQLConf DEFAULTS = new SQLConf();
 
+  private final StructType schema;
   private final ParquetWriteSupport writeSupport;
   private final WriteContext context;
   private final List<ColumnBuffer> columns;
   private final ColumnBuffer.Gauge gauge = new ColumnBuffer.Gauge();
 
   /** Exactly one of these two is null. */
-  private final FlatField[] flatFields;
+  private final FlatFields flatFields;
 
   private final RecordConsumer consumer;
 
+  private UnsafeProjection projection;
+
   Shredder(StructType schema) {
+    this.schema = schema;
     writeSupport = SQLConf.withExistingConf(DEFAULTS, ParquetWriteSupport::new);
     context = writeSupport.init(configuration(schema.toNullable()));
     columns = parquetSchema().getColumns().stream().map(c -> new ColumnBuffer(c, gauge)).toList();
-    flatFields = FlatField.allOf(schema, columns).orElse(null);
+    boolean isFlat = Arrays.stream(schema.fields()).allMatch(f -> FlatFields.isFlat(f.dataType()));
+    flatFields = isFlat ? new FlatFields(schema, columns::get) : null;
     if (flatFields == null) {
       consumer = new ColumnIOFactory().getColumnIO(parquetSchema()).getRecordWriter(new Store());
       writeSupport.prepareForWrite(consumer);
@@ -77,9 +84,15 @@ final class Shredder {
       consumer.flush();
       return;
     }
-    for (FlatField field : flatFields) {
-      field.copy(row);
+    gauge.bytes += flatFields.copy(row instanceof UnsafeRow unsafe ? unsafe : toUnsafe(row));
+  }
+
+  /** Spark's operators give unsafe rows, so the projection is compiled only if it is needed. */
+  private UnsafeRow toUnsafe(InternalRow row) {
+    if (projection == null) {
+      projection = UnsafeProjection.create(schema);
     }
+    return projection.apply(row);
   }
 
   long bufferedBytes() {
