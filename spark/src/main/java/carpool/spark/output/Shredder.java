@@ -1,6 +1,8 @@
 package carpool.spark.output;
 
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.apache.hadoop.conf.Configuration;
@@ -12,6 +14,7 @@ import org.apache.parquet.io.ColumnIOFactory;
 import org.apache.parquet.io.api.RecordConsumer;
 import org.apache.parquet.schema.MessageType;
 import org.apache.spark.sql.catalyst.InternalRow;
+import org.apache.spark.sql.catalyst.ProjectingInternalRow;
 import org.apache.spark.sql.catalyst.expressions.UnsafeProjection;
 import org.apache.spark.sql.catalyst.expressions.UnsafeRow;
 import org.apache.spark.sql.execution.datasources.parquet.ParquetWriteSupport;
@@ -19,42 +22,67 @@ import org.apache.spark.sql.internal.SQLConf;
 import org.apache.spark.sql.types.ArrayType;
 import org.apache.spark.sql.types.DataType;
 import org.apache.spark.sql.types.MapType;
+import org.apache.spark.sql.types.StructField;
 import org.apache.spark.sql.types.StructType;
+import scala.jdk.javaapi.CollectionConverters;
 
 /**
  * Takes rows apart into Parquet's leaf columns. Spark's own write support defines the mapping, and
- * does the work unless every field is one of the {@link FlatFields}.
+ * does the work for all but the {@link FlatFields}.
  */
 final class Shredder {
   /** Spark's defaults, so that a session's settings cannot change the calendar in a file. */
   private static final SQLConf DEFAULTS = new SQLConf();
 
   private final StructType schema;
-  private final ParquetWriteSupport writeSupport;
+  private final ParquetWriteSupport writeSupport = newWriteSupport();
   private final WriteContext context;
   private final List<ColumnBuffer> columns;
   private final ColumnBuffer.Gauge gauge = new ColumnBuffer.Gauge();
-
-  /** Exactly one of these two is null. */
+  private final Map<List<String>, ColumnBuffer> columnsByPath = new HashMap<>();
   private final FlatFields flatFields;
 
+  /** A view of the current row's fields that are not flat. */
+  private final ProjectingInternalRow otherFields;
+
+  /** Null if every field is flat. */
   private final RecordConsumer consumer;
 
   private UnsafeProjection projection;
 
   Shredder(StructType schema) {
     this.schema = schema;
-    writeSupport = SQLConf.withExistingConf(DEFAULTS, ParquetWriteSupport::new);
-    context = writeSupport.init(configuration(schema.toNullable()));
+    context = newWriteSupport().init(configuration(schema));
     columns = parquetSchema().getColumns().stream().map(c -> new ColumnBuffer(c, gauge)).toList();
-    boolean isFlat = Arrays.stream(schema.fields()).allMatch(f -> FlatFields.isFlat(f.dataType()));
-    flatFields = isFlat ? new FlatFields(schema, columns::get) : null;
-    if (flatFields == null) {
-      consumer = new ColumnIOFactory().getColumnIO(parquetSchema()).getRecordWriter(new Store());
-      writeSupport.prepareForWrite(consumer);
-    } else {
-      consumer = null;
+    columns.forEach(column -> columnsByPath.put(List.of(column.descriptor().getPath()), column));
+    flatFields = new FlatFields(schema, i -> columnsByPath.get(List.of(schema.apply(i).name())));
+    otherFields = withoutFlatFields(schema);
+    consumer = otherFields.numFields() == 0 ? null : prepareWriteSupport(otherFields.schema());
+  }
+
+  private RecordConsumer prepareWriteSupport(StructType fields) {
+    MessageType type = writeSupport.init(configuration(fields)).getSchema();
+    RecordConsumer writer = new ColumnIOFactory().getColumnIO(type).getRecordWriter(new Store());
+    writeSupport.prepareForWrite(writer);
+    return writer;
+  }
+
+  private static ParquetWriteSupport newWriteSupport() {
+    return SQLConf.withExistingConf(DEFAULTS, ParquetWriteSupport::new);
+  }
+
+  private static ProjectingInternalRow withoutFlatFields(StructType schema) {
+    List<StructField> fields = new ArrayList<>();
+    List<Object> ordinals = new ArrayList<>();
+    for (int i = 0; i < schema.length(); i++) {
+      if (!FlatFields.isFlat(schema.apply(i).dataType())) {
+        fields.add(schema.apply(i));
+        ordinals.add(i);
+      }
     }
+    return new ProjectingInternalRow(
+        new StructType(fields.toArray(StructField[]::new)),
+        CollectionConverters.asScala(ordinals).toIndexedSeq());
   }
 
   /** Parquet has no way to store a struct without fields. */
@@ -78,11 +106,11 @@ final class Shredder {
   }
 
   void add(InternalRow row) {
-    if (flatFields == null) {
-      writeSupport.write(row);
+    if (consumer != null) {
+      otherFields.project(row);
+      writeSupport.write(otherFields.numFields() == schema.length() ? row : otherFields);
       // The consumer holds back the nulls of missing groups, which would escape the gauge.
       consumer.flush();
-      return;
     }
     gauge.bytes += flatFields.copy(row instanceof UnsafeRow unsafe ? unsafe : toUnsafe(row));
   }
@@ -111,7 +139,7 @@ final class Shredder {
   private static Configuration configuration(StructType schema) {
     // Without Hadoop's default resources, which would be parsed again for every file.
     Configuration conf = new Configuration(false);
-    conf.set(ParquetWriteSupport.SPARK_ROW_SCHEMA(), schema.json());
+    conf.set(ParquetWriteSupport.SPARK_ROW_SCHEMA(), schema.toNullable().json());
     conf.set(SQLConf.PARQUET_OUTPUT_TIMESTAMP_TYPE().key(), "TIMESTAMP_MICROS");
     conf.setBoolean(SQLConf.PARQUET_WRITE_LEGACY_FORMAT().key(), false);
     conf.setBoolean(SQLConf.PARQUET_FIELD_ID_WRITE_ENABLED().key(), true);
@@ -123,7 +151,7 @@ final class Shredder {
   private final class Store implements ColumnWriteStore {
     @Override
     public ColumnWriter getColumnWriter(ColumnDescriptor path) {
-      return columns.stream().filter(c -> c.descriptor().equals(path)).findFirst().orElseThrow();
+      return columnsByPath.get(List.of(path.getPath()));
     }
 
     @Override
