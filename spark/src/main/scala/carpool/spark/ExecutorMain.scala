@@ -9,7 +9,7 @@ import carpool.spark.process.Supervised
 import carpool.spark.program.compat.PortableEnums
 import carpool.spark.security.PrivateSockets
 import carpool.spark.task.LocalNode
-import org.apache.spark.carpool.ProgramEnvironment
+import org.apache.spark.carpool.{CodegenCache, ProgramEnvironment}
 import org.apache.spark.scheduler.carpool.Tasks
 
 /** `POOLDIR NODEID|CREW DRIVERURL`: the Spark executor of a node or a crew, started by its daemon. */
@@ -25,6 +25,7 @@ object ExecutorMain {
     val site = node.fold[SparkSite](SharedExecutor.named(poolDir, args(1)).get)(specOf)
     sys.props ++= Settings.security(PoolSecret.load(PoolSpec.secretDir(poolDir)))
     sys.props ++= Settings.executorAddresses(site) ++ PrivateSockets.ForPython
+    CodegenCache.initialize()
     LocalNode.serve(specOf)
     Tasks.serve(args(2), node, site.address, site.cores) {
       // Spark has read it by now, and no task should find it among the system properties.
