@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import carpool.system.harness.Outcome;
+import carpool.system.harness.Python;
 import carpool.system.harness.TestPool;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -18,10 +19,13 @@ class CodegenCacheTest {
   /** One of the two executors must compile at least half of these. */
   private static final int CLASSES = 2 * SPARKS_DEFAULT_SIZE + 10;
 
+  private static final int MAX_COLLECTIONS = 10;
+
   private final TestPool pool = new TestPool("codegen");
 
   @BeforeAll
   void start() {
+    pool.export("PYSPARK_PYTHON", Python.COMMAND);
     pool.up("--nodes", "2,0,0");
     pool.load(pool.oracle().makeTable("t", "SELECT i AS id FROM range(10) r(i)"), 2);
   }
@@ -44,6 +48,25 @@ class CodegenCacheTest {
     // Each entry of the cache has one of these.
     assertThat(liveObjects("ExecutorMain", ".ByteCodeStats"))
         .anyMatch(count -> count > SPARKS_DEFAULT_SIZE);
+  }
+
+  @Test
+  void aFinishedProgramsClassesAreFreed() {
+    String script =
+        """
+        from pyspark.sql import SparkSession
+        assert SparkSession.builder.getOrCreate().table("t").where("id > 6").count() == 3
+        """;
+
+    pool.run(1, pool.folder().write("count.py", script));
+
+    long loaders = 1;
+    for (int i = 0; i < MAX_COLLECTIONS && loaders > 0; i++) {
+      // Executors keep a program's workspace until the driver has collected its own copy.
+      liveObjects("DriverMain", ".Workspace");
+      loaders = liveObjects("ExecutorMain", ".ProgramClassLoader").sum();
+    }
+    assertThat(loaders).isZero();
   }
 
   /** Counts a class's instances in the pool's JVMs of one kind, after a full garbage collection. */

@@ -12,6 +12,7 @@ import carpool.spark.program.compat.ProgramClassLoader
 import carpool.spark.scratch.{DamagedFileException, UnpackedFiles}
 import carpool.spark.stream.ShippedFiles
 import carpool.spark.task.BlockSource
+import org.apache.spark.carpool.CodegenCache
 
 /**
  * An application's files, unpacked once by each process that needs them. They are deleted when that
@@ -76,12 +77,15 @@ final class Workspace(
 
   private def latest: Workspace = if (synchronized(damage) == null) this else replacement.latest
 
-  @transient lazy val classLoader: ProgramClassLoader =
-    new ProgramClassLoader(
+  @transient lazy val classLoader: ProgramClassLoader = {
+    val loader = new ProgramClassLoader(
       (searchPath(".jar") ++ nodeJars.locate()).map(_.toUri.toURL),
       getClass.getClassLoader,
       settings
     )
+    Workspace.cleaner.register(this, CodegenCache.evictionOf(loader))
+    loader
+  }
 
   def pythonPath: String =
     (searchPath(".zip", ".egg", ".whl") ++ sys.env.get("PYTHONPATH")).mkString(File.pathSeparator)

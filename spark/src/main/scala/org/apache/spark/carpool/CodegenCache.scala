@@ -1,8 +1,12 @@
 package org.apache.spark.carpool
 
+import java.lang.ref.WeakReference
+
 import carpool.spark.common.Settings
+import org.apache.commons.lang3.reflect.FieldUtils
 import org.apache.spark.sql.catalyst.expressions.codegen.CodeGenerator
 import org.apache.spark.sql.internal.{SQLConf, StaticSQLConf}
+import org.sparkproject.guava.cache.Cache
 
 /** Spark's cache of compiled generated classes, of which each JVM has one. */
 object CodegenCache {
@@ -17,5 +21,24 @@ object CodegenCache {
     val conf = new SQLConf
     conf.setConfString(key, Settings.Engine(key))
     SQLConf.withExistingConf(conf)(CodeGenerator)
+  }
+
+  /**
+   * Returns an action that drops the classes compiled for a program's class loader. No other program
+   * can use them, and they keep that loader and all its static data alive. The action does not.
+   */
+  def evictionOf(loader: ClassLoader): Runnable = {
+    val weak = new WeakReference(loader)
+    () => keys.removeIf { case (owner, _) => owner.get eq weak.get }
+  }
+
+  private lazy val keys = {
+    initialize()
+    val wrapper = FieldUtils.readStaticField(CodeGenerator.getClass, "cache", true)
+    FieldUtils
+      .readField(wrapper, "cache", true)
+      .asInstanceOf[Cache[(WeakReference[AnyRef], AnyRef), AnyRef]]
+      .asMap
+      .keySet
   }
 }
