@@ -52,6 +52,7 @@ mostly taken once, on a busy machine; [BENCHMARKS.md](../BENCHMARKS.md) has the 
 - [Tables in many pods, and six hundred daemons](pods-store.md)
 - [A local `get` that is all or nothing](local-get.md)
 - [Writing the output files](output-files.md)
+- [Executors' CPU: the cache of generated classes, and Parquet's writer](executor-cpu.md)
 - [Pods at work: the leader, and executors that nodes share](pods.md)
 - [Files that are out of reach, and programs on a faulty node](out-of-reach.md)
 - [A night reads the tables as they were at its submission](snapshots.md)
