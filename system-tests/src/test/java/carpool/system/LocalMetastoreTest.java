@@ -62,6 +62,33 @@ class LocalMetastoreTest {
   }
 
   @Test
+  void itsTableIsNeverReadInPlaceOfANeededOutput() {
+    try (var pool = new TestPool("metastore-needs")) {
+      pool.up("--nodes", "0,3,0", "--metastore", "local");
+      pool.folder()
+          .write(
+              "clean.py",
+              """
+              from pyspark.sql import SparkSession
+              rows = SparkSession.builder.getOrCreate().sql("SELECT 2 AS v")
+              rows.write.option("carpool.deliver", "false").parquet("rows")
+              """);
+      String night =
+          """
+          jobs.clean.file = "clean.py"
+          jobs.made.sql = "CREATE VIEW made AS SELECT 1 AS v; CREATE VIEW clean AS FROM made"
+          jobs.unclear = { needs = ["clean", "made"], sql = "CREATE TABLE t AS FROM clean" }
+          [jobs.clear]
+          needs = ["clean", "made"]
+          sql = "SELECT assert_true(m.v + c.v = 3) FROM made m, carpool.default.clean c"
+          """;
+
+      pool.carpool("run", pool.folder().write("night.toml", night))
+          .failsSaying("1 of 4 jobs failed", "clean is both an output that this job needs");
+    }
+  }
+
+  @Test
   void itIsRefusedWhereItCouldNotServeThePool() {
     try (var pool = new TestPool("no-local-metastore")) {
       String machines =

@@ -3,7 +3,7 @@ package carpool.spark.program.client
 import carpool.metadata.common.UserError
 import carpool.metadata.jobs.ApplicationSpec
 import carpool.spark.common.Settings
-import carpool.spark.lake.{Metastore, TableWrites}
+import carpool.spark.lake.{Metastore, NeededOutputs, TableWrites}
 import carpool.spark.plan.{PruneFolders, StoredTable}
 import carpool.spark.plan.rules.{DistinctsInQueryOrder, StableSortExec}
 import carpool.spark.program.compat.{ProgramSettings, RecordedCommandExec}
@@ -35,6 +35,7 @@ final class Extensions extends (SparkSessionExtensions => Unit) {
       new Rule[LogicalPlan] {
         override def apply(plan: LogicalPlan) = {
           Application.current.catalogChoice.checkSession(session, session.conf.get(_, null))
+          if (Metastore.isInUse) NeededOutputs.refuseNamesakes(plan, isNeededOutput)
           plan
         }
       }
@@ -94,6 +95,10 @@ private object Extensions {
       "Carpool does not run structured streaming. Read the source as a batch, with spark.read, or " +
         "add each night's files to a table with `carpool load --append`"
     )
+
+  private def isNeededOutput(name: String): Boolean =
+    Application.current.job.needs
+      .containsKey(name) && Application.current.tables.find(name).nonEmpty
 
   private def isOurs(catalogOrCommand: AnyRef): Boolean =
     catalogOrCommand.isInstanceOf[PoolCatalog] || catalogOrCommand.isInstanceOf[InPool]
