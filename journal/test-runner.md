@@ -46,7 +46,11 @@ Each was taken once, on 8 cores that other builds and pools used too. Wall times
 
 **The limit is CPU.** Twenty minutes of 32 cores are 38,400 CPU seconds. The build, the unit tests and the planted bugs take about 6,300, which leaves 550 for
 each of 58 system classes if no core is ever idle. The six above, which include the heaviest, average 890. No order of the jobs can beat that sum:
-beyond it, the tests must start fewer JVMs. The whole suite had not been timed on an idle host when this was written.
+beyond it, the tests must start fewer JVMs.
+
+The first run of everything, in two parts on a host that had other work, took 38,700 CPU seconds: 31,100 for 59 system classes, 6,000 for the unit tests and 1,100 for the planted bugs.
+So 20 minutes would need every core busy throughout. With 77 GiB available, memory admitted only eight pools while `NightTest` held its 28 GiB, and over a third of the cores idled.
+Twelve classes took over six minutes there. They were not split, because each half would start a pool of its own, and the run waits for CPU and not for its longest class.
 
 `ChaosWithProgramsTest` is over six minutes and stays whole: it is one seeded run, and two halves would inject other faults. It starts among the first.
 
