@@ -31,3 +31,17 @@ The uses that still close a cycle are listed in [package-cycles.txt](../system-t
 
 Only types and some variables were renamed. The fields of stored records, the command line and its JSON keep their words, such as `keepers` and `crews`.
 Many comments still use the old words.
+
+## The night before and after
+
+`24d70f09` and the commit of the move, `68dc1764`, ran the night in turn on 32 cores: 30M rows, nodes 2,10,3, 294 Mbit/s, fresh pools.
+All 40 outputs equalled DuckDB's in each run, and had the same digests in all six. The host was busy during the first pair of runs.
+
+| | `24d70f09` | `68dc1764` |
+|---|---|---|
+| The night, seconds | 150.5, 115.9, 112.1 | 123.8, 116.6, 115.6 |
+| Its CPU seconds | 3,561, 3,133, 3,066 | 3,189, 3,186, 3,130 |
+| Its GB on the link | 1.83, 1.73, 1.82 | 1.84, 1.79, 1.73 |
+| Loading, seconds | 74.5, 65.1, 63.6 | 38.4, 36.9, 37.6 |
+
+The night is unchanged. The later commit loads all tables in one process, with `load --all`, and takes 0.58 of the time.

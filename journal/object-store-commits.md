@@ -40,6 +40,12 @@ The AWS bundle has 642 MB, and a shipped file is held in memory, stored twice an
 | Add a folder to the JVMs' class path | SQL jobs would see those classes too, and nothing would compare the nodes. |
 | Add it to each program's class loader, by digest | Chosen (`NodeJars`). A task checks its node's copies when it starts and ends, and the digests are part of each stage's id. An executor hashes a file again only if it has changed. |
 
+## Waiting for the undo
+
+The driver first waited 30 s in all for the undo of a killed save. File by file, a large save can take longer, and its job would then end while the target was half restored.
+The driver now waits for as long as the undo makes calls, and gives up only after 30 s without one (`StallTimeout`).
+`ObjectStoreTest` had meanwhile been reduced from 30 partitions to 12, and has 30 again.
+
 ## Testing
 
 The module `local-s3` runs S3Proxy (41 MB) as a child process, which starts in 1.7 s. In the tests' own JVM its Guava and Jetty would have competed with Spark's, and moto would have made the unit tests need Python.

@@ -12,7 +12,7 @@ spark = SparkSession.builder.getOrCreate()
 
 
 def overwrite(version: str) -> None:
-    rows = spark.range(12, numPartitions=1).selectExpr(f"'{version}' AS version", "id AS day")
+    rows = spark.range(30, numPartitions=1).selectExpr(f"'{version}' AS version", "id AS day")
     rows.write.partitionBy("day").option("partitionOverwriteMode", "dynamic").json(path, "overwrite")
 
 

@@ -61,7 +61,7 @@ class ObjectStoreTest {
 
     pool.carpool("load", "days", days).succeeds();
     pool.run(1, pool.job("versions", "SELECT version, count(*) n FROM days GROUP BY 1"));
-    pool.oracle().assertAnswers(pool.get("versions"), "SELECT 'old', 12");
+    pool.oracle().assertAnswers(pool.get("versions"), "SELECT 'old', 30");
   }
 
   @Test

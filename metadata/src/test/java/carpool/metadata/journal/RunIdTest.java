@@ -146,6 +146,20 @@ class RunIdTest extends OneKeeper {
   }
 
   @Test
+  void aProgramIsNotKeptIfOthersHaveEmptiedTheTableThatItSaved() {
+    Job after = needing(program("after"), billing);
+    nights.run("monday").submit(billing, after);
+    nights.writeAndComplete(billing);
+    nights.fail(after);
+
+    var catalog = pool.catalog();
+    catalog.expireSegments("ledger", catalog.table("ledger").orElseThrow().segmentIds());
+
+    assertThatThrownBy(() -> nights.run("monday").submit(billing, after))
+        .hasMessageContainingAll("saved to ledger", "--keep billing");
+  }
+
+  @Test
   void aCancelledRetryDoesNotForgetThatItsProgramHadCompleted() {
     Job writer = needing(billing, query);
     nights.run("monday").submit(query, writer);

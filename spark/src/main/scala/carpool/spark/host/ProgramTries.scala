@@ -5,7 +5,6 @@ import scala.jdk.CollectionConverters._
 import scala.util.Try
 import scala.util.control.NonFatal
 
-import carpool.link.Threads
 import carpool.metadata.common.UserError
 import carpool.metadata.jobs.{ApplicationSpec, Job, JobRecord, ProgramState}
 import carpool.metadata.jobs.JobRecord.State
@@ -82,14 +81,14 @@ private[spark] final class ProgramTries(podContext: HostContext) extends Logging
       podContext.session.sparkContext.hadoopConfiguration,
       (file, copy) => podContext.store.download(new ReplicaLocator(podContext).of(file), copy)
     )
-    def undo(): Unit = for (folder <- folders) {
-      try fileSystems.using(folder)(StagingFolder.revoke(_, folder))
+    def undo(onCall: () => Unit): Unit = for (folder <- folders) {
+      try fileSystems.using(folder)(StagingFolder.revoke(_, folder, onCall))
       catch {
         case e @ (NonFatal(_) | _: LinkageError) =>
           logWarning(s"job=${job.name} could not clear $folder: $e")
       }
     }
-    if (folders.nonEmpty) Threads.start("undo-saves", () => undo()).join(ProgramTries.UndoMillis)
+    if (folders.nonEmpty) StallTimeout.await("undo-saves", ProgramTries.UndoStallLimit)(undo)
   }
 
   /** The same for a try that an earlier driver ran. A driver that has itself been deposed throws. */
@@ -103,7 +102,7 @@ private[spark] final class ProgramTries(podContext: HostContext) extends Logging
 private[spark] object ProgramTries {
   val NotRestarted = "its driver or its node was lost, and it was not started again."
 
-  private val UndoMillis = 30000L
+  private val UndoStallLimit = 30.seconds
 
   /** The job was cancelled or submitted anew, so what became of this try no longer matters. */
   final class Superseded extends Exception

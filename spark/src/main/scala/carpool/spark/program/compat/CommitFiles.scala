@@ -18,8 +18,10 @@ import org.apache.hadoop.security.UserGroupInformation
  *
  * Whoever may write in a save's folder could put a link there that leads to our other files. So a
  * call that changes files takes a `base`, and follows no symbolic link below it.
+ *
+ * @param onCall runs as a call begins, so that a watcher can tell a long commit from one that hangs
  */
-private final class CommitFiles(fileSystem: FileSystem) {
+private final class CommitFiles(fileSystem: FileSystem, onCall: () => Unit = () => ()) {
   import CommitFiles._
 
   val fs: FileSystem = fileSystem match {
@@ -153,8 +155,11 @@ private final class CommitFiles(fileSystem: FileSystem) {
 
   private def within(base: Path) = new LinkFreeFiles(LocalPath.of(base.toUri.getPath))
 
-  private def local(path: Path): Option[LocalPath] =
+  /** Each call that lists, moves or deletes files begins here. */
+  private def local(path: Path): Option[LocalPath] = {
+    onCall()
     Some(fs).collect { case raw: RawLocalFileSystem => raw.pathToFile(path).toPath }
+  }
 }
 
 private object CommitFiles {

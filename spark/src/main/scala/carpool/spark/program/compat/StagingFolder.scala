@@ -201,9 +201,9 @@ object StagingFolder {
   }
 
   /** Removes an earlier try's staging folder, and stops and settles any commit of that write. */
-  def revoke(fileSystem: FileSystem, folder: Path): Unit =
+  def revoke(fileSystem: FileSystem, folder: Path, onCall: () => Unit = () => ()): Unit =
     HadoopWrites.unobserved {
-      val (files, revoked) = (new CommitFiles(fileSystem), folder.suffix("-revoked"))
+      val (files, revoked) = (new CommitFiles(fileSystem, onCall), folder.suffix("-revoked"))
       val base = folder.getParent
       def discard(): Unit =
         if (hasReplacedFiles(files, revoked)) CommitLock.keep(files, revoked, base)

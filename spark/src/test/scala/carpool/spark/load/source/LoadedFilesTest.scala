@@ -312,7 +312,10 @@ class LoadedFilesTest {
             file.startsWith(named) && had(row) && onDisk.values.count(_ == row) > 1
           }
           val added = Try(fresh(origin))
-            .recover { case _: UserError if hasCopies => fresh(origin, isConfirmed = true) }
+            .recover {
+              case e: UserError if hasCopies && e.getMessage.contains("--confirm-new") =>
+                fresh(origin, isConfirmed = true)
+            }
             .map(store(_).map(_.takeWhile(_ != '|')))
           assertEquals(Try(expected.sorted), added.map(_.sorted), s"step $step")
           had ++= expected
