@@ -43,7 +43,7 @@ The AWS bundle has 642 MB, and a shipped file is held in memory, stored twice an
 ## Waiting for the undo
 
 The driver first waited 30 s in all for the undo of a killed save. File by file, a large save can take longer, and its job would then end while the target was half restored.
-The driver now waits for as long as the undo makes calls, and gives up only after 30 s without one (`StallTimeout`).
+The driver now waits for as long as the undo makes calls, and gives up only after 30 s without one (`StallTimeout`). One copy that lasts longer still looks like a hang.
 `ObjectStoreTest` had meanwhile been reduced from 30 partitions to 12, and has 30 again.
 
 ## Testing

@@ -47,4 +47,7 @@ In one run of `SeveralDisksTest`, an unmounted disk was dropped within 5 s and a
 - The node's own folder has its logs and its lock. If that disk gives errors the node goes on, but it cannot start again, and if the disk hangs the daemon ends.
 - A disk that is only slow is not dropped. Old files are not moved to an added disk, and a working disk cannot be emptied for removal.
 
+`SeveralDisksTest` first allowed 5/4 of the maps that its first job ran, on half the rows in smaller chunks. That count varies with speculation: 30 were seen for 24 copies of chunks.
+It now allows 3/2 of the copies, which is looser whenever the first job repeats nothing.
+
 **Tests.** `SeveralDisksTest`; `DiskMonitorTest` and `StoreFoldersTest` in `node`; `SeveralFoldersTest` in the shuffle; `DataDirsTest` in `cli`.

@@ -10,6 +10,8 @@ import carpool.system.harness.Parcels;
 import carpool.system.harness.TestNode;
 import carpool.system.harness.TestPool;
 import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.List;
@@ -184,6 +186,21 @@ class SeveralDisksTest {
     assertThat(blobsIn("added")).isNotEmpty();
     assertThat(pool.carpool("disks").succeeds().out()).doesNotContain("d2/big2", "used");
     pool.oracle().assertAnswers(pool.get("spread"), query("spread"));
+  }
+
+  @Test
+  @Order(6)
+  void aFolderThatVanishesDuringAJobIsDropped() throws IOException {
+    List<Path> lost = blobsIn("added");
+    Meanwhile.await("the earlier jobs' map outputs to go", () -> !hasMapOutput("added"));
+    var job = CompletableFuture.supplyAsync(() -> runJob("gone"), SeveralDisksTest::inBackground);
+    Meanwhile.await("a map output in the folder", () -> hasMapOutput("added"));
+    Files.move(folder("added").root(), folder("gone").root());
+    assertThat(job).isNotDone();
+
+    assertFewMapsWereRepeated(job.join());
+    awaitBlobs(lost, "pool/nodes/plain1");
+    assertThat(pool.carpool("doctor", "plain1").out()).contains("added has failed");
   }
 
   private void load(Path table) {
