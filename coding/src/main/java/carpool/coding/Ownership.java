@@ -94,13 +94,38 @@ public final class Ownership {
    */
   public static int[] twins(
       int[] owners, List<Member> live, BiPredicate<Integer, Integer> mayPair) {
+    return twinsBySize(owners, new long[owners.length], live, mayPair);
+  }
+
+  /** As {@link #twins}, with the largest partition first. */
+  public static int[] twinsBySize(
+      int[] owners, long[] bytes, List<Member> live, BiPredicate<Integer, Integer> mayPair) {
     Loads loads = new Loads(live);
     int[] twins = new int[owners.length];
-    for (int partition = 0; partition < owners.length; partition++) {
-      int owner = owners[partition];
-      twins[partition] = loads.give(1, node -> node != owner && mayPair.test(owner, node));
-    }
+    IntStream.range(0, owners.length)
+        .boxed()
+        .sorted(comparingLong(partition -> -bytes[partition]))
+        .forEachOrdered(
+            p ->
+                twins[p] =
+                    loads.give(
+                        bytes[p] + 1.0,
+                        node -> node != owners[p] && mayPair.test(owners[p], node)));
     return twins;
+  }
+
+  /**
+   * As {@link #twins}, but a partition's twin depends on nothing but its owner. Stages that are cut
+   * differently then agree.
+   */
+  public static int[] twinsByOwner(
+      int[] owners, List<Member> live, BiPredicate<Integer, Integer> mayPair) {
+    int[] nodes = live.stream().mapToInt(Member::node).toArray();
+    long[] loads = live.stream().mapToLong(it -> Math.round(it.capacity() * 1e6)).toArray();
+    int[] twins = twinsBySize(nodes, loads, live, mayPair);
+    Map<Integer, Integer> byOwner = new HashMap<>();
+    IntStream.range(0, nodes.length).forEach(k -> byOwner.put(nodes[k], twins[k]));
+    return IntStream.of(owners).map(owner -> byOwner.getOrDefault(owner, NONE)).toArray();
   }
 
   private static List<Member> nonEmpty(List<Member> members) {

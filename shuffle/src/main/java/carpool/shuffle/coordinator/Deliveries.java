@@ -5,6 +5,7 @@ import carpool.link.RefusedException;
 import carpool.shuffle.health.NodeTracker;
 import carpool.shuffle.health.StageFailure;
 import carpool.shuffle.health.StageFailure.FailureKind;
+import carpool.shuffle.protocol.CheckPartitions;
 import carpool.shuffle.protocol.ConfirmBundles;
 import carpool.shuffle.protocol.Confirmation;
 import carpool.shuffle.protocol.DiskBudget;
@@ -12,6 +13,7 @@ import carpool.shuffle.protocol.FetchBundles;
 import carpool.shuffle.protocol.FetchResult;
 import carpool.shuffle.protocol.Messages;
 import carpool.shuffle.protocol.WantedBundle;
+import carpool.shuffle.protocol.WholePartitions;
 import carpool.shuffle.tasks.Reruns;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
@@ -26,6 +28,8 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 
 /** Has nodes verify and fetch partitions, and remembers which node has which. */
 final class Deliveries {
@@ -39,7 +43,8 @@ final class Deliveries {
   private final long session;
   private final MapOutputTracker outputs;
   private final ShuffleMetrics metrics;
-  private final Map<Delivery, CompletableFuture<Void>> delivered = new HashMap<>();
+  private final IntFunction<Digest> partitionChecksums;
+  private Map<Delivery, CompletableFuture<Void>> delivered = new HashMap<>();
 
   /** By node, since when it has been waited for to give the result of a task with side effects. */
   private final Map<Integer, Long> silentSinceMillis = new HashMap<>();
@@ -49,12 +54,22 @@ final class Deliveries {
       Digest stage,
       long session,
       MapOutputTracker outputs,
-      ShuffleMetrics metrics) {
+      ShuffleMetrics metrics,
+      IntFunction<Digest> partitionChecksums) {
+    this.partitionChecksums = partitionChecksums;
     this.pod = pod;
     this.stage = Messages.bytes(stage);
     this.session = session;
     this.outputs = outputs;
     this.metrics = metrics;
+  }
+
+  /** The same deliveries, with their costs added to other figures. */
+  Deliveries countedIn(ShuffleMetrics other) {
+    Deliveries view =
+        new Deliveries(pod, Messages.digest(stage), session, outputs, other, partitionChecksums);
+    view.delivered = delivered;
+    return view;
   }
 
   long session() {
@@ -82,6 +97,45 @@ final class Deliveries {
         partitions.stream()
             .map(partition -> delivered.get(new Delivery(node, partition)))
             .toArray(CompletableFuture<?>[]::new));
+  }
+
+  /**
+   * As {@link #deliver}, for a node that should have most of these shares already. One call finds
+   * the partitions that are whole, and the rest is fetched share by share.
+   */
+  CompletableFuture<Void> complete(int node, List<List<Integer>> shares, BitSet pushed) {
+    List<Integer> inputs = IntStream.range(0, outputs.inputs()).boxed().toList();
+    return check(node, shares.stream().flatMap(List::stream).toList())
+        .thenCompose(
+            ignored ->
+                CompletableFuture.allOf(
+                    shares.stream()
+                        .map(share -> deliver(node, share, inputs, pushed))
+                        .toArray(CompletableFuture<?>[]::new)));
+  }
+
+  private CompletableFuture<Void> check(int node, List<Integer> partitions) {
+    if (outputs.inputs() > Messages.PAGE_INPUTS) {
+      return CompletableFuture.completedFuture(null);
+    }
+    CheckPartitions.Builder check =
+        CheckPartitions.newBuilder()
+            .setStage(stage)
+            .setSession(session)
+            .addAllPartitions(partitions);
+    for (int input = 0; input < outputs.inputs(); input++) {
+      check.addOutputChecksums(Messages.bytes(outputs.of(input).accepted().checksum));
+    }
+    partitions.forEach(
+        p -> check.addPartitionChecksums(Messages.bytes(partitionChecksums.apply(p))));
+    return pod.call(node, Messages.request().setCheckPartitions(check), metrics.control)
+        .thenApply(answer -> Messages.parse(WholePartitions.parser(), answer).getPositions())
+        .thenAccept(
+            whole ->
+                Messages.bitmap(whole).stream()
+                    .mapToObj(position -> new Delivery(node, partitions.get(position)))
+                    .forEach(it -> delivered.put(it, CompletableFuture.completedFuture(null))))
+        .exceptionally(failure -> null);
   }
 
   private boolean isUnderWayOrDone(Delivery delivery) {

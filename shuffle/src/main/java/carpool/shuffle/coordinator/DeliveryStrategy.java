@@ -28,9 +28,16 @@ interface DeliveryStrategy {
   Optional<ShuffleDelivery> tryToStart(MappedStage stage, Progress progress);
 
   static DeliveryStrategy of(Shuffle.Plan plan, Reruns reruns) {
-    return reruns != Reruns.FREELY && plan.partitions() == 1
-        ? new EagerFetchStrategy()
-        : new GatherStrategy().orElse(new RoundsStrategy());
+    if (reruns != Reruns.FREELY && plan.partitions() == 1) {
+      return new EagerFetchStrategy();
+    } else if (plan.audience() instanceof Audience.Holders holders) {
+      return new HoldersStrategy(holders);
+    } else if (plan.audience() instanceof Audience.OwnersAndReplicaWriters writers) {
+      return new GatherStrategy()
+          .orElse(new ListenerStrategy(writers))
+          .orElse(new RoundsStrategy());
+    }
+    return new GatherStrategy().orElse(new RoundsStrategy());
   }
 
   /** Whichever of the two starts first delivers the stage. This one is asked first. */

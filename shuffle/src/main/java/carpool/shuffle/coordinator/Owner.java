@@ -8,11 +8,16 @@ import java.util.Set;
 import java.util.TreeSet;
 
 /**
- * A node, or a pair whose partners both listen, and the partitions that it is sent.
+ * Nodes that receive the same frames, such as a pair, and the partitions that they are sent.
  *
  * @param partitions ascending. There may be none, for a node that only maps.
+ * @param holders those of the nodes that need the rows. A bundle that they all have is not sent.
  */
-record Owner(List<Integer> nodes, List<Integer> partitions) {
+record Owner(List<Integer> nodes, List<Integer> partitions, List<Integer> holders) {
+  Owner(List<Integer> nodes, List<Integer> partitions) {
+    this(nodes, partitions, nodes);
+  }
+
   /**
    * Every member is in exactly one owner. Each of these pairs is sent both partners' partitions.
    */

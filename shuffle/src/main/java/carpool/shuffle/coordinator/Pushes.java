@@ -22,17 +22,36 @@ import java.util.concurrent.CompletableFuture;
  * connection between every two nodes. Otherwise the owners fetch them: see {@link EarlyFetches}.
  */
 final class Pushes implements ShuffleDelivery {
-  /** What the rounds of one stage share. */
+  /**
+   * What the rounds of one stage share.
+   *
+   * @param ownersMap whether the owners are the members of a code, so that each node is in one and
+   *     maps for it. Otherwise every mapper sends by itself.
+   */
   record Context(
       NodeTracker pod,
       Shuffle.Plan plan,
       MapOutputTracker outputs,
       ShuffleMetrics metrics,
       EarlierDeliveries earlier,
-      List<Owner> owners) {
+      List<Owner> owners,
+      boolean ownersMap) {
+    static Context of(MappedStage from, List<Owner> owners, boolean ownersMap) {
+      return new Context(
+          from.pod(),
+          from.plan(),
+          from.outputs(),
+          from.metrics(),
+          from.earlier(),
+          owners,
+          ownersMap);
+    }
+
     /** Is the input one that both partners of a pair should have mapped, or neither? */
     boolean isMirrored(int input) {
-      return plan.r() > 1 && plan.layout(input).map(Layout::family).orElse(null) == Family.MIRRORED;
+      return ownersMap
+          && plan.r() > 1
+          && plan.layout(input).map(Layout::family).orElse(null) == Family.MIRRORED;
     }
   }
 
@@ -62,14 +81,7 @@ final class Pushes implements ShuffleDelivery {
    */
   Pushes(MappedStage mapped, PartitionAssignment assignment, List<List<Integer>> pairs) {
     List<Owner> owners = Owner.all(assignment, mapped.pod().members(), pairs);
-    this.stage =
-        new Context(
-            mapped.pod(),
-            mapped.plan(),
-            mapped.outputs(),
-            mapped.metrics(),
-            mapped.earlier(),
-            owners);
+    this.stage = Context.of(mapped, owners, true);
     this.deliveries = mapped.deliveries();
     this.assignment = assignment;
     this.forecast = new LoadForecast(stage.pod, assignment, stage.metrics);

@@ -10,6 +10,7 @@ import carpool.shuffle.tasks.Work;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -119,11 +120,13 @@ final class ReplicaWriters implements TaskScheduler.Listener<Part> {
     Map<Integer, List<Integer>> partners = new TreeMap<>();
     for (int input = 0; input < work.inputs(); input++) {
       List<Integer> holders = new ArrayList<>(rows.holders(input));
-      if (holders.size() == 2
-          && holders.stream().allMatch(pod::isAvailable)
-          && pod.areApart(holders.get(0), holders.get(1))
-          && holders.remove(work.candidates(input).get(0))) {
-        partners.put(input, holders);
+      int first = holders.size() < 2 ? Ownership.NONE : work.candidates(input).get(0);
+      if (holders.contains(first) && pod.isAvailable(first)) {
+        Collections.rotate(holders, -holders.indexOf(first));
+        holders.removeIf(node -> !pod.isAvailable(node) || !pod.areApart(first, node));
+        if (!holders.isEmpty()) {
+          partners.put(input, List.of(holders.get(0)));
+        }
       }
     }
     return partners;

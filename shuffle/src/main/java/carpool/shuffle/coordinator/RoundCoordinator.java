@@ -105,7 +105,7 @@ final class RoundCoordinator {
     unitBytes = new long[plan.participantCount()];
     if (plan.hasNothingToSend()) {
       plan.nodes().stream()
-          .filter(node -> plan.ownerNumber(node) >= 0)
+          .filter(node -> !plan.ownerNumbers(node).isEmpty())
           .forEach(node -> receivedByNode.put(node, new BitSet()));
     }
     int failedBefore = failed.size();
@@ -154,9 +154,12 @@ final class RoundCoordinator {
   /** How many times the node's part of the round would fill a pass's buffer, if it has one. */
   private double bufferFill(int node) {
     Load load = loadsByNode.get(node);
-    int owner = plan.ownerNumber(node);
-    double bytes = load.mappedBytes + (owner < 0 ? 0 : unitBytes[owner]);
+    double bytes = load.mappedBytes + sumFor(node, unitBytes);
     return load.passBufferBytes <= 0 ? 0 : bytes / load.passBufferBytes;
+  }
+
+  private long sumFor(int node, long[] bytesByParticipant) {
+    return plan.ownerNumbers(node).stream().mapToLong(owner -> bytesByParticipant[owner]).sum();
   }
 
   private CompletableFuture<?> runPass(int pass, int passes) {
@@ -194,13 +197,12 @@ final class RoundCoordinator {
   }
 
   private CompletableFuture<Void> sendFor(int sender, int node, int pass) {
-    int owner = plan.ownerNumber(node);
     SendRound.Builder send =
         SendRound.newBuilder()
             .setRound(id)
             .setPass(pass)
             .addSenders(sender)
-            .setListedBytes(owner < 0 ? 0 : listedBytes[owner]);
+            .setListedBytes(sumFor(node, listedBytes));
     return call(node, Messages.request().setSendRound(send), RoundSent.parser())
         .thenAccept(
             sent -> {
@@ -224,13 +226,12 @@ final class RoundCoordinator {
   }
 
   private CompletableFuture<?> finish(int node) {
-    int owner = plan.ownerNumber(node);
     FinishRound.Builder finish =
-        FinishRound.newBuilder().setRound(id).setUnitBytes(owner < 0 ? 0 : unitBytes[owner]);
+        FinishRound.newBuilder().setRound(id).setUnitBytes(sumFor(node, unitBytes));
     return call(node, Messages.request().setFinishRound(finish), RoundFinished.parser())
         .thenAccept(
             finished -> {
-              if (owner >= 0) {
+              if (!plan.ownerNumbers(node).isEmpty()) {
                 receivedByNode.put(node, Messages.bitmap(finished.getInputs()));
               }
               onRepairs(node, finished.getRepairs());

@@ -26,7 +26,8 @@ import java.util.function.Predicate;
  *
  * <p>An input counts as mapped by a pair only if all of the pair's nodes in the round have it,
  * since they all must cancel it. One that no participant has in this way is sent uncoded by one of
- * its mappers, which then takes part once more, on its own.
+ * its mappers, which then takes part once more, on its own. So are all inputs of {@link
+ * Multicasts}.
  */
 final class RoundPlan {
   /**
@@ -40,6 +41,8 @@ final class RoundPlan {
   private final Pushes.Context stage;
   private final Predicate<Integer> canTakePart;
   private final Map<Integer, List<BiPredicate<Integer, Digest>>> earlier;
+  private final List<Owner> owners = new ArrayList<>();
+  private final Map<Integer, List<Integer>> ownersByNode = new HashMap<>();
   private final List<Participant> participants = new ArrayList<>();
   private final Map<Integer, Integer> participantsByNode = new HashMap<>();
   private final Map<Integer, Integer> loneMappersByNode = new HashMap<>();
@@ -118,7 +121,16 @@ final class RoundPlan {
         }
       }
       if (!nodes.isEmpty()) {
-        nodes.forEach(node -> participantsByNode.put(node, participants.size()));
+        for (int node : nodes) {
+          if (stage.ownersMap()) {
+            participantsByNode.put(node, participants.size());
+          }
+          if (!owner.partitions().isEmpty()) {
+            ownersByNode.computeIfAbsent(node, key -> new ArrayList<>()).add(participants.size());
+          }
+        }
+        List<Integer> holders = nodes.stream().filter(owner.holders()::contains).toList();
+        owners.add(new Owner(nodes, owner.partitions(), holders));
         participants.add(
             Participant.newBuilder()
                 .addAllNodes(nodes)
@@ -174,16 +186,20 @@ final class RoundPlan {
   }
 
   /**
-   * By owner, a test for each of its nodes. It is empty if no earlier driver delivered anything.
+   * By owner, a test for each of its holders. It is empty if no earlier driver delivered anything,
+   * and all nodes are holders.
    */
   private Map<Integer, List<BiPredicate<Integer, Digest>>> earlierDeliveries() {
     Map<Integer, List<BiPredicate<Integer, Digest>>> tests = new TreeMap<>();
-    for (int number = 0; number < participants.size() && !stage.earlier().isEmpty(); number++) {
-      Participant owner = participants.get(number);
+    boolean maySkip =
+        !stage.earlier().isEmpty()
+            || owners.stream().anyMatch(it -> !it.holders().equals(it.nodes()));
+    for (int number = 0; number < owners.size() && maySkip; number++) {
+      Owner owner = owners.get(number);
       tests.put(
           number,
-          owner.getNodesList().stream()
-              .map(node -> stage.earlier().heldBy(node, owner.getPartitionsList()))
+          owner.holders().stream()
+              .map(node -> stage.earlier().heldBy(node, owner.partitions()))
               .toList());
     }
     return tests;
@@ -198,7 +214,7 @@ final class RoundPlan {
           for (int i = 0; i < tests.size() && allHaveIt; i++) {
             allHaveIt =
                 tests.get(i).test(input, replicas.accepted().checksum)
-                    || replicas.nodes().contains(participants.get(number).getNodes(i));
+                    || replicas.nodes().contains(owners.get(number).holders().get(i));
           }
           delivered.set(number, allHaveIt);
         });
@@ -229,16 +245,15 @@ final class RoundPlan {
   List<Integer> nodes() {
     return participants.stream()
         .flatMap(participant -> participant.getNodesList().stream())
-        .filter(node -> batchesByNode.containsKey(node) || ownerNumber(node) >= 0)
+        .filter(node -> batchesByNode.containsKey(node) || !ownerNumbers(node).isEmpty())
         .distinct()
         .sorted()
         .toList();
   }
 
-  /** The participant as which the node receives, or -1 if it receives nothing. */
-  int ownerNumber(int node) {
-    int number = participantsByNode.getOrDefault(node, -1);
-    return number >= 0 && participants.get(number).getPartitionsCount() > 0 ? number : -1;
+  /** The participants as which the node receives. */
+  List<Integer> ownerNumbers(int node) {
+    return ownersByNode.getOrDefault(node, List.of());
   }
 
   boolean sends(int node) {

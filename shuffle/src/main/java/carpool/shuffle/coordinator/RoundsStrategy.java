@@ -18,15 +18,17 @@ final class RoundsStrategy implements DeliveryStrategy {
       return Optional.empty();
     }
     NodeTracker pod = stage.pod();
-    PartitionAssignment assignment =
-        PartitionAssignment.choose(pod, stage.plan(), progress.partitionBytes())
-            .orResumed(pod, stage.plan(), stage.earlier(), progress.inputs());
     List<List<Integer>> pairs = stage.plan().partnersListen(pod) ? pod.pairs() : List.of();
-    return Optional.of(new Pushes(stage, assignment, pairs));
+    return Optional.of(new Pushes(stage, assign(stage, progress), pairs));
+  }
+
+  static PartitionAssignment assign(MappedStage stage, Progress progress) {
+    return PartitionAssignment.choose(stage.pod(), stage.plan(), progress.partitionBytes())
+        .orResumed(stage.pod(), stage.plan(), stage.earlier(), progress.inputs());
   }
 
   /** A stage that is small so far waits, because its last inputs may have nearly all the rows. */
-  private static boolean hasSample(MappedStage stage, Progress progress) {
+  static boolean hasSample(MappedStage stage, Progress progress) {
     return progress.accepted() * SAMPLE_ONE_IN >= progress.inputs()
             && !GatherStrategy.isSmallSoFar(stage, progress)
         || progress.accepted() == MAX_SAMPLE_INPUTS;

@@ -26,6 +26,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntConsumer;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -56,7 +57,8 @@ public final class Shuffle {
       List<Integer> dealtAs,
       boolean prefersHome,
       Optional<JoinedStages> joined,
-      long maxGatheredBytes) {
+      long maxGatheredBytes,
+      Audience audience) {
     /** For a stage that is read by itself. */
     public Plan(
         Digest id,
@@ -76,7 +78,8 @@ public final class Shuffle {
           dealtAs,
           partitions == 1,
           Optional.empty(),
-          0);
+          0,
+          Audience.OWNERS);
     }
 
     /** For a stage whose partitions are the reduce partitions themselves. */
@@ -101,13 +104,17 @@ public final class Shuffle {
       return Optional.ofNullable(layouts.get(input));
     }
 
+    boolean isCoded() {
+      return r > 1 && !layouts.isEmpty();
+    }
+
     /**
      * Do the pod's pairs take part as pairs? They must for a mirrored table's code, and cannot for
      * another's. Uncoded rows go to both partners where multicast makes that free.
      */
     boolean partnersListen(NodeTracker pod) {
       return partitions > 1
-          && (r > 1 && !layouts.isEmpty()
+          && (isCoded()
               ? layouts.values().stream().anyMatch(it -> it.family() == Family.MIRRORED)
               : pod.hasMulticast());
     }
@@ -160,7 +167,8 @@ public final class Shuffle {
     this.inputs = IntStream.range(0, work.inputs()).boxed().toList();
     this.outputs =
         new MapOutputTracker(pod, work, metrics, this::onAccepted, ready::completeExceptionally);
-    this.deliveries = new Deliveries(pod, plan.id(), pod.newId(), outputs, metrics);
+    this.deliveries =
+        new Deliveries(pod, plan.id(), pod.newId(), outputs, metrics, this::checksumOf);
     this.strategy = DeliveryStrategy.of(plan, work.reruns());
     this.partitionBytes = new long[plan.partitions()];
     this.partitionChecksums = Stream.generate(ChecksumSum::new).limit(plan.partitions()).toList();
@@ -392,20 +400,58 @@ public final class Shuffle {
     return delivery.holders(partition);
   }
 
-  /** Sends every partition once more, to other nodes. Completes with what this cost. */
+  /** The node that overheard the frames for the partition's owner, and so has most of it. */
+  public Optional<Integer> listener(int partition) {
+    return delivery.listener(partition);
+  }
+
+  public boolean hasListeners() {
+    return IntStream.range(0, plan.partitions()).anyMatch(p -> listener(p).isPresent());
+  }
+
+  /**
+   * Brings every partition to another node as well. Listeners fetch only what they lack. Completes
+   * with what this cost.
+   */
   public CompletableFuture<ShuffleMetrics> sendAgain(PartitionAssignment replicaWriters) {
     ShuffleMetrics apart = new ShuffleMetrics();
     apart.isForReplicaWriters = true;
-    Deliveries theirs = new Deliveries(pod, plan.id(), deliveries.session(), outputs, apart);
+    if (hasListeners()) {
+      return fetchTheRest(replicaWriters, deliveries.countedIn(apart)).thenApply(ignored -> apart);
+    }
+    Deliveries theirs =
+        new Deliveries(pod, plan.id(), deliveries.session(), outputs, apart, this::checksumOf);
     ShuffleDelivery again = new Pushes(mappedStage(theirs, apart), replicaWriters, List.of());
     inputs.forEach(again::add);
     return again.finish().thenApply(ignored -> apart);
   }
 
+  /** A writer asks for each owner's partitions apart, since that is how they were bundled. */
+  private CompletableFuture<Void> fetchTheRest(PartitionAssignment writers, Deliveries through) {
+    List<CompletableFuture<?>> fetches = new ArrayList<>();
+    writers
+        .shares()
+        .forEach(
+            (node, partitions) ->
+                partitions.stream()
+                    .collect(Collectors.groupingBy(this::owner, TreeMap::new, Collectors.toList()))
+                    .values()
+                    .forEach(
+                        share ->
+                            fetches.add(
+                                through
+                                    .deliver(node, share, inputs, new BitSet())
+                                    .exceptionally(failure -> null))));
+    return CompletableFuture.allOf(fetches.toArray(CompletableFuture<?>[]::new));
+  }
+
   /** From any thread. */
   public PartitionHandle handle(int partition) {
-    Digest checksum = partitionChecksums.get(partition).value();
-    return new PartitionHandle(plan.id(), deliveries.session(), partition, checksum);
+    return new PartitionHandle(plan.id(), deliveries.session(), partition, checksumOf(partition));
+  }
+
+  private Digest checksumOf(int partition) {
+    return partitionChecksums.get(partition).value();
   }
 
   /**

@@ -1,6 +1,7 @@
 package carpool.shuffle.coordinator;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -19,4 +20,9 @@ interface ShuffleDelivery {
 
   /** The nodes that the partition was sent to. The one that it was assigned to is first. */
   List<Integer> holders(int partition);
+
+  /** A node that was not sent the partition, but has kept the frames for its holder. */
+  default Optional<Integer> listener(int partition) {
+    return Optional.empty();
+  }
 }

@@ -12,6 +12,7 @@ import carpool.link.MalformedException;
 import carpool.link.Meter;
 import carpool.link.RefusedException;
 import carpool.shuffle.protocol.AdoptOutput;
+import carpool.shuffle.protocol.CheckPartitions;
 import carpool.shuffle.protocol.ConfirmBundles;
 import carpool.shuffle.protocol.Confirmation;
 import carpool.shuffle.protocol.DiskBudget;
@@ -245,6 +246,10 @@ public final class ShuffleWorker implements CallHandler, FrameHandler, Closeable
       case FINISH_ROUND -> later(finish(request.getFinishRound()));
       case CLOSE_ROUND -> run(() -> rounds.close(request.getCloseRound().getRound()));
       case CONFIRM_BUNDLES -> now(confirm(request.getConfirmBundles()));
+      case CHECK_PARTITIONS -> {
+        CheckPartitions check = request.getCheckPartitions();
+        yield now(PartitionChecker.check(check, stage(check.getStage())));
+      }
       case FETCH_BUNDLES -> later(fetch(request.getFetchBundles()));
       case READ_PARTITION -> now(read(request.getReadPartition()));
       case DROP_STAGES -> run(() -> drop(request.getDropStages()));

@@ -3,6 +3,7 @@ package carpool.shuffle.sim;
 import carpool.coding.Layout;
 import carpool.link.Digest;
 import carpool.shuffle.coordinator.AcceptedChecksums;
+import carpool.shuffle.coordinator.Audience;
 import carpool.shuffle.coordinator.JoinedStages;
 import carpool.shuffle.coordinator.OutputCommitter;
 import carpool.shuffle.coordinator.Part;
@@ -163,7 +164,8 @@ final class Driver {
             IntStream.range(0, partitions).boxed().toList(),
             partitions == 1,
             Optional.of(joined).filter(any -> world.joinsStages),
-            world.maxGatheredBytes);
+            world.maxGatheredBytes,
+            earlier.isEmpty() ? Audience.OWNERS : world.audience);
     Shuffle shuffle = new Shuffle(pod, plan, engine, rootsOf(id));
     shuffles.add(shuffle.tally());
     CompletableFuture<?> ready = shuffle.start();
@@ -236,6 +238,13 @@ final class Driver {
           @Override
           public boolean pays(long outputBytes, long taskMillis, boolean isSent) {
             return scenario.twins();
+          }
+
+          @Override
+          public List<Integer> regroup(List<Integer> writers) {
+            return IntStream.range(0, writers.size())
+                .mapToObj(p -> last.listener(p).filter(pod::isAvailable).orElse(writers.get(p)))
+                .toList();
           }
 
           @Override

@@ -5,6 +5,7 @@ import carpool.coding.Layout;
 import carpool.coding.Member;
 import carpool.coding.Pairing;
 import carpool.link.Digest;
+import carpool.shuffle.coordinator.Audience;
 import carpool.shuffle.health.NodeTracker;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -147,6 +148,20 @@ record Scenario(
         base.job,
         base.strikes,
         bufferBytes);
+  }
+
+  /** The same pod, job and faults, with or without a second writer for each part. */
+  Scenario withTwins(boolean hasTwins) {
+    return new Scenario(
+        seed, nodes, layout, holders, r, hasTwins, false, job, strikes, bufferBytes);
+  }
+
+  /** As if the second stage's partitions were replies to the table's first chunks. */
+  Audience holdersOfChunks() {
+    return new Audience.Holders(
+        IntStream.range(0, job.secondPartitions())
+            .mapToObj(partition -> holders.get(partition % holders.size()))
+            .toList());
   }
 
   List<List<Integer>> pairs() {

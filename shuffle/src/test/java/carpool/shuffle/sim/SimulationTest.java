@@ -3,11 +3,13 @@ package carpool.shuffle.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import carpool.link.Digest;
+import carpool.shuffle.coordinator.Audience;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.ForkJoinPool;
+import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -44,12 +46,39 @@ class SimulationTest {
     runEverySeed(Scenario::inPasses);
   }
 
+  @Test
+  void thePromisesHoldWhenReplicaWritersListen() throws Exception {
+    runEverySeed(
+        seed ->
+            (seed % 3 == 0 ? Scenario.inPasses(seed) : Scenario.of(seed)).withTwins(seed % 7 > 0),
+        world -> {
+          world.audience =
+              new Audience.OwnersAndReplicaWriters(bytes -> true, world.scenario.seed() % 4 == 0);
+          world.joinsStages = world.scenario.seed() % 11 < 3;
+        });
+  }
+
+  @Test
+  void thePromisesHoldWhenPartitionsGoToAllHoldersOfAChunk() throws Exception {
+    runEverySeed(
+        seed ->
+            (seed % 3 == 0 ? Scenario.inPasses(seed) : Scenario.of(seed)).withTwins(seed % 7 > 0),
+        world -> world.audience = world.scenario.holdersOfChunks());
+  }
+
   private void runEverySeed(LongFunction<Scenario> scenarios) throws Exception {
+    runEverySeed(scenarios, world -> {});
+  }
+
+  private void runEverySeed(LongFunction<Scenario> scenarios, Consumer<World> setUp)
+      throws Exception {
     ForkJoinPool threads =
         new ForkJoinPool(Math.min(MAX_THREADS, Runtime.getRuntime().availableProcessors()));
     Stream<Long> seeds = LongStream.range(FIRST, FIRST + SEEDS).boxed().parallel();
     List<AssertionError> failures =
-        threads.submit(() -> seeds.flatMap(seed -> run(scenarios.apply(seed))).toList()).get();
+        threads
+            .submit(() -> seeds.flatMap(seed -> run(scenarios.apply(seed), setUp)).toList())
+            .get();
     threads.shutdown();
 
     counts.forEach((what, count) -> System.out.printf("%,14d %s%n", count, what));
@@ -62,9 +91,9 @@ class SimulationTest {
     }
   }
 
-  private Stream<AssertionError> run(Scenario scenario) {
+  private Stream<AssertionError> run(Scenario scenario, Consumer<World> setUp) {
     try {
-      World world = World.run(scenario);
+      World world = World.run(scenario, setUp, end -> {});
       String error = world.journal.outcome().orElseThrow().error();
       count(
           error == null ? "completed" : "failed: " + error.replaceAll("[0-9a-f]{32}|\\d+", "N"), 1);

@@ -1,5 +1,6 @@
 package carpool.shuffle.sim;
 
+import carpool.shuffle.coordinator.Audience;
 import carpool.shuffle.health.NodeTracker;
 import com.google.common.jimfs.Configuration;
 import com.google.common.jimfs.Jimfs;
@@ -42,6 +43,9 @@ final class World {
 
   /** Whether the stages choose their nodes as the sides of a join do. */
   boolean joinsStages;
+
+  /** Who is sent the second stage's partitions, besides their owners. */
+  Audience audience = Audience.OWNERS;
 
   private long driverHeardAtMillis;
 

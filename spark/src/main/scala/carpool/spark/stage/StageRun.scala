@@ -8,7 +8,7 @@ import scala.jdk.OptionConverters._
 import carpool.link.Digest
 import carpool.metadata.metrics.{CostMetrics, StageReport, StageSize}
 import carpool.planner.BlockSizes
-import carpool.shuffle.coordinator.{AcceptedChecksums, Shuffle, ShuffleMetrics}
+import carpool.shuffle.coordinator.{AcceptedChecksums, Audience, Shuffle, ShuffleMetrics}
 import carpool.shuffle.health.StageFailure
 import carpool.shuffle.health.StageFailure.FailureKind
 import carpool.shuffle.protocol.MapReport
@@ -73,7 +73,8 @@ private[spark] final class StageRun(
         (0 until shares.count).map(share => Int.box(to.turns(shares.firstPartition(share)))).asJava,
         stage.partitions == 1 && to.isFree,
         to.joined.toJava,
-        maxGatheredBytes(inputs)
+        maxGatheredBytes(inputs),
+        Audience.OWNERS
       )
     val sampled = inputs.spread(SampledInputs).toSet
     val writer = PieceWriter(id, stage.schema, inputs.bound.router, shares, codebook, sampled)

@@ -51,7 +51,8 @@ import org.slf4j.LoggerFactory;
  * only then writes them. A small round is a single pass over the files, which the page cache has.
  *
  * <p>A node is usually one participant. It is two if its pair owns partitions and it also sends,
- * alone, inputs that its partner has not mapped.
+ * alone, inputs that its partner has not mapped. In an uncoded multicast it receives as one
+ * participant for each set of nodes that it shares partitions with.
  */
 public final class Round {
   private static final Logger LOG = LoggerFactory.getLogger(Round.class);
@@ -71,6 +72,10 @@ public final class Round {
   private final Executor shortlyAfter;
   private final OpenFiles files = new OpenFiles();
   private final List<RoundMember> members = new ArrayList<>();
+
+  /** By their numbers, the participants as which this node receives. */
+  private final Map<Integer, RoundMember> owners = new LinkedHashMap<>();
+
   private final RoundSender sender;
   private final PassBuffers buffers;
   private final Passes passes;
@@ -106,6 +111,11 @@ public final class Round {
     for (int number = 0; number < spec.getParticipantsCount(); number++) {
       if (spec.getParticipants(number).getNodesList().contains(node)) {
         members.add(new RoundMember(number, spec, store, passes));
+      }
+    }
+    for (RoundMember member : members) {
+      if (!member.partitionsOf(member.number()).isEmpty()) {
+        owners.put(member.number(), member);
       }
     }
     if (members.isEmpty()) {
@@ -159,7 +169,7 @@ public final class Round {
           new Sending(pass, each),
           key ->
               await(
-                      () -> owner().map(RoundMember::listedBytes).orElse(0L),
+                      () -> owners.values().stream().mapToLong(RoundMember::listedBytes).sum(),
                       request.getListedBytes())
                   .thenCompose(ignored -> sender.sendSpans(each, pass))
                   .whenComplete(onSuccess(costs::add))
@@ -178,7 +188,7 @@ public final class Round {
   public synchronized CompletableFuture<RoundFinished> finish(
       FinishRound request, PullQueue pulls, List<Integer> excluded) {
     if (finishing == null && !passes.isDivided()) {
-      long dueBytes = request.getUnitBytes() - owner().map(this::bytesKeptFor).orElse(0L);
+      long dueBytes = request.getUnitBytes() - bytesKept();
       finishing = finish(passes.get(0), dueBytes, pulls, excluded);
     } else if (finishing == null) {
       finishing = CompletableFuture.completedFuture(RoundFinished.getDefaultInstance());
@@ -228,15 +238,20 @@ public final class Round {
     return finishingPasses.computeIfAbsent(
         pass,
         key ->
-            owner().isEmpty() || pass.isEvicted()
+            owners.isEmpty() || pass.isEvicted()
                 ? CompletableFuture.completedFuture(RoundFinished.getDefaultInstance())
                 : await(pass::receivedBytes, dueBytes)
-                    .thenCompose(
-                        ignored ->
-                            new UnitRepairer(node, spec, owner().get(), store, pulls)
-                                .run(pass, excluded))
+                    .thenCompose(ignored -> repair(pass, pulls, excluded))
                     .whenComplete(onSuccess(finished -> costs.add(finished.getRepairs(), 0)))
                     .whenComplete((finished, failure) -> files.close()));
+  }
+
+  private CompletableFuture<RoundFinished> repair(
+      Pass pass, PullQueue pulls, List<Integer> excluded) {
+    return owners.values().stream()
+        .map(owner -> new UnitRepairer(node, spec, owner, store, pulls).run(pass, excluded))
+        .reduce((some, more) -> some.thenCombine(more, Round::add))
+        .orElseThrow();
   }
 
   private static <T> BiConsumer<T, Throwable> onSuccess(Consumer<T> action) {
@@ -248,18 +263,16 @@ public final class Round {
     return !sending.isEmpty() && (finishing == null || !finishing.isDone());
   }
 
-  /** The participant as which this node receives, unless it owns no partition. */
-  private Optional<RoundMember> owner() {
-    return members.stream().filter(each -> !each.partitionsOf(each.number()).isEmpty()).findAny();
-  }
-
-  /** What this node sends to its own pair. It has those rows, and gets no frames of them. */
-  private long bytesKeptFor(RoundMember owner) {
+  /** What this node sends to owners that it is part of. It gets no frames of those rows. */
+  private long bytesKept() {
     long bytes = 0;
     for (RoundMember member : members) {
-      for (CodedGroup group : member == owner ? List.<CodedGroup>of() : member.groups()) {
-        int position = group.group.positionOf(owner.number());
-        bytes += position < 0 ? 0 : group.unitBytes[position];
+      for (CodedGroup group : member.groups()) {
+        for (int position = 0; position < group.group.size(); position++) {
+          if (position != group.self && owners.containsKey(group.group.member(position))) {
+            bytes += group.unitBytes[position];
+          }
+        }
       }
     }
     return bytes;
@@ -298,12 +311,14 @@ public final class Round {
   }
 
   private void receive(Span span, WireReader coded) throws IOException {
-    Optional<RoundMember> owner = owner().filter(it -> span.group().positionOf(it.number()) >= 0);
-    if (owner.isPresent()) {
-      owner.get().receive(span, coded.bytes());
-    } else {
-      coded.skip(coded.varint32());
+    for (int position = 0; position < span.group().size(); position++) {
+      RoundMember owner = owners.get(span.group().member(position));
+      if (owner != null) {
+        owner.receive(span, coded.bytes());
+        return;
+      }
     }
+    coded.skip(coded.varint32());
   }
 
   /** A range of another member's unit, or no bytes if this node cannot give it. */
