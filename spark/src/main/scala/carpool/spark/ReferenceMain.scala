@@ -9,13 +9,14 @@ import scala.jdk.CollectionConverters._
 import scala.jdk.OptionConverters._
 import scala.util.Using
 
+import carpool.spark.adaptive.AdaptivePlanner
 import carpool.metadata.Pool
 import carpool.metadata.common.{UnavailableException, UserError}
 import carpool.metadata.jobs.{Job, JobRecord}
 import carpool.metadata.spec.StoredFile
 import carpool.planner.Limits.ENOUGH_PARTITIONS
 import carpool.spark.columnar.{BlockDecoder, BlockSink, Shares}
-import carpool.spark.plan.{Binder, JobPlan, Stage}
+import carpool.spark.plan.{Binder, Choices, JobPlan, Stage}
 import carpool.spark.process.CommandMain
 import carpool.spark.program.compat.PortableEnums
 import carpool.spark.task._
@@ -55,13 +56,25 @@ object ReferenceMain {
           application.write(session, Path.of(args(0)), folder)
         } else {
           val plan =
-            JobPlan(session, record.job, tables, _ => decisions, clock = Option(decisions.clock))
+            JobPlan(
+              session,
+              record.job,
+              tables,
+              _ => decisions,
+              clock = Option(decisions.clock),
+              revision = revisionOf(record)
+            )
           requireSameRanges(record, plan)
           reference.write(plan, folder)
         }
       }
     }
   }
+
+  /** An earlier release's output stands for as long as its job and its tables do. */
+  private def revisionOf(record: JobRecord): Int =
+    if (record.state != JobRecord.State.COMPLETE) Choices.Revision
+    else Option(record.output.choices).fold(0)(_.revision)
 
   /**
    * The releases that recorded no choices drew a sort's sample from each chunk separately. Some
@@ -89,7 +102,10 @@ private[spark] class Reference(download: (StoredFile, Path) => Unit, scratch: Pa
   /** Why a chunk was out of reach. A program learns only the words, and fails in its own way. */
   @volatile var outage: Option[UnavailableException] = None
 
-  def write(plan: JobPlan, folder: Path): Unit = write(plan.unrolled(fetch), plan.format, folder)
+  def write(plan: JobPlan, folder: Path): Unit = write(lastStageOf(plan), plan.format, folder)
+
+  /** Runs the stages on whose rows the plan depends. */
+  def lastStageOf(plan: JobPlan): Stage = AdaptivePlanner(plan.unrolled(fetch)).await(fetch)
 
   def write(last: Stage, format: PartFormat, folder: Path): Unit = {
     val rows = bind(last).rows

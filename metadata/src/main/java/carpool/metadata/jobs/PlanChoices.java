@@ -1,20 +1,31 @@
 package carpool.metadata.jobs;
 
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * What a run chose that shapes its output's bytes. This is part of a recorded plan's format.
  *
  * @param engine names the version of Spark, and of all in Carpool that shapes the bytes
+ * @param revision of the planning rules. It is 0 in the plans of releases up to 0.3.0.
  * @param partitions of each shuffle, unless the job or its range bounds say otherwise
  * @param rangeBounds of each sort. A partition takes the keys above one bound, up to the next.
- * @param skewSplits of each join with a SKEW hint: the hashes of the keys that were spread over
- *     several partitions
+ * @param skewSplits of each join that was split: its hot keys
+ * @param others all other choices, by their kind
  */
 public record PlanChoices(
-    String engine, int partitions, List<Choice> rangeBounds, List<Choice> skewSplits) {
+    String engine,
+    int revision,
+    int partitions,
+    List<Choice> rangeBounds,
+    List<Choice> skewSplits,
+    Map<String, List<Choice>> others) {
 
   /**
    * @param stage says to a reader where it was made
@@ -29,10 +40,30 @@ public record PlanChoices(
   public PlanChoices {
     rangeBounds = List.copyOf(rangeBounds);
     skewSplits = List.copyOf(skewSplits);
+    others = others == null ? Map.of() : Collections.unmodifiableMap(new TreeMap<>(others));
   }
 
-  /** A stage has other names where jobs share their work, so only the values are compared. */
-  public static boolean areSame(List<Choice> some, List<Choice> others) {
+  public List<Choice> ofKind(String kind) {
+    return others.getOrDefault(kind, List.of());
+  }
+
+  /**
+   * Names a kind of choice that the two made differently. A stage has other names where jobs share
+   * their work, so only the values are compared.
+   */
+  public Optional<String> differenceFrom(PlanChoices that) {
+    if (!areSame(rangeBounds, that.rangeBounds)) {
+      return Optional.of("range bounds");
+    }
+    if (!areSame(skewSplits, that.skewSplits)) {
+      return Optional.of("skew splits");
+    }
+    return Stream.concat(others.keySet().stream(), that.others.keySet().stream())
+        .filter(kind -> !areSame(ofKind(kind), that.ofKind(kind)))
+        .findFirst();
+  }
+
+  private static boolean areSame(List<Choice> some, List<Choice> others) {
     return valuesOf(some).equals(valuesOf(others));
   }
 

@@ -32,7 +32,7 @@ private[spark] final class NightPlan(
   private val lastStageOf = jobs.map { case (name, plan) =>
     name -> shared
       .filter(_ => plan.mayShareStages && !plan.regroupsPartitions)
-      .fold(plan.cut(s"${plan.decisions.salt} $name", _ => None))(_.stagesOf(plan))
+      .fold(plan.cut(s"${plan.decisions.salt} $name"))(_.stagesOf(plan))
   }.toMap
 
   private val order = new NightOrder(jobs.map { case (name, plan) =>

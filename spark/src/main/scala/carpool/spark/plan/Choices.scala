@@ -6,9 +6,8 @@ import scala.jdk.CollectionConverters._
 
 import carpool.link.Digest
 import carpool.metadata.jobs.PlanChoices
-import carpool.metadata.jobs.PlanChoices.Choice
 import carpool.spark.common.Settings
-import carpool.spark.task.Router
+import carpool.spark.task.{Choice, MakesChoices, Router}
 import org.apache.spark.SPARK_VERSION
 import org.apache.spark.sql.catalyst.expressions.{BoundReference, ToPrettyString}
 
@@ -20,15 +19,39 @@ object Choices {
   val Engine: String =
     s"Spark $SPARK_VERSION, format ${Digest.of(Settings.Identity.getBytes(UTF_8)).hex.take(8)}"
 
+  /**
+   * Raise it with each rule that gives some job other bytes, and apply that rule only from its own
+   * revision on. The reference plans a job by the revision that ran it.
+   */
+  val Revision = 1
+
+  /** @param stages those that were bound, and the job's last stage at the end */
   def of(plan: JobPlan, stages: Seq[(Stage, Stage.Bound)]): PlanChoices = {
-    val bounds = stages.collect { case (stage, Stage.Bound(_, range: Router.ByRange, _, _, _)) =>
-      new Choice(s"$stage", plan.physical.session.withActive(shown(range)).asJava)
+    val made = plan.physical.session.withActive(stages.flatMap((madeBy _).tupled))
+    val byKind = made
+      .groupMap(_.kind)(choice => new PlanChoices.Choice(choice.place, choice.values.asJava))
+      .map { case (kind, choices) => kind -> choices.asJava }
+    def ofKind(kind: String) = byKind.getOrElse(kind, java.util.List.of[PlanChoices.Choice]())
+    new PlanChoices(
+      Engine,
+      plan.revision,
+      plan.partitions,
+      ofKind(Choice.RangeBounds),
+      ofKind(Choice.SkewSplits),
+      (byKind - Choice.RangeBounds - Choice.SkewSplits).asJava
+    )
+  }
+
+  private def madeBy(stage: Stage, bound: Stage.Bound): Seq[Choice] = {
+    val bounds = Seq(bound.router).collect { case range: Router.ByRange =>
+      Choice(Choice.RangeBounds, s"$stage", shown(range))
     }
-    val splits = for {
-      (stage, bound) <- stages
-      hashes <- bound.hotKeys.distinct
-    } yield new Choice(s"$stage", hashes.map(_.toString).asJava)
-    new PlanChoices(Engine, plan.partitions, bounds.asJava, splits.asJava)
+    val hinted = bound.hotKeys.distinct.map { hashes =>
+      Choice(Choice.SkewSplits, s"$stage", hashes.map(_.toString))
+    }
+    val fromRows = Seq(stage).collect { case last: LastStage => last.choices }
+    val ofOperators = stage.plan.collect { case operator: MakesChoices => operator.choices }
+    bounds ++ hinted ++ (fromRows ++ ofOperators).flatten
   }
 
   private def shown(range: Router.ByRange): Seq[String] = {

@@ -32,19 +32,20 @@ import org.apache.spark.sql.internal.SQLConf
 /**
  * A job, as far as Spark plans it.
  *
+ * @param executed as Spark planned it, without code generation
+ * @param revision see [[Choices.Revision]]
  * @param isRepeatable false if the job's own logic can give other rows each time
  * @param codeSalt part of the name of each of its stages, if it runs users' code
  */
 final class JobPlan private (
+    executed: Option[SparkPlan],
     val physical: SparkPlan,
+    val revision: Int,
     val decisions: Decisions,
     val isRepeatable: Boolean,
     val format: PartFormat,
     codeSalt: Option[String] = None
 ) {
-
-  /** The last of the stages that the job has by itself. Its id names the job's output. */
-  val stages: Stage = cut(decisions.salt, _ => None)
 
   /** The number of partitions of its shuffles: the job's own choice, or else the pool's. */
   def partitions: Int = JobPlan.partitions(physical.session, decisions)
@@ -58,6 +59,9 @@ final class JobPlan private (
 
   /** Whether [[stages]] can't be run as they are, and say nothing of what the recursion reads. */
   val isRecursive: Boolean = Recursion.isIn(physical)
+
+  /** The last of the stages that the job has by itself. Its id names the job's output. */
+  val stages: Stage = cut(decisions.salt)
 
   /**
    * Whether a task reads shuffled partitions of different numbers. They are sent to the few nodes that
@@ -84,8 +88,16 @@ final class JobPlan private (
         new StageCutter(salted(decisions.salt), _ => None).lastStage(whole)
       }
 
-  def cut(salt: String, shortcut: ShuffleExchangeExec => Option[SparkPlan]): Stage =
-    physical.session.withActive(new StageCutter(salted(salt), shortcut).lastStage(physical))
+  /** @param shortcuts see [[Draft]] */
+  def cut(
+      salt: String,
+      shortcuts: SparkPlan => ShuffleExchangeExec => Option[SparkPlan] = _ => _ => None
+  ): Stage = physical.session.withActive {
+    executed.filter(_ => revision > 0 && !isRecursive) match {
+      case Some(query) => new Draft(query, salted(salt), shortcuts).asPlanned(physical)
+      case None => new StageCutter(salted(salt), shortcuts(physical)).lastStage(physical)
+    }
+  }
 
   private def salted(salt: String) = salt + codeSalt.getOrElse("")
 }
@@ -107,7 +119,8 @@ object JobPlan {
       decide: Seq[Snapshot] => Decisions,
       seed: Option[Long] = None,
       clock: Option[Decisions.Clock] = None,
-      codeSalt: String = ""
+      codeSalt: String = "",
+      revision: Int = Choices.Revision
   ): JobPlan = {
     val session = root.newSession().asInstanceOf[classic.SparkSession]
     session.withActive {
@@ -116,7 +129,7 @@ object JobPlan {
           val now = clock.fold(Instant.now)(it => DateTimeUtils.microsToInstant(it.micros))
           TodaysDate.setNight(session, now)
           val fixed = new SeedsAndClock(session, seed.getOrElse(Random.nextLong()), now)
-          ofSql(session, job, tables, decide, fixed, codeSalt)
+          ofSql(session, job, tables, decide, fixed, codeSalt, revision)
         case Job.STREAM =>
           job.settings.forEach(JobSettings.set(session, _, _))
           ofStream(new StreamPlan(job), tables, decide, codeSalt)
@@ -136,7 +149,15 @@ object JobPlan {
     }
     val decisions = decide(inputs)
     val physical = prepare(job.physical(inputs, partitions(SparkSession.active, decisions)))
-    new JobPlan(physical, decisions, isRepeatable = true, PartFormat.Text, Some(codeSalt))
+    new JobPlan(
+      None,
+      physical,
+      Choices.Revision,
+      decisions,
+      isRepeatable = true,
+      PartFormat.Text,
+      Some(codeSalt)
+    )
   }
 
   private def ofSql(
@@ -145,7 +166,8 @@ object JobPlan {
       tables: Seq[Table],
       decide: Seq[Snapshot] => Decisions,
       fixed: SeedsAndClock,
-      codeSalt: String
+      codeSalt: String,
+      revision: Int
   ) = {
     session.experimental.extraStrategies = Seq(StoredTable.Strategy, CachedTables.Strategy)
     session.experimental.extraOptimizations = Seq(DistinctsInQueryOrder, PruneFolders)
@@ -160,9 +182,12 @@ object JobPlan {
     val executed =
       if (SkewedJoins.areHinted(job.text)) SkewedJoins.executedPlan(query, count)
       else query.executedPlan
-    val physical = named(prepare(executed), query.analyzed.output.map(_.name))
+    val names = query.analyzed.output.map(_.name)
+    val physical = named(prepare(executed), names)
     new JobPlan(
+      Some(named(withoutCodegen(executed), names)),
       physical,
+      revision,
       decisions,
       !script.dependsOnItsNight && script.sources.forall(isRepeatable) &&
         !TodaysDate.mayBeReadBy(physical),
@@ -212,7 +237,9 @@ object JobPlan {
   def ofStage(last: Stage, decisions: Decisions): JobPlan = {
     val isRepeatable = last.lineage.forall(_.isDeterministic)
     new JobPlan(
+      None,
       last.plan,
+      Choices.Revision,
       decisions,
       isRepeatable,
       PartFormat.Parquet(ParquetPart.withDistinctNames(last.schema))
@@ -221,7 +248,7 @@ object JobPlan {
 
   /** The last stage of one of an application's queries. */
   def stagesOf(query: SparkPlan, salt: String): Stage =
-    new StageCutter(salt, _ => None).lastStage(prepare(query))
+    new Draft(withoutCodegen(query), salt, _ => _ => None).asPlanned(prepare(query))
 
   def segmentsOf(tables: Seq[Snapshot]): java.util.Map[String, java.util.List[String]] =
     tables.map(snapshot => snapshot.table.name -> snapshot.segmentIds.asJava).toMap.asJava
@@ -241,9 +268,11 @@ object JobPlan {
     plan.deterministic && !plan.containsAnyPattern(CURRENT_LIKE, EXPRESSION_WITH_RANDOM_SEED) &&
       !HiddenRandomness.isIn(plan)
 
+  private[plan] def prepare(executed: SparkPlan): SparkPlan = Repeatable(withoutCodegen(executed))
+
   /** Code is generated for each stage once it is bound, so Spark's own arrangements are undone. */
-  private[plan] def prepare(executed: SparkPlan): SparkPlan = Repeatable(executed.transformUp {
+  private[plan] def withoutCodegen(executed: SparkPlan): SparkPlan = executed.transformUp {
     case codegen: WholeStageCodegenExec => codegen.child
     case adapter: InputAdapter => adapter.child
-  })
+  }
 }

@@ -17,14 +17,14 @@ import org.apache.spark.sql.internal.SQLConf
  * What an SQL or streaming job has `SET`, or was given with `--conf`. Spark reads some settings only as a task runs, so a plan doesn't show
  * them: they are part of each stage's id, and go along with its tasks.
  */
-private[plan] final case class JobSettings(values: Map[String, String]) {
+private[spark] final case class JobSettings(values: Map[String, String]) {
   def identity: Seq[(String, String)] = values.toSeq.sorted
 
   def around(rows: RDD[InternalRow]): RDD[InternalRow] =
     if (values.isEmpty) rows else new JobSettings.InForce(rows, values)
 }
 
-private[plan] object JobSettings {
+private[spark] object JobSettings {
 
   /** In a session, each of the job's own settings is repeated under this. */
   private val Mark = "carpool.set."
@@ -69,10 +69,26 @@ private[plan] object JobSettings {
         key,
         "this job reads the pool's tables. See docs/lake.md for how to name a Hive metastore"
       )
-    else if (key.startsWith("spark.")) SparkSettings.ruleFor(key).scope match {
+    else if (key == MinRowsToSplitKey) {
+      session.conf.set(key, value)
+      session.conf.set(Mark + key, s"${minRowsToSplit(session)}")
+    } else if (key.startsWith("spark.")) SparkSettings.ruleFor(key).scope match {
       case Scope.SQL => setSql(session, key, value)
       case Scope.USER_DEFINED =>
       case _ => throw SparkSettings.refusal(key)
+    }
+
+  val MinRowsToSplitKey = "spark.carpool.hotKeys.minRows"
+
+  /** One task gets through so many rows in about the time that it takes to sample them. */
+  private val DefaultMinRowsToSplit = 500000L
+
+  /** A key with fewer rows is not split. */
+  def minRowsToSplit(session: SparkSession): Long =
+    session.conf.getOption(MinRowsToSplitKey).fold(DefaultMinRowsToSplit) { value =>
+      value.trim.toLongOption.filter(_ >= 0).getOrElse {
+        throw SparkSettings.refusal(MinRowsToSplitKey, s"it takes a number of rows, not '$value'")
+      }
     }
 
   /** The number of partitions of every shuffle, if the job has chosen it. */

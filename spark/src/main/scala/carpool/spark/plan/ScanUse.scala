@@ -1,5 +1,7 @@
 package carpool.spark.plan
 
+import scala.collection.immutable.BitSet
+
 import carpool.spark.plan.rules.{Aggregates, StableSortExec}
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.plans.physical.HashPartitioning
@@ -30,10 +32,24 @@ private[plan] final case class ScanUse(
 ) {
   def partitions: Int = exchange.outputPartitioning.numPartitions
 
+  def needs: ScanUse.Needs =
+    ScanUse.Needs(scan.snapshot.places, scan.columns, keys, needsEveryKey, condition, isPlain)
+
   def takesNearlyAllRows: Boolean = isPlain && condition.forall(_.isInstanceOf[IsNotNull])
 }
 
 private[plan] object ScanUse extends PredicateHelper {
+
+  /** A stage that serves one use of a table serves all that have the same needs. */
+  final case class Needs(
+      chunks: BitSet,
+      columns: Seq[Int],
+      keys: Seq[Int],
+      needsEveryKey: Boolean,
+      condition: Seq[Expression],
+      isPlain: Boolean
+  )
+
   def in(plan: SparkPlan): Seq[ScanUse] = {
     val exchanges = plan.collect { case exchange: ShuffleExchangeExec => exchange }
     val regrouped = exchanges.flatMap(partialAggregateUnder).flatMap(top => onlyRegroups(top.child))

@@ -1,10 +1,11 @@
 package carpool.spark.plan
 
+import scala.collection.mutable
+
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.plans.physical.HashPartitioning
 import org.apache.spark.sql.catalyst.types.DataTypeUtils
 import org.apache.spark.sql.execution.{FilterExec, ProjectExec, SparkPlan}
-import org.apache.spark.sql.execution.exchange.ShuffleExchangeExec
 
 /**
  * Where several jobs shuffle the same table by the same columns, maps and sends their columns once
@@ -14,30 +15,50 @@ import org.apache.spark.sql.execution.exchange.ShuffleExchangeExec
 final class SharedScans(jobs: Seq[JobPlan]) {
   import SharedScans._
 
-  private val shortcuts = new java.util.IdentityHashMap[ShuffleExchangeExec, (ScanUse, Ride)]
+  private val rides = mutable.Map.empty[(Group, ScanUse.Needs), Ride]
 
   jobs
     .filterNot(_.regroupsPartitions)
-    .flatMap(job => ScanUse.in(job.physical).map(job.decisions.salt -> _))
-    .groupMap { case (salt, use) =>
-      val table = (use.scan.snapshot.table.name, use.scan.snapshot.segmentIds)
-      (salt, JobSettings.of(use.exchange.session), table, use.partitions)
-    }(_._2)
-    .foreach { case ((salt, _, _, _), uses) =>
+    .flatMap(job => ScanUse.in(job.physical).map(use => groupOf(job, use) -> use))
+    .groupMap(_._1)(_._2)
+    .foreach { case (group, uses) =>
       for (riders <- groupByKeys(uses) if riders.size > 1) {
-        val ride = riders.head.exchange.session.withActive(new Ride(riders, salt))
-        riders.foreach(use => shortcuts.put(use.exchange, use -> ride))
+        val ride = riders.head.exchange.session.withActive(new Ride(riders, group.salt))
+        riders.foreach(use => rides(group -> use.needs) = ride)
       }
     }
 
-  /** The job's last stage. */
+  /** The job's last stage. If the job is planned again, the uses that are unchanged still share. */
   def stagesOf(job: JobPlan): Stage = job.cut(
     job.decisions.salt,
-    exchange => Option(shortcuts.get(exchange)).map { case (use, ride) => ride.readBy(use) }
+    { plan =>
+      val uses = ScanUse.in(plan)
+      exchange =>
+        uses.find(_.exchange eq exchange).flatMap { use =>
+          rides.get(groupOf(job, use) -> use.needs).map(_.readBy(use))
+        }
+    }
   )
 }
 
 private[plan] object SharedScans {
+
+  /** Only uses of the same group can share a stage. */
+  private final case class Group(
+      salt: String,
+      settings: JobSettings,
+      table: String,
+      segments: Seq[String],
+      partitions: Int
+  )
+
+  private def groupOf(job: JobPlan, use: ScanUse) = Group(
+    job.decisions.salt,
+    JobSettings.of(use.exchange.session),
+    use.scan.snapshot.table.name,
+    use.scan.snapshot.segmentIds,
+    use.partitions
+  )
 
   /**
    * Plain uses only ever gain by sharing. Any other might send next to nothing by itself, so it

@@ -20,16 +20,16 @@ import org.apache.spark.util.AccumulatorV2
  */
 private[plan] final class StageCutter(
     salt: String,
-    shortcut: ShuffleExchangeExec => Option[SparkPlan]
+    shortcut: ShuffleExchangeExec => Option[SparkPlan],
+    known: StageCutter.Known = new StageCutter.Known
 ) {
   import StageCutter._
 
-  private val canonical = new CanonicalPlans
-  private val withFunctions = mutable.Map.empty[SparkPlan, Stage]
+  import known.{canonical, withFunctions}
 
   def lastStage(plan: SparkPlan): Stage = new Stage(cut(plan), None, None, salt)
 
-  private def cut(plan: SparkPlan): SparkPlan = {
+  def cut(plan: SparkPlan): SparkPlan = {
     val own = plan.transformDown {
       case exchange: ShuffleExchangeExec =>
         shortcut(exchange).getOrElse {
@@ -59,7 +59,7 @@ private[plan] final class StageCutter(
       withFunctions.getOrElse(key, stage.tap(withFunctions(key) = _))
     }
 
-  private def gather(plan: SparkPlan): Stage = new Stage(plan, Some(SinglePartition), None, salt)
+  def gather(plan: SparkPlan): Stage = new Stage(plan, Some(SinglePartition), None, salt)
 
   private def shuffle(exchange: ShuffleExchangeExec): Stage = {
     val plan = cut(exchange.child)
@@ -83,6 +83,13 @@ private[plan] final class StageCutter(
 }
 
 private[plan] object StageCutter {
+
+  /** The stages that have been cut and that no fingerprint would find again. */
+  final class Known {
+    val canonical = new CanonicalPlans
+    val withFunctions = mutable.Map.empty[SparkPlan, Stage]
+  }
+
   private val NarrowRangeBytes = 2L << 20
   private val MaxRangesPerPartition = 16
 

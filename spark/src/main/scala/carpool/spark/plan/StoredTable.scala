@@ -144,7 +144,9 @@ object StoredTable {
       case PhysicalOperation(projections, filters, StoredTable(snapshot, all)) =>
         Seq(narrowScan(projections, filters, all)(ChunkScan(snapshot, _, _)))
       case StagedLevel(stage, _, output) => Seq(StageScan(stage, output.indices, output))
-      case _ => Nil
+      case _ =>
+        AskedLayouts.note(plan)
+        Nil
     }
   }
 

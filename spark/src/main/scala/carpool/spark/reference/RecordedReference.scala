@@ -9,7 +9,7 @@ import scala.util.Using
 
 import carpool.link.Digest
 import carpool.metadata.common.UserError
-import carpool.metadata.jobs.{Decisions, Job, PlanChoices}
+import carpool.metadata.jobs.{Decisions, Job}
 import carpool.metadata.journal.RecordedPlan
 import carpool.metadata.journal.RecordedPlan.RecordedJob
 import carpool.shuffle.worker.storage.Folders
@@ -75,6 +75,10 @@ private final class RecordedReference(
 
   /** Of a job whose logic is deterministic, it is for the caller to compare the files. */
   def write(job: RecordedJob, folder: Path): Unit = {
+    if (job.choices.revision > Choices.Revision)
+      throw new UserError(
+        s"job ${job.name} was planned by a later release of Carpool. Use the release that ran it"
+      )
     if (job.choices.engine != Choices.Engine)
       throw new UserError(
         s"job ${job.name} ran on ${job.choices.engine}, and this Carpool has ${Choices.Engine}, " +
@@ -85,7 +89,8 @@ private final class RecordedReference(
     val inputs = new RecordedInputs(plan, job, reader, moved, workers, scratch)
     val submitted = new Job(job.name, job.kind, job.text, job.settings, inputs.shippedFiles.asJava)
     val decisions = new Decisions(job.choices.partitions, job.name, java.util.Map.of())
-    val planned = JobPlan(session, submitted, inputs.tables, _ => decisions)
+    val planned =
+      JobPlan(session, submitted, inputs.tables, _ => decisions, revision = job.choices.revision)
     // All at once where the plan shows them, so that a missing file is found before any work.
     inputs.rebuild(
       if (planned.isRecursive) inputs.tables.flatMap(_.chunks.asScala)
@@ -99,7 +104,7 @@ private final class RecordedReference(
         bound(stage.id)
       }
     }
-    val last = planned.unrolled(reference.fetch)
+    val last = reference.lastStageOf(planned)
     reference.write(last, planned.format, folder)
 
     val chosen = Choices.of(planned, last.lineage.flatMap(s => bound.get(s.id).map(s -> _)))
@@ -108,8 +113,12 @@ private final class RecordedReference(
         s"job ${job.name} cannot be reproduced, because its logic is not deterministic: it reads " +
           "the clock or draws random numbers"
       )
-    requireSame(job, "range bounds", job.choices.rangeBounds, chosen.rangeBounds)
-    requireSame(job, "skew splits", job.choices.skewSplits, chosen.skewSplits)
+    job.choices.differenceFrom(chosen).ifPresent { kind =>
+      throw new UserError(
+        s"the source files give job ${job.name} other $kind than its plan has recorded. " +
+          "Has the plan been edited, or does this release of Carpool plan the job otherwise?"
+      )
+    }
   }
 
   /** Leaves the job's files in `scratch`, under their digests. */
@@ -127,15 +136,4 @@ private final class RecordedReference(
   }
 
   private def isAsRecorded(job: RecordedJob, folder: Path) = job.filesThatDifferIn(folder).isEmpty
-
-  private def requireSame(
-      job: RecordedJob,
-      what: String,
-      recorded: java.util.List[PlanChoices.Choice],
-      found: java.util.List[PlanChoices.Choice]
-  ): Unit = if (!PlanChoices.areSame(recorded, found))
-    throw new UserError(
-      s"the source files give job ${job.name} other $what than its plan has recorded. " +
-        "Has the plan been edited, or does this release of Carpool plan the job otherwise?"
-    )
 }

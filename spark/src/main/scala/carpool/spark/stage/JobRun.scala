@@ -7,7 +7,6 @@ import scala.concurrent.{Future, Promise}
 import scala.jdk.CollectionConverters._
 import scala.jdk.FutureConverters._
 
-import carpool.link.Digest
 import carpool.metadata.jobs.{Decisions, Output}
 import carpool.metadata.metrics.{StageReport, StageSize}
 import carpool.metadata.spec.StoredFile
@@ -26,13 +25,15 @@ private[spark] final class JobRun(
     podContext: StageContext,
     runs: StageRuns,
     plan: JobPlan,
-    last: Stage,
-    stageOptions: Stage => StageOptions,
+    planned: Stage,
+    plannedOptions: Stage => StageOptions,
     isClaimed: Boolean = false
 ) extends Run {
   import podContext.onLoop
 
-  private val earlier = if (isClaimed) Nil else last.lineage.init
+  private val stages = new JobStages(podContext, runs, planned, plannedOptions, isClaimed)
+  import stages.{earlier, last, options => stageOptions}
+
   private val result = Promise[Output]()
   private var publication = Option.empty[OutputCommitter]
   private var writing = Option.empty[SparkWork[Written, Part]]
@@ -40,9 +41,6 @@ private[spark] final class JobRun(
   private val counted = TrieMap.empty[(Int, Part), Map[String, Long]]
   private var seconds = 0.0
   private var size = Option.empty[StageSize]
-  private var unused = Seq.empty[Digest]
-
-  runs.claim(earlier, stageOptions)
 
   override def decisions: Decisions = plan.decisions
 
@@ -52,7 +50,7 @@ private[spark] final class JobRun(
   override def output: Future[Output] = result.future
 
   override def start(): Unit = if (!result.isCompleted) {
-    result.completeWith(runs.prepare(last).flatMap { case (_, inputs) =>
+    result.completeWith(stages.adapt(output).flatMap(runs.prepare).flatMap { case (_, inputs) =>
       output.onComplete(_ => podContext.background(inputs.bound.unpersistBroadcasts()))
       publish(inputs)
     })
@@ -61,8 +59,14 @@ private[spark] final class JobRun(
   override def progress: String = s"${earlier.count(runs.isReady)} of ${earlier.size + 1} stages"
 
   /** Its share of each stage's [[CostEstimate]]. */
-  private lazy val efforts =
-    (earlier :+ last).map(stage => (1 + CostEstimate.of(stage)) / stageOptions(stage).jobs.size)
+  private def efforts = (earlier :+ last).map { stage =>
+    effortByStage.getOrElseUpdate(
+      stage,
+      (1 + CostEstimate.of(stage)) / stageOptions(stage).jobs.size
+    )
+  }
+
+  private val effortByStage = TrieMap.empty[Stage, Double]
 
   def effort: Double = efforts.sum
 
@@ -87,13 +91,11 @@ private[spark] final class JobRun(
   override def cancel(): Unit =
     result.tryFailure(new StageFailure(FailureKind.FINAL, "the job was replaced"))
 
-  override def deleteData(): Unit = runs.delete(unused)
+  override def deleteData(): Unit = stages.deleteData()
 
   override def close(keepData: Boolean): Seq[StageReport] = {
     publication.foreach(_.cancel())
-    val (reports, released) = runs.release(earlier, keepData)
-    unused = released
-    reports ++ publication.map { written =>
+    stages.release(keepData) ++ publication.map { written =>
       val figures =
         StageAccounting.of(
           written.tally,

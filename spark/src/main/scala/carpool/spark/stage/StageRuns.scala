@@ -165,7 +165,7 @@ private[spark] final class StageRuns(podContext: StageContext) {
 private[spark] object StageRuns {
 
   /** Like `Future.sequence`, but fails as soon as any one does. */
-  private def all[T](futures: Seq[Future[T]]): Future[Seq[T]] = {
+  private[stage] def all[T](futures: Seq[Future[T]]): Future[Seq[T]] = {
     implicit val sameThread: scala.concurrent.ExecutionContext =
       scala.concurrent.ExecutionContext.parasitic
     val result = Promise[Seq[T]]().completeWith(Future.sequence(futures))

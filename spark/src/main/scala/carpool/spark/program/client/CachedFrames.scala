@@ -103,7 +103,7 @@ private final class CachedFrame(val plan: PoolExec) {
   @volatile private var isWhole = false
 
   lazy val cache: Cache = {
-    val kept = Application.current.actions.keep(plan.lastStage, () => isWhole)
+    val kept = Application.current.actions.keep(plan.lastStageToCache, () => isWhole)
     isBound = true
     kept
   }
@@ -121,7 +121,8 @@ private final case class CachedScanExec(
     output: Seq[Attribute]
 ) extends LeafExecNode
     with Identified {
-  override def identity: String = s"cached ${frame.plan.lastStage.id} ${columns.mkString(",")}"
+  override def identity: String =
+    s"cached ${frame.plan.lastStageToCache.id} ${columns.mkString(",")}"
 
   override def supportsColumnar: Boolean = true
 

@@ -2,6 +2,8 @@ package carpool.spark.program.client
 
 import java.util.UUID
 
+import carpool.spark.adaptive.AdaptivePlanner
+import org.apache.spark.sql.catalyst.plans.physical.HashPartitioning
 import carpool.spark.plan.{JobPlan, Recursion, Stage}
 import carpool.spark.plan.rules.UserFunctions
 import org.apache.spark.rdd.RDD
@@ -49,7 +51,16 @@ private final case class PoolExec(@transient query: SparkPlan) extends SparkPlan
       )
   }
 
-  @transient lazy val lastStage: Stage = {
+  @transient lazy val lastStage: Stage = adapted(keepsLayout = false)
+
+  /** For a cache, whose readers were planned to rely on its partitioning if that is by a key. */
+  @transient lazy val lastStageToCache: Stage =
+    adapted(keepsLayout = query.outputPartitioning.isInstanceOf[HashPartitioning])
+
+  private def adapted(keepsLayout: Boolean): Stage =
+    AdaptivePlanner(planned, keepsLayout).await(Application.current.actions.fetch)
+
+  @transient private lazy val planned: Stage = {
     if (isAdaptiveInSpark)
       query
         .collectWithSubqueries { case cached: CachedScanExec => cached.frame }

@@ -1,0 +1,76 @@
+package carpool.spark.adaptive
+
+import carpool.spark.adaptive.Decision.{Made, Pending}
+import carpool.spark.plan.{AskedLayouts, Draft, LastStage, Stage}
+import org.apache.spark.sql.execution.{CoalesceExec, SortExec, SparkPlan}
+import org.apache.spark.sql.execution.datasources.v2.MergeRowsExec
+import org.apache.spark.sql.execution.exchange.{EnsureRequirements, Exchange}
+
+/**
+ * Takes the place of Spark's adaptive execution. It plans a query again from the leaves up, and runs
+ * the stages beneath an operator only as far as a rule asks for their rows. See journal/skew.md.
+ */
+object AdaptivePlanner {
+  private val Rules: Seq[AdaptiveRule] = Seq()
+
+  /**
+   * The stage to run in place of `last`. The stages that no rule changes keep their ids.
+   *
+   * @param keepsLayout whether the caller relies on how the query's rows are partitioned
+   */
+  def apply(last: Stage, keepsLayout: Boolean = false): Decision[Stage] = last match {
+    case planned: LastStage if planned.draft.nonEmpty =>
+      val draft = planned.draft.get
+      def inSession(decide: => Decision[Stage]): Decision[Stage] =
+        draft.executed.session.withActive(decide) match {
+          case Pending(stages, resume) => Pending(stages, blocks => inSession(resume(blocks)))
+          case made => made
+        }
+      inSession {
+        val walk = new Walk(draft)
+        walk.adapt(draft.executed, keepsLayout).map { plan =>
+          val choices = walk.context.choices
+          if ((plan eq draft.executed) && choices.isEmpty) last else draft.lastStage(plan, choices)
+        }
+      }
+    case _ => Made(last)
+  }
+
+  /** Without the sort that was put there only for its parent. */
+  private[adaptive] def unsorted(child: SparkPlan): SparkPlan = child match {
+    case SortExec(_, false, rows, _) if child.getTagValue(SparkPlan.LOGICAL_PLAN_TAG).isEmpty =>
+      rows
+    case _ => child
+  }
+
+  private final class Walk(draft: Draft) {
+    val context = new AdaptiveContext(draft)
+    private val isReliedOn = AskedLayouts.reliedOnBy(draft.executed)
+
+    def adapt(operator: SparkPlan, keepsLayout: Boolean): Decision[SparkPlan] =
+      if (draft.isFixed(operator)) Made(operator)
+      else {
+        val childrenKeepLayout = operator match {
+          case _: Exchange => false
+          // MERGE finds a row that is matched twice only if one task has both matches.
+          case _: MergeRowsExec | _: CoalesceExec => true
+          case _ => keepsLayout
+        }
+        Decision.all(operator.children.map(adapt(_, childrenKeepLayout))).flatMap { children =>
+          val current: Decision[SparkPlan] = Made(withChildren(operator, children))
+          if (keepsLayout || isReliedOn(operator)) current
+          else Rules.foldLeft(current)((plan, rule) => plan.flatMap(rule(_, context)))
+        }
+      }
+
+    private def withChildren(operator: SparkPlan, children: Seq[SparkPlan]): SparkPlan =
+      if (operator.children.corresponds(children)(_ eq _)) operator
+      else {
+        // A sort must come after any exchange that is added now.
+        val inputs = children.lazyZip(operator.requiredChildOrdering).map { (child, order) =>
+          if (order.isEmpty) child else unsorted(child)
+        }
+        EnsureRequirements(optimizeOutRepartition = false)(operator.withNewChildren(inputs))
+      }
+  }
+}

@@ -1,0 +1,51 @@
+package carpool.spark.adaptive
+
+import scala.collection.mutable
+
+import carpool.spark.plan.{Draft, JobSettings}
+import carpool.spark.task.{Choice, RowsBroadcast}
+import org.apache.spark.sql.catalyst.InternalRow
+import org.apache.spark.sql.execution.SparkPlan
+import org.apache.spark.sql.execution.exchange.{ENSURE_REQUIREMENTS, ShuffleExchangeExec}
+
+/**
+ * Plans one operator again, from the rows that it will get. A rule may go only by the plan and by
+ * what [[AdaptiveContext.rowsOf]] gives, and never by timing, memory or the pool. Then every attempt
+ * and the reference choose alike.
+ */
+trait AdaptiveRule {
+
+  /**
+   * Gives the operator itself, or another plan with the same columns and rows. That may have any
+   * partitioning and order, if it declares them truly: the operators above get the exchanges and
+   * sorts that they then need.
+   *
+   * @param operator has its exchanges, and all beneath it has been decided
+   */
+  def apply(operator: SparkPlan, context: AdaptiveContext): Decision[SparkPlan]
+}
+
+/** What the rules may ask while they plan one query. */
+final class AdaptiveContext private[adaptive] (private[adaptive] val draft: Draft) {
+  private val made = mutable.Buffer.empty[Choice]
+
+  /** A key with fewer rows is never worth splitting. */
+  val minRows: Long = JobSettings.minRowsToSplit(draft.executed.session)
+
+  def record(choice: Choice): Unit = made += choice
+
+  private[adaptive] def choices: Seq[Choice] = made.toSeq
+
+  /** Runs a plan that gives few rows, and that [[Draft.cut]] has cut at its exchanges. */
+  def rowsOf(cut: SparkPlan): Decision[Array[InternalRow]] = {
+    val stage = draft.gather(cut)
+    Decision.Pending(Seq(stage), all => Decision.Made(RowsBroadcast.decode(all.head, stage.schema)))
+  }
+
+  /** The rows that are shuffled for this child's parent, if a rule may shuffle them otherwise. */
+  def shuffledRows(child: SparkPlan): Option[SparkPlan] = AdaptivePlanner.unsorted(child) match {
+    case exchange @ ShuffleExchangeExec(_, rows, ENSURE_REQUIREMENTS, _) =>
+      Option.unless(draft.isFixed(exchange))(rows)
+    case _ => None
+  }
+}

@@ -1,0 +1,51 @@
+package carpool.spark.adaptive
+
+import scala.annotation.tailrec
+
+import carpool.spark.plan.Stage
+
+/**
+ * A value that may depend on the rows of some small stages. It runs nothing itself, so a driver can
+ * wait for the stages without holding a thread, and the reference can run them in turn.
+ */
+sealed trait Decision[+A] {
+  import Decision._
+
+  def flatMap[B](next: A => Decision[B]): Decision[B] = this match {
+    case Made(value) => next(value)
+    case Pending(stages, resume) => Pending(stages, resume(_).flatMap(next))
+  }
+
+  def map[B](change: A => B): Decision[B] = flatMap(value => Made(change(value)))
+
+  /** @param fetch runs a stage of one partition, and gives its blocks */
+  @tailrec final def await(fetch: Stage => Array[Byte]): A = this match {
+    case Made(value) => value
+    case Pending(stages, resume) => resume(stages.map(fetch)).await(fetch)
+  }
+}
+
+object Decision {
+  final case class Made[+A](value: A) extends Decision[A]
+
+  /** @param resume is given the blocks of each stage's one partition */
+  final case class Pending[+A](stages: Seq[Stage], resume: Seq[Array[Byte]] => Decision[A])
+      extends Decision[A]
+
+  /** The stages that these wait for are asked for together. */
+  def all[A](decisions: Seq[Decision[A]]): Decision[Seq[A]] = {
+    val waitedFor = decisions.map {
+      case Pending(stages, _) => stages
+      case Made(_) => Nil
+    }
+    if (waitedFor.forall(_.isEmpty)) Made(decisions.collect { case Made(value) => value })
+    else {
+      val starts = waitedFor.scanLeft(0)(_ + _.size)
+      def resumed(blocks: Seq[Array[Byte]]) = decisions.zip(starts).map {
+        case (Pending(stages, resume), start) => resume(blocks.slice(start, start + stages.size))
+        case (made, _) => made
+      }
+      Pending(waitedFor.flatten, blocks => all(resumed(blocks)))
+    }
+  }
+}

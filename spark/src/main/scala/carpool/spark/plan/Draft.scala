@@ -1,0 +1,80 @@
+package carpool.spark.plan
+
+import carpool.spark.plan.rules.UserFunctions
+import carpool.spark.task.Choice
+import org.apache.spark.sql.execution.SparkPlan
+import org.apache.spark.sql.execution.exchange.{Exchange, ShuffleExchangeExec}
+import org.apache.spark.sql.execution.joins.BaseJoinExec
+import org.apache.spark.sql.execution.window.WindowExecBase
+
+/**
+ * A query that may still be planned otherwise, once some of its rows have been looked at. All the
+ * plans that one draft cuts get the same stage for the same exchange. For one thread at a time.
+ *
+ * @param executed as Spark planned it, with its exchanges and without code generation
+ * @param shortcuts for a plan, what its exchanges read from the scans that jobs share
+ */
+final class Draft private[plan] (
+    val executed: SparkPlan,
+    salt: String,
+    shortcuts: SparkPlan => ShuffleExchangeExec => Option[SparkPlan]
+) {
+  private val canonical = new CanonicalPlans
+  private val known = new StageCutter.Known
+
+  /** The last stage, if nothing is changed. */
+  private[plan] def asPlanned(prepared: SparkPlan): LastStage =
+    new LastStage(cutter(prepared).cut(prepared), salt, Some(this), Nil)
+
+  def lastStage(changed: SparkPlan, choices: Seq[Choice]): LastStage =
+    new LastStage(cut(changed), salt, None, choices)
+
+  /** A part of the query, with the stages that it reads in place of its exchanges. */
+  def cut(rows: SparkPlan): SparkPlan = {
+    val prepared = JobPlan.prepare(rows)
+    cutter(prepared).cut(prepared)
+  }
+
+  /** A stage that brings the rows of a plan that has been [[cut]] to one partition. */
+  def gather(rows: SparkPlan): Stage = cutter(rows).gather(rows)
+
+  /**
+   * Whether the operator must stay as it is, with all beneath it, because another copy of it has to
+   * give the very same rows. That holds for a cached query, for users' code that two parts of the
+   * query read, and for what a subquery computes too, since subqueries are never changed.
+   */
+  def isFixed(operator: SparkPlan): Boolean = CachedTables.isRoot(operator) || (operator match {
+    case _: Exchange => readTwice.nonEmpty && readTwice(canonical.of(operator))
+    case _ => mayChange(operator) && inSubqueries.nonEmpty && inSubqueries(canonical.of(operator))
+  })
+
+  private lazy val readTwice = {
+    val all = executed.collectWithSubqueries {
+      case exchange: Exchange if UserFunctions.areIn(exchange) => canonical.of(exchange)
+    }
+    all.diff(all.distinct).toSet
+  }
+
+  private lazy val inSubqueries = executed.subqueriesAll
+    .flatMap(JobPlan.withoutCodegen(_).collect { case operator if mayChange(operator) => operator })
+    .map(canonical.of)
+    .toSet
+
+  private def mayChange(operator: SparkPlan) =
+    operator.isInstanceOf[BaseJoinExec] || operator.isInstanceOf[WindowExecBase]
+
+  private def cutter(prepared: SparkPlan) = new StageCutter(salt, shortcuts(prepared), known)
+}
+
+/**
+ * The last stage of a query.
+ *
+ * @param draft present until the rows have had their say
+ * @param choices those that were made from the rows
+ */
+final class LastStage private[plan] (
+    plan: SparkPlan,
+    salt: String,
+    val draft: Option[Draft],
+    val choices: Seq[Choice]
+) extends Stage(plan, None, None, salt)
