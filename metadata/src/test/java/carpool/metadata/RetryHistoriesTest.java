@@ -20,25 +20,29 @@ import org.junit.jupiter.api.Test;
 /**
  * Plays random histories of submissions, writes, completions, failures and cancels. The jobs are a
  * query, the program `p`, which needs it, and the program `q`, which needs `p`. Submissions edit
- * jobs, leave some out, and come from several folders. These rules must hold:
+ * jobs, leave some out, change parameters, detach, and come from several folders. These rules must
+ * hold:
  *
  * <ol>
  *   <li>No program writes twice under one run id, unless it is restartable.
  *   <li>A new run id is never refused, and starts every job.
- *   <li>`p`, which overwrites, does not write again under an id under which `q` has completed.
+ *   <li>`p`, which overwrites, does not write again under an id under which `q` has completed,
+ *       unless it is restartable and was submitted without `q`. After that, `q` is not reported
+ *       complete under that id until it has written again.
  *   <li>Without ids, no program writes twice between two nights that succeed, unless it is
  *       restartable. After a success every program starts.
  * </ol>
  */
 class RetryHistoriesTest extends OneKeeper {
   private static final int HISTORIES = Integer.getInteger("histories", 12);
+  private static final int FIRST_SEED = Integer.getInteger("seed", 0);
   private static final int STEPS = 40;
 
   @Test
   void noRetryRepeatsOrWipesAWriteAndEveryNewRunStarts() {
     var nights = new SimulatedNights(pool);
     int writes = 0;
-    for (int seed = 0; seed < HISTORIES; seed++) {
+    for (int seed = FIRST_SEED; seed < FIRST_SEED + HISTORIES; seed++) {
       writes += new Play(seed, nights).run();
     }
     assertThat(writes).isGreaterThan(HISTORIES);
@@ -57,7 +61,11 @@ class RetryHistoriesTest extends OneKeeper {
 
     private final Set<List<Object>> completed = new HashSet<>();
 
+    /** The runs in which `p` has overwritten what `q` wrote. */
+    private final Set<Integer> undone = new HashSet<>();
+
     private List<Job> jobs = List.of();
+    private boolean pWasQueuedWithoutQ;
     private int runs;
     private int currentRun;
 
@@ -74,6 +82,11 @@ class RetryHistoriesTest extends OneKeeper {
         if (random.nextInt(6) == 0 || !advance()) {
           submit();
         }
+        boolean hasQ = jobs.size() == 3;
+        check(
+            !hasQ
+                || !undone.contains(currentRun)
+                || nights.record(jobs.get(2)).state() != State.COMPLETE);
       }
       return written.size();
     }
@@ -88,14 +101,18 @@ class RetryHistoriesTest extends OneKeeper {
               ? runs == 0 || random.nextInt(4) == 0
               : jobs.stream().allMatch(job -> nights.record(job).state() == State.COMPLETE);
       int run = isNew ? runs : hasIds && random.nextInt(3) == 0 ? random.nextInt(runs) : currentRun;
-      // A restartable program that is submitted without its dependent is meant to run without it.
-      int count = hasIds && !pIsRestartable && random.nextInt(5) == 0 ? 2 : 3;
+      int count = hasIds && random.nextInt(5) == 0 ? 2 : 3;
       List<Job> next =
           List.of(query, p, q).subList(0, count).stream()
               .map(job -> random.nextInt(8) == 0 ? edited(job) : job)
               .toList();
       story.add("seed %d: submit run %d with %d jobs".formatted(seed, run, count));
-      var command = nights.run(hasIds ? "run " + run : null);
+      boolean joinsP = jobs.contains(next.get(1)) && !nights.record(next.get(1)).state().finished();
+      var command =
+          nights
+              .run(hasIds ? "run " + run : null)
+              .detached(random.nextInt(5) == 0)
+              .parameters(random.nextInt(3) == 0 ? "tuesday" : "monday");
       try {
         if ((pIsRestartable ? command.restartable(p.name()) : command)
             .submit(next.toArray(Job[]::new))
@@ -108,6 +125,7 @@ class RetryHistoriesTest extends OneKeeper {
         check(!isNew);
         return;
       }
+      pWasQueuedWithoutQ = count == 2 || joinsP && pWasQueuedWithoutQ;
       jobs = next;
       currentRun = run;
       if (isNew) {
@@ -149,7 +167,12 @@ class RetryHistoriesTest extends OneKeeper {
       story.add(program.name() + " writes");
       boolean isP = program.name().equals("p" + seed);
       check(written.add(List.of(program.name(), currentRun)) || isP && pIsRestartable);
-      check(!isP || !completed.contains(List.<Object>of("q" + seed, currentRun)));
+      if (!isP) {
+        undone.remove(currentRun);
+      } else if (completed.contains(List.<Object>of("q" + seed, currentRun))) {
+        check(pIsRestartable && pWasQueuedWithoutQ);
+        undone.add(currentRun);
+      }
       nights.write(program);
     }
 

@@ -61,6 +61,7 @@ public final class SimulatedNights {
     private boolean again;
     private boolean replace;
     private boolean forgetWrites;
+    private boolean detached;
     private String parameters = "";
     private Set<String> restartable = Set.of();
     private Set<String> keep = Set.of();
@@ -89,7 +90,12 @@ public final class SimulatedNights {
       return this;
     }
 
-    Command parameters(String digest) {
+    public Command detached(boolean isDetached) {
+      detached = isDetached;
+      return this;
+    }
+
+    public Command parameters(String digest) {
       parameters = digest;
       return this;
     }
@@ -108,7 +114,7 @@ public final class SimulatedNights {
     public List<State> submit(Job... jobs) {
       String id = UUID.randomUUID().toString();
       var night =
-          new Night(id, List.of(jobs), 0, true, again, 0, "", 0, Map.of(), false, runId, user);
+          new Night(id, List.of(jobs), 0, true, again, 0, "", 0, Map.of(), detached, runId, user);
       var options = new RestartOptions(restartable, forgetWrites, parameters, keep);
       return journal.submit(journal.withOriginalFolders(night), null, replace, options)
           ? Stream.of(jobs).map(job -> record(job).state()).toList()
