@@ -29,6 +29,7 @@ mostly taken once, on a busy machine; [BENCHMARKS.md](../BENCHMARKS.md) has the 
 - [The exchange: who knows what](exchange.md)
 - [Rounds: a shuffle in which nobody lists the groups](shuffle-rounds.md)
 - [A shuffle of twice the memory](depth.md)
+- [Small commands: `show` and a small append](small-commands.md)
 - [What a small stage costs, and what slowness costs](fixed-costs.md)
 - [Predicting a job's shuffles](explain.md)
 - [Fingerprints](fingerprints.md)

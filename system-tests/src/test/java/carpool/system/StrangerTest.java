@@ -107,7 +107,7 @@ class StrangerTest {
     surveyWhileHeld(() -> stream("stream"));
     surveyWhileHeld(this::runProgram);
     surveyWhileHeld(this::useNotebook);
-    surveyWhileHeld(() -> pool.carpool("show", "sql").succeeds());
+    Meanwhile.during(() -> pool.carpool("show", "sql").succeeds(), survey::tryNewSockets);
     surveyWhileHeld(() -> pool.carpool("explain", sql).succeeds());
     // A confined reference has a network of its own, where no stranger could reach it.
     Path expected = pool.folder().root().resolve("expected");

@@ -1,8 +1,8 @@
-package carpool.spark
+package carpool.spark.show
 
 import java.io.{BufferedReader, InputStreamReader, PrintStream}
 import java.nio.charset.StandardCharsets.UTF_8
-import java.nio.file.Path
+import java.nio.file.{Files, Path}
 
 import scala.jdk.CollectionConverters._
 import scala.util.Using
@@ -10,27 +10,28 @@ import scala.util.Using
 import carpool.metadata.Pool
 import carpool.metadata.spec.StoredFile
 import carpool.node.client.{Download, PackedText}
+import carpool.node.store.StoreClient
 import carpool.spark.common.Settings
 import carpool.spark.process.CommandMain
 import org.apache.spark.sql.types.{ArrayType, DataType, MapType, StructType, TimestampType}
 
 /** `POOLDIR JOB ROWS`: prints the start of an output, and fetches only the files that it takes. */
 object ShowMain {
-  private val WidestCellChars = 100
-
   def main(args: Array[String]): Unit = CommandMain.run {
     Using.Manager { use =>
       val pool = use(Pool.connect(Path.of(args(0))))
       val record = pool.journal.job(args(1)).orElseThrow()
       val files = record.completeOutput.files.asScala.toSeq
       val rows = args(2).toInt
-      val process = use(new OneProcess(pool))
-      Option(record.job.settings.get(Settings.TimeZoneKey))
-        .foreach(process.session.conf.set(Settings.TimeZoneKey, _))
-      val download = new Download(pool.spec, pool.membership.live, process.store, _ => ())
+      val timeZone =
+        record.job.settings.getOrDefault(Settings.TimeZoneKey, Settings.Sql(Settings.TimeZoneKey))
+      val store = new StoreClient(pool.newCalls(null))
+      val download = new Download(pool.spec, pool.membership.live, store, _ => ())
+      // The command line deletes this process's temporary folder.
+      val scratch = Files.createTempDirectory("carpool-show")
       def fetch(file: StoredFile) = {
-        download.into(process.scratch, Seq(file).asJava, _ => ())
-        process.scratch.resolve(file.name)
+        download.into(scratch, Seq(file).asJava, _ => ())
+        scratch.resolve(file.name)
       }
 
       val (parquet, text) = files.sortBy(_.name).partition(_.name.endsWith(".parquet"))
@@ -39,7 +40,7 @@ object ShowMain {
         // A program that wrote several times has a folder for each.
         for ((folder, parts) <- parquet.groupBy(folderOf).toSeq.sortBy(_._1)) {
           if (folder.nonEmpty) println(folder)
-          showTable(process, parts.to(LazyList).map(fetch), rows)
+          showTable(parts.to(LazyList).map(fetch), rows, timeZone)
         }
       }
     }.get
@@ -55,14 +56,13 @@ object ShowMain {
     lines.take(rows).foreach(println)
   }.get
 
-  private def showTable(process: OneProcess, parts: LazyList[Path], rows: Int): Unit = {
-    val frames = parts.map(part => process.session.read.parquet(part.toString))
-    // From the one row too many, Spark knows to say that there are more.
-    val first = frames.flatMap(_.take(rows + 1)).take(rows + 1).toVector
-    process.session.createDataFrame(first.asJava, frames.head.schema).show(rows, WidestCellChars)
+  private def showTable(parts: LazyList[Path], rows: Int, timeZone: String): Unit = {
+    val heads = parts.map(new ParquetHead(_))
+    // One row too many shows that there are more.
+    val first = heads.flatMap(_.take(rows + 1)).take(rows + 1).toVector
+    println(TextTable.of(heads.head.schema, first, rows, timeZone))
     // A file holds instants, and the job may have changed its zone as it ran.
-    if (hasTimestamps(frames.head.schema))
-      println(s"Timestamps are shown in ${process.session.conf.get(Settings.TimeZoneKey)}.")
+    if (hasTimestamps(heads.head.schema)) println(s"Timestamps are shown in $timeZone.")
   }
 
   private def hasTimestamps(kind: DataType): Boolean = kind match {

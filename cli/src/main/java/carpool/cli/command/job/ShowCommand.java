@@ -36,6 +36,6 @@ public final class ShowCommand extends PoolCommand {
       new Lookup(pool.journal()).job(job).completeOutput();
     }
     return Child.runSpark(
-        "carpool.spark.ShowMain", List.of(local.dir().toString(), job, String.valueOf(rows)));
+        "carpool.spark.show.ShowMain", List.of(local.dir().toString(), job, String.valueOf(rows)));
   }
 }

@@ -1,0 +1,26 @@
+# Small commands: `show` and a small append
+
+**Problem.** On a running pool, `show` took 6 to 8 s and an append of 612 rows 4 to 5 s. The target is 3 s for each.
+The times here are from a pool of three nodes, on 32 cores at a load average of 30 to 40, with old and new builds alternating.
+
+## `show`
+
+It started a Spark context, ran a job for each file and another to format the rows. Now it reads the file with Spark's row reader for Parquet, formats each value with Spark's
+`ToPrettyString`, and lays the table out itself (`TextTable`). `TextTableTest` compares the text with `Dataset.show`'s for every type that Parquet stores.
+
+| | Seconds | CPU seconds |
+|---|---|---|
+| With a Spark context | 5.5, 5.9, 5.7 | 12.7, 13.2, 12.4 |
+| Without | 2.8, 2.8, 2.9 | 5.9, 6.2, 6.5 |
+
+## A small append
+
+A log of loaded classes shows where 3.7 s go: 0.5 s in the command line, 0.8 s before Spark starts (logging, the guard on its ports, the function registry), 0.8 s for the context and session,
+0.7 s to list and examine the files, 0.6 s to read, upload and commit, and 0.3 s to exit. No part stands out.
+
+| Tried | Seconds | Without it | |
+|---|---|---|---|
+| Let the build's class archive run a real load, on a pool of two nodes | 3.5, 3.3, 3.7 | 3.6, 3.5, 3.6 | Classes from outside the archive fell from 5,200 to 3,000, for no gain that shows. The archive grew by 25 MB. Not kept |
+| Only the quick compiler (`-XX:TieredStopAtLevel=1`) | 3.1, 3.1 | 3.3, 3.4 | It saves a third of the CPU, but a large load needs the other compiler, and the size is not known when the process starts. Not kept |
+
+Janino's jars are signed, so the JVM archives none of their 330 classes. What would help most is a loader that needs no Spark context, but Spark's file formats take a session for their readers.
