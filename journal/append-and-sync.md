@@ -32,9 +32,10 @@ has had from the other. The price is a refusal when a folder has copies of only 
 | Refuse any changed file, as in partitions | It breaks the nightly export |
 | Compare the digest of the new file's first bytes | It finds only uncompressed text that has grown. It misses Parquet, a corrected row and a rolling window |
 | Fetch the old rows from the pool and compare them all | It is exact, but downloads every earlier version each night, and fails once a program has rewritten the table |
-| **Keep hashes of each file's first, middle and last row** | Chosen. The cutter passes those rows anyway, and the catalog gains three numbers a file |
+| Keep hashes of each file's first, middle and last row | Built first. It misses one in eight restatements that change half of the rows |
+| **Keep hashes of 17 evenly spaced rows** | Chosen. The cutter passes those rows anyway. It misses one in 130,000 such restatements, and no unchanged stretch of a sixteenth of the file. A load of over 256 files keeps three for each, since every daemon holds the catalog |
 
-A file in which all three rows have changed cannot be told from a new delivery. For the same reason a plain folder that has lost files and gained others is refused even if no sampled row recurs.
+A file in which all the sampled rows have changed cannot be told from a new delivery. For the same reason a plain folder that has lost files and gained others is refused even if no sampled row recurs.
 
 Two first guesses were wrong. Looking for lost files only in the partitions that gain files missed a day's folder that was renamed, so a new file is also tried against the stamps of listed files of its size.
 And passing over a plain file by its name and content lost a day whose export equalled the day before's. That is now refused while the original is still there.
@@ -77,7 +78,7 @@ A bare `--before TIME` could have been made to mean the partition. But a script 
 Releases before 0.3.0 kept one hash of each file's folder, name, size and time, and deleted even that with the rows. Nothing can recover a dropped day's files, or show that a file was rewritten with its size and time kept.
 The inode's change time was rejected as a sign, because `chmod` and a restore change it too. So the first append lists what it would add, and asks. A sync loads every such partition again. Headings and units are read from an old file while one is still there.
 
-0.3.0 listed the paths and sizes of plain files, for recorded plans. An append that names one of them, or their folder, is refused. A load of over 50,000 plain files listed nothing, and looks like a program's rows, so an append does not notice its files.
+0.3.0 listed the paths and sizes of plain files, for recorded plans. An append that names one of them, or their folder, is refused. A load of over 50,000 plain files listed nothing, and its record looks like a program's. Only the segment's id differs, which a program begins with the name of its try. The first append to such a table asks.
 
 ## CSV headers
 

@@ -4,7 +4,7 @@ import scala.jdk.CollectionConverters._
 
 import org.apache.hadoop.fs.Path
 
-import carpool.metadata.catalog.{AppendCondition, LoadHistory, Table}
+import carpool.metadata.catalog.{AppendCondition, LoadHistory, Segment, Table}
 import carpool.metadata.common.UserError
 import carpool.spark.hadoop.ReadErrors
 import carpool.spark.load.MissingFile.{Deleted, DeletedElsewhere, Rewritten}
@@ -118,9 +118,10 @@ private[load] final class AppendRules(
     val paths = added.map(_.path).toSet
     val looks = added.map(it => (it.path.getName, it.file.fileSize)).toSet
     val segments = loaded.table.get.segments.asScala.filter { it =>
-      it.loadedFolders.isEmpty && !it.chunks.isEmpty && !it.isWrittenByProgram
+      it.loadedFolders.isEmpty && !it.chunks.isEmpty &&
+      (!it.isWrittenByProgram || AppendRules.isUnlistedLoad(it))
     }
-    // A load in shards may not have listed its files. The user is asked about that only once.
+    // A load in shards, or of very many files, did not list them. The user is asked about that only once.
     val isFirstAppend = loaded.stamps.isEmpty
     val mayOverlap = added.nonEmpty && segments.map(it => Option(it.load.source)).exists {
       _.fold(isFirstAppend)(_.files.asScala.exists { entry =>
@@ -226,6 +227,11 @@ private[load] final class AppendRules(
 }
 
 private[load] object AppendRules {
+  private val BareUuid = "[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}"
+
+  /** Only its id tells such a load of 0.3.0 from a program's write, whose id has a prefix. */
+  private def isUnlistedLoad(segment: Segment): Boolean =
+    segment.load != null && segment.originId.matches(BareUuid)
 
   /** `--schema` may spell a partition column in another case than the table does. */
   private def keyOf(partition: String): Seq[(String, String)] =

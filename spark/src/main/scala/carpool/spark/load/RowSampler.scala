@@ -15,19 +15,20 @@ import carpool.metadata.catalog.SourceFiles
 import carpool.spark.load.source.{Source, Survey}
 
 /**
- * Hashes the first, middle and last row of each file outside partition folders, as the [[Cutter]]
- * passes them. A file that later replaces it is taken to repeat its rows if it has one of the three.
- * Thread-safe.
+ * Hashes a few evenly spaced rows of each file outside partition folders, from its first to its
+ * last, as the [[Cutter]] passes them. A file that later replaces it is taken to repeat its rows if
+ * it has one of those. Thread-safe.
  */
 private[load] final class RowSampler(source: Source, survey: Survey) {
+  private val gaps = RowSampler.rowsOfEachFile(source.fileCount) - 1
   private val fileOfRow: Map[Long, Path] = for {
     (path, slices) <- survey.slices.groupBy(_.file.toPath)
     // Every daemon holds the catalog in memory.
     if source.fileCount <= SourceFiles.MAX_FILES
     if source.identities.get(path).exists(_.place.isPlain)
     (first, last) = (slices.head.firstRow, slices.last.endRow - 1)
-    row <- Seq(first, (first + last) / 2, last)
-  } yield row -> path
+    gap <- 0 to gaps
+  } yield first + (last - first) * gap / gaps -> path
 
   private val wantedRows = fileOfRow.keys.toIndexedSeq.sorted
   private val hashes = TrieMap.empty[Long, Long]
@@ -44,6 +45,9 @@ private[load] final class RowSampler(source: Source, survey: Survey) {
 }
 
 private[load] object RowSampler {
+
+  /** The catalog keeps every hash, so a load of many files takes fewer from each. */
+  private def rowsOfEachFile(files: Int): Int = if (files <= 256) 17 else 3
 
   /** The function that it returns is for one thread. */
   def newHasher(schema: StructType): InternalRow => Long = {

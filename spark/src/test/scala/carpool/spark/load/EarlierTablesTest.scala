@@ -67,6 +67,21 @@ class EarlierTablesTest extends SourceChanges {
     assertIds(1, 2, 3)
   }
 
+  @Test def plainFilesThatVersion3FoundTooManyToListAreNotAddedAgain(): Unit = {
+    write("inbox/1.csv", 1)
+    append("inbox")
+    rewriteRecord { json =>
+      asVersion3(json)
+      json.withObject("/history").putArray("roots")
+      json.withObject("/segments/0").putArray("inheritedFolders")
+      json.withObject("/segments/0/load").remove("source")
+    }
+    write("inbox/2.csv", 2)
+    assertRefused(append("inbox"), "an earlier release", "--sync")
+    append("inbox/2.csv", "--confirm-new")
+    assertIds(1, 2)
+  }
+
   private def loadAsVersion2(): Unit = {
     write("logs/day=2/a.csv", 2)
     append("logs")

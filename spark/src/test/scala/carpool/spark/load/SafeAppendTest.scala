@@ -106,6 +106,14 @@ class SafeAppendTest extends SourceChanges {
     assertIds(1, 2, 3, 4, 5, 6, 6, 7, 8)
   }
 
+  @Test def aRestatementIsRefusedThoughMostRowsHaveChanged(): Unit = {
+    write("today.csv", 1 to 161: _*)
+    append("today.csv")
+    write("today.csv", (1 to 161).map(id => if (id > 15 && id <= 30) id else 1000 + id): _*)
+    assertRefused(append("today.csv"), "repeats rows")
+    assertIds(1 to 161: _*)
+  }
+
   @Test def renamedAndCompactedPlainFilesAreRefused(): Unit = {
     write("logs/01/a.csv", 1)
     write("logs/02/a.csv", 2)
