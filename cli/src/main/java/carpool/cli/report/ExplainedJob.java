@@ -11,6 +11,7 @@ import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.time.Instant;
 import java.util.List;
+import java.util.stream.Collectors;
 
 /**
  * One job's part of an {@link Explanation}.
@@ -68,7 +69,8 @@ record ExplainedJob(Job job, Forecast forecast, PastRun lastRun) {
           + (forecast == null ? whyNotRun() + "." : forecast.error())
           + "\n";
     }
-    return forecast.shuffles().isEmpty() ? " shuffles nothing.\n" : ", by itself:\n" + table();
+    return (forecast.shuffles().isEmpty() ? " shuffles nothing.\n" : ", by itself:\n" + table())
+        + forecast.fallbacks().stream().map(line -> line + "\n").collect(Collectors.joining());
   }
 
   private String whyNotRun() {

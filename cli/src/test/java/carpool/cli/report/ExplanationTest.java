@@ -48,6 +48,15 @@ class ExplanationTest {
   }
 
   @Test
+  void anOperatorThatIsLeftToSparkIsShownWithItsReason() {
+    var forecast = new Forecast("job", null, List.of(), List.of("k has a collation."));
+    var explanation = Explanation.of(List.of(QUERY), List.of(forecast), Map.of());
+
+    assertThat(explanation.toText()).contains("k has a collation.\n");
+    assertThat(explanation.toJson()).contains("\"fallbacks\"", "k has a collation.");
+  }
+
+  @Test
   void severalJobsAreAddedUp() {
     var shuffles = List.of(new Forecast.Shuffle("s", "scans", "grid", 3, null, 300, 100, false));
     List<Job> jobs = List.of(QUERY, new Job("other", Job.STREAM, ""));

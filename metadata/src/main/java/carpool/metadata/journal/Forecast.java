@@ -7,8 +7,13 @@ import java.util.List;
  * What a job would shuffle if it ran by itself now.
  *
  * @param error why it can't be told, or null
+ * @param fallbacks a sentence for each operator that is left to Spark's slower one, with the reason
  */
-public record Forecast(String job, String error, List<Shuffle> shuffles) {
+public record Forecast(String job, String error, List<Shuffle> shuffles, List<String> fallbacks) {
+  public Forecast(String job, String error, List<Shuffle> shuffles) {
+    this(job, error, shuffles, List.of());
+  }
+
   /** What {@code carpool explain} asks. A {@code coding} of 0 is auto. */
   public record Request(List<Job> jobs, int coding) {}
 

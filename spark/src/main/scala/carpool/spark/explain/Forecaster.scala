@@ -61,7 +61,7 @@ private final class Forecaster(pool: Pool, poolDir: Path, process: OneProcess, f
           forecast(stage, nodes, ExpectedOutput.of(stage, plan.stages, earlier).toSeq)
         }
       }
-      new Forecast(job.name, null, shuffles.asJava)
+      new Forecast(job.name, null, shuffles.asJava, Fallbacks.of(plan.stages).asJava)
     } catch { case NonFatal(e) => new Forecast(job.name, Failures.explain(e), java.util.List.of()) }
 
   /** As a driver would choose them. Of a later stage, whose input is not known yet, none merge. */

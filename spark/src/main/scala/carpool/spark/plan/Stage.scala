@@ -6,6 +6,7 @@ import carpool.link.Digest
 import carpool.metadata.common.UserError
 import carpool.metadata.spec.StoredFile
 import carpool.shuffle.tasks.Reruns
+import carpool.spark.aggregate.BatchedAggregates
 import carpool.spark.common.Settings
 import carpool.spark.plan.rules.{
   GroupSizeLimits,
@@ -176,7 +177,8 @@ class Stage(
       case operator: Bindable => operator.bind(binder.chunk)
     }
     // These change no row, which is why the id need not know of them.
-    val faster = UtcArithmetic(GroupSizeLimits(CompiledWindows(RedundantSteps(bound))))
+    val aggregated = BatchedAggregates(RedundantSteps(bound))
+    val faster = UtcArithmetic(GroupSizeLimits(CompiledWindows(aggregated)))
     val withRows = ApplyColumnarRulesAndInsertTransitions(Nil, outputsColumnar = false)(faster)
     val compiled = CollapseCodegenStages()(withRows)
     // Metrics are created lazily and need the session, which a task does not have. Some operators,

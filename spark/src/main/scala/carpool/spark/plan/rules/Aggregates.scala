@@ -56,7 +56,7 @@ object Aggregates {
   }
 
   /** The same aggregation by a stable sort: each group's rows are folded once, in arrival order. */
-  private[plan] def bySorting(aggregate: BaseAggregateExec, child: SparkPlan): SparkPlan = {
+  def bySorting(aggregate: BaseAggregateExec, child: SparkPlan): SparkPlan = {
     val order = aggregate.groupingExpressions.map(SortOrder(_, Ascending))
     val sorted = SortOrder.orderingSatisfies(child.outputOrdering, order)
     SortAggregateExec(
@@ -72,25 +72,31 @@ object Aggregates {
     )
   }
 
-  /** The aggregate's rows in the order of its keys, which no two of them share. */
-  private[plan] def sortedByKeys(aggregate: HashAggregateExec): SparkPlan = {
+  /**
+   * The aggregate's rows in the order of its keys, which no two of them share.
+   *
+   * @param withResults copies the aggregate with other result expressions
+   */
+  def sortedByKeys(aggregate: BaseAggregateExec)(
+      withResults: Seq[NamedExpression] => SparkPlan
+  ): SparkPlan = {
     def sorted(keys: Seq[Attribute], plan: SparkPlan) =
       StableSortExec(keys.map(SortOrder(_, Ascending)), plan)
 
     val keys = aggregate.groupingExpressions.map(_.toAttribute)
     val results = aggregate.resultExpressions
-    val keysInResults = keys.flatMap { key =>
-      results.collectFirst {
+    val shown = keysInResults(aggregate)
+    if (shown.size == keys.size && results.forall(_.deterministic)) sorted(shown, aggregate)
+    // Only a final aggregate gets here: a partial one returns its keys and buffers as they are.
+    else ProjectExec(results, sorted(keys, withResults(keys ++ aggregate.aggregateAttributes)))
+  }
+
+  /** For each key that the aggregate returns as it is, the column that has it. */
+  def keysInResults(aggregate: BaseAggregateExec): Seq[Attribute] =
+    aggregate.groupingExpressions.flatMap { key =>
+      aggregate.resultExpressions.collectFirst {
         case column: Attribute if column.exprId == key.exprId => column
         case alias @ Alias(column: Attribute, _) if column.exprId == key.exprId => alias.toAttribute
       }
     }
-    if (keysInResults.size == keys.size && results.forall(_.deterministic)) {
-      sorted(keysInResults, aggregate)
-    } else {
-      // Only a final aggregate gets here: a partial one returns its keys and buffers as they are.
-      val bare = aggregate.copy(resultExpressions = keys ++ aggregate.aggregateAttributes)
-      ProjectExec(results, sorted(keys, bare))
-    }
-  }
 }

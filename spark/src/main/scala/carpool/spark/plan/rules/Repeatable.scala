@@ -40,7 +40,8 @@ object Repeatable {
       case hash: HashAggregateExec if ignoresOrder =>
         val rewritten = hash.copy(child = child)
         // A result such as rand(1) depends on the order in which the groups come out.
-        if (orderMatters || !isDeterministic(hash)) Aggregates.sortedByKeys(rewritten)
+        if (orderMatters || !isDeterministic(hash))
+          Aggregates.sortedByKeys(rewritten)(results => rewritten.copy(resultExpressions = results))
         else rewritten
       case _ => Aggregates.bySorting(aggregate, child)
     }

@@ -1,0 +1,113 @@
+package carpool.spark.aggregate
+
+import scala.jdk.CollectionConverters._
+
+import carpool.spark.plan.rules.{Aggregates, StableSorters}
+import org.apache.spark.TaskContext
+import org.apache.spark.rdd.RDD
+import org.apache.spark.sql.catalyst.InternalRow
+import org.apache.spark.sql.catalyst.expressions._
+import org.apache.spark.sql.catalyst.expressions.BindReferences.bindReferences
+import org.apache.spark.sql.catalyst.expressions.aggregate.{
+  AggregateExpression,
+  Partial,
+  PartialMerge
+}
+import org.apache.spark.sql.catalyst.expressions.codegen.{CodegenContext, ExprCode}
+import org.apache.spark.sql.execution._
+import org.apache.spark.sql.execution.aggregate.BaseAggregateExec
+
+/**
+ * Gives the rows of a stable sort by the keys and a `SortAggregateExec`, from a hash table. It is put
+ * in by [[BatchedAggregates]], which knows what it can do.
+ *
+ * @param isSorted whether the groups come in the order of their keys. If not, their order may
+ *   depend on memory
+ */
+case class BatchedAggregateExec(
+    requiredChildDistributionExpressions: Option[Seq[Expression]],
+    groupingExpressions: Seq[NamedExpression],
+    aggregateExpressions: Seq[AggregateExpression],
+    aggregateAttributes: Seq[Attribute],
+    initialInputBufferOffset: Int,
+    resultExpressions: Seq[NamedExpression],
+    isSorted: Boolean,
+    child: SparkPlan
+) extends BaseAggregateExec
+    with OrderPreservingUnaryExecNode
+    with BlockingOperatorWithCodegen {
+
+  override def isStreaming: Boolean = false
+  override def numShufflePartitions: Option[Int] = None
+
+  override protected def orderingExpressions: Seq[SortOrder] =
+    if (isSorted) groupingExpressions.map(key => SortOrder(key.toAttribute, Ascending)) else Nil
+
+  /** Where code is not generated, Spark's own operator does the work. */
+  override protected def doExecute(): RDD[InternalRow] = Aggregates.bySorting(this, child).execute()
+
+  override def inputRDDs(): Seq[RDD[InternalRow]] = child.asInstanceOf[CodegenSupport].inputRDDs()
+
+  override def usedInputs: AttributeSet = inputSet
+
+  @transient private lazy val plan =
+    new FoldPlan(groupingExpressions, aggregateExpressions, inputAttributes)
+
+  /** The name of the generated field that holds the [[Aggregation]]. */
+  private var aggregation: String = _
+
+  override protected def doProduce(ctx: CodegenContext): String = {
+    aggregation = ctx.addMutableState(classOf[Aggregation].getName, "groups", forceInline = true)
+    val code = new FoldCode(ctx, plan)
+    val factory = ctx.addReferenceObj("aggregations", new Aggregations(plan.layout, isSorted))
+    // Other operators' code may use `partitionIndex`, and may end up in a nested class.
+    def method(name: String, parameters: String*)(body: String) = {
+      val (fresh, all) = (ctx.freshName(name), ("int partitionIndex" +: parameters).mkString(", "))
+      ctx.addNewFunction(fresh, s"private void $fresh($all) throws java.io.IOException {\n$body\n}")
+    }
+    val fill = method("fillGroups")(child.asInstanceOf[CodegenSupport].produce(ctx, this))
+    val emit = method("emitGroup", s"${FoldCode.Table} table", "int group")(emitGroup(ctx, code))
+    s"""if ($aggregation == null) {
+       |  $aggregation = $factory.create(${code.newFold});
+       |  $fill(partitionIndex);
+       |}
+       |while ($limitNotReachedCond $aggregation.nextGroup()) {
+       |  $emit(partitionIndex, $aggregation.table, $aggregation.group);
+       |  if (shouldStop()) return;
+       |}""".stripMargin
+  }
+
+  private def emitGroup(ctx: CodegenContext, code: FoldCode): String = {
+    val (load, keys, buffers) = code.loadGroup
+    if (aggregateExpressions.exists(call => call.mode == Partial || call.mode == PartialMerge))
+      s"$load\n${consume(ctx, keys ++ buffers)}"
+    else {
+      val (evaluate, values) = code.evaluate(plan.steps.map(_.result), buffers)
+      ctx.currentVars = keys ++ values
+      val names = groupingExpressions.map(_.toAttribute) ++ aggregateAttributes
+      val results = bindReferences[Expression](resultExpressions, names).map(_.genCode(ctx))
+      s"$load\n$evaluate\n${consume(ctx, results)}"
+    }
+  }
+
+  override def doConsume(ctx: CodegenContext, input: Seq[ExprCode], row: ExprCode): String =
+    s"""${new FoldCode(ctx, plan).appendRow(s"$aggregation.batch", input)}
+       |$aggregation.endRow();""".stripMargin
+
+  override protected def withNewChildInternal(newChild: SparkPlan): BatchedAggregateExec =
+    copy(child = newChild)
+}
+
+/** Makes a task's [[Aggregation]]. It is public because generated code calls it. */
+final class Aggregations(layout: RecordLayout, isSorted: Boolean) extends Serializable {
+
+  def create(fold: Fold): Aggregation =
+    new Aggregation(TaskContext.get(), layout, fold, () => sorters.create(), isSorted)
+
+  private def sorters = {
+    val columns =
+      SpilledGroups.columns(layout).asScala.toSeq.map(AttributeReference("spilled", _)())
+    val order = columns.take(layout.keys.size).map(SortOrder(_, Ascending))
+    new StableSorters(bindReferences(order, columns), columns)
+  }
+}

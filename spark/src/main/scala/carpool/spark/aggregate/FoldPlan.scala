@@ -1,0 +1,139 @@
+package carpool.spark.aggregate
+
+import scala.collection.mutable
+import scala.jdk.CollectionConverters._
+
+import carpool.spark.plan.rules.FloatExtreme
+import org.apache.spark.sql.catalyst.expressions._
+import org.apache.spark.sql.catalyst.expressions.BindReferences.{bindReference, bindReferences}
+import org.apache.spark.sql.catalyst.expressions.aggregate._
+
+/**
+ * Divides an aggregate's work in two. Keys and arguments are evaluated as each row arrives. Spark's
+ * own update expressions are evaluated later, on the arguments and the buffers alone.
+ *
+ * @param input the child's columns. The buffers that are to be merged come last
+ */
+private final class FoldPlan(
+    groupingKeys: Seq[Expression],
+    calls: Seq[AggregateExpression],
+    input: Seq[Attribute]
+) {
+  import FoldPlan._
+
+  private val functions = calls.map(_.aggregateFunction.asInstanceOf[DeclarativeAggregate]).toVector
+  private val firstBuffers = functions.scanLeft(0)(_ + _.aggBufferAttributes.size)
+  private val buffers = functions.flatMap(_.aggBufferAttributes)
+  private val found = mutable.ArrayBuffer.empty[Expression]
+
+  /** Bound to the input. */
+  val keys: Seq[Expression] = bindReferences(groupingKeys, input)
+
+  val steps: Seq[Step] = {
+    val merged = calls.lazyZip(functions).map { (call, function) =>
+      if (takesRows(call)) 0 else function.aggBufferAttributes.size
+    }
+    val firstMerged = merged.scanLeft(input.size - merged.sum)(_ + _)
+    functions.indices.map { i =>
+      val (call, function) = (calls(i), functions(i))
+      val own = firstBuffers(i) until firstBuffers(i + 1)
+      val bindBuffers = binding(function.aggBufferAttributes) { at =>
+        BoundReference(own(at), buffers(own(at)).dataType, buffers(own(at)).nullable)
+      }
+      val updates =
+        if (takesRows(call)) updatesOf(function, call.filter, bindBuffers)
+        else mergesOf(function, firstMerged(i), bindBuffers)
+      Step(own, function.initialValues, updates, function.evaluateExpression.transform(bindBuffers))
+    }
+  }
+
+  /** Bound to the input. */
+  val arguments: Seq[Expression] = found.toVector
+
+  val (packedKeys, keyWords) = PackedValue.layOut(keys, 0)
+  val (packedArguments, rowWords) = PackedValue.layOut(arguments, keyWords)
+  val (packedBuffers, groupWords) = PackedValue.layOut(buffers, keyWords)
+
+  def layout: RecordLayout = {
+    def fields(values: Seq[PackedValue]) = java.util.List.copyOf(values.flatMap(_.fields).asJava)
+    new RecordLayout(
+      fields(packedKeys),
+      fields(packedArguments),
+      fields(packedBuffers),
+      keyWords,
+      rowWords,
+      groupWords
+    )
+  }
+
+  /** Takes an expression that is bound to the input. Equal ones are evaluated once. */
+  private def argument(value: Expression): BoundReference = {
+    if (!found.exists(_.semanticEquals(value))) found += value
+    val at = found.indexWhere(_.semanticEquals(value))
+    BoundReference(buffers.size + at, value.dataType, found(at).nullable)
+  }
+
+  private def mergesOf(function: DeclarativeAggregate, firstColumn: Int, bindBuffers: Binding) = {
+    val others = function.inputAggBufferAttributes
+    val bindOthers = binding(others) { at =>
+      argument(BoundReference(firstColumn + at, others(at).dataType, others(at).nullable))
+    }
+    function.mergeExpressions.map(_.transform(bindBuffers.orElse(bindOthers)))
+  }
+
+  private def updatesOf(
+      function: DeclarativeAggregate,
+      filter: Option[Expression],
+      bindBuffers: Binding
+  ) = {
+    val early = evaluatedForEveryRow(function).filterNot(_.foldable)
+    val bindArguments: Binding = {
+      case column: Attribute => argument(bindReference(column: Expression, input))
+      case value if early.exists(_.semanticEquals(value)) =>
+        // A row that the filter rejects must not make the value fail.
+        val guarded = filter.fold(value)(If(_, value, Literal.default(value.dataType)))
+        argument(bindReference(guarded, input))
+    }
+    val passes = filter.map(test => argument(bindReference(test, input)))
+    function.updateExpressions.lazyZip(function.aggBufferAttributes).map { (update, buffer) =>
+      val bound = update.transformDown(bindBuffers.orElse(bindArguments))
+      passes.fold(bound)(If(_, bound, bindBuffers(buffer)))
+    }
+  }
+}
+
+private object FoldPlan {
+  private type Binding = PartialFunction[Expression, Expression]
+
+  /**
+   * One aggregate function. Its expressions are bound to all the buffers, followed by the arguments.
+   *
+   * @param buffers the positions of its own buffers
+   */
+  final case class Step(
+      buffers: Range,
+      initialValues: Seq[Expression],
+      updates: Seq[Expression],
+      result: Expression
+  )
+
+  private def takesRows(call: AggregateExpression) = call.mode == Partial || call.mode == Complete
+
+  private def binding(columns: Seq[Attribute])(bound: Int => Expression): Binding = {
+    case column: Attribute if columns.exists(_.exprId == column.exprId) =>
+      bound(columns.indexWhere(_.exprId == column.exprId))
+  }
+
+  /**
+   * These can be evaluated ahead of the update. Other functions, such as `first`, skip their input
+   * for some rows and so never fail on it: they get the columns that it is made of.
+   */
+  private def evaluatedForEveryRow(function: DeclarativeAggregate): Seq[Expression] =
+    function match {
+      case Count(Seq(value)) => Seq(IsNull(value))
+      case _: Sum | _: Average | _: Min | _: Max | _: FloatExtreme | _: CentralMomentAgg |
+          _: BitAggregate =>
+        function.children
+      case _ => Nil
+    }
+}

@@ -1,0 +1,173 @@
+package carpool.spark.aggregate
+
+import java.nio.file.Path
+
+import scala.util.{Random, Using}
+
+import carpool.link.Digest
+import carpool.spark.plan.{LocalSpark, SpillCounter}
+import carpool.spark.plan.rules.{RedundantSteps, StableSortExec}
+import org.apache.spark.SparkThrowable
+import org.apache.spark.sql.catalyst.expressions.UnsafeProjection
+import org.apache.spark.sql.execution._
+import org.apache.spark.sql.execution.aggregate.BaseAggregateExec
+import org.apache.spark.sql.execution.exchange.ShuffleExchangeExec
+import org.assertj.core.api.Assertions.assertThat
+import org.junit.jupiter.api.{BeforeAll, Test, TestInstance}
+import org.junit.jupiter.api.io.TempDir
+
+/** `-Daggregate.seed=7 -Daggregate.queries=500` tries other random queries. */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+class BatchedAggregateTest {
+  import BatchedAggregateTest._
+
+  private var folder: Path = _
+
+  @BeforeAll def makeFolder(@TempDir made: Path): Unit = folder = made
+
+  @Test def rowsAreSparksAndTheirOrderIsThatOfASortWithAnyMemory(): Unit = {
+    val random = new Random(Integer.getInteger("aggregate.seed", 1).longValue)
+    val count: Int = Integer.getInteger("aggregate.queries", 40)
+    val queries = Spilling ++ Seq.fill(count)(RandomAggregates.query(random))
+    val roomy = withSpark() { spark =>
+      queries.map { sql =>
+        val sequences = sequencesOf(spark, batched(spark, sql))
+        assert(sequences == sequencesOf(spark, spark.repeatablePlan(sql)), s"other order: $sql")
+        val stock = rowsOf(spark, stockWithStableSorts(spark, sql))
+        assert(sequences.head.sorted == stock.sorted, s"other rows than Spark's: $sql")
+        sequences.map(_.hashCode)
+      }
+    }
+    withSpark(LocalSpark.Cramped: _*) { spark =>
+      for ((sql, expected) <- queries.zip(roomy)) {
+        val (sequences, spilled) = SpillCounter.watch(sequencesOf(spark, batched(spark, sql)))
+        assert(sequences.map(_.hashCode) == expected, s"other bytes with little memory: $sql")
+        assert(spilled || !Spilling.contains(sql), s"did not spill: $sql")
+      }
+    }
+  }
+
+  @Test def overflowsAndErrorsAreSparks(): Unit = withSpark() { spark =>
+    val huge = s"CAST('${"9" * 38}' AS DECIMAL(38, 0))"
+    val outcomes = for {
+      isAnsi <- Seq(true, false)
+      call <- Seq(
+        "sum(edge)",
+        "try_sum(edge)",
+        s"sum(if(flag, $huge, 1))",
+        s"avg(if(flag, $huge, 1))",
+        s"try_sum(if(id % 9000 = 0, $huge, -1))",
+        "sum(100 DIV few)",
+        "sum(100 DIV few) FILTER (WHERE few <> 0)",
+        "first(100 DIV (id - 20000))"
+      )
+    } yield {
+      spark.session.conf.set("spark.sql.ansi.enabled", isAnsi)
+      val sql = s"SELECT word, $call FROM t GROUP BY word"
+      val stock = outcome(spark, spark.stockPlan(sql))
+      assert(outcome(spark, batched(spark, sql)) == stock, s"$sql, ANSI $isAnsi")
+      stock
+    }
+    assertThat(outcomes.count(_.isLeft)).isEqualTo(4)
+  }
+
+  @Test def onlyWhatItCannotProveIsLeftToSpark(): Unit = withSpark() { spark =>
+    def shape(sql: String) = batched(spark, sql)
+      .collect {
+        case aggregate: BatchedAggregateExec => if (aggregate.isSorted) "sorted" else "batched"
+        case _: BaseAggregateExec => "spark"
+        case _: StableSortExec => "sort"
+      }
+      .mkString(" ")
+    assertThat(shape("SELECT name, avg(x), min(text) FROM t GROUP BY 1")).isEqualTo("sorted sorted")
+    assertThat(shape("SELECT day, odd, count(*) FROM t GROUP BY 1, 2")).isEqualTo("sorted sorted")
+    assertThat(shape("SELECT pair, avg(x) FROM t GROUP BY 1"))
+      .isEqualTo("sort batched sort batched")
+    assertThat(shape("SELECT max(n) FROM (SELECT count(*) n FROM t GROUP BY few)"))
+      .isEqualTo("spark spark batched sorted")
+
+    for (
+      (sql, reason) <- Seq(
+        "SELECT few, collect_list(id) FROM t GROUP BY 1" -> "collect_list() keeps its state",
+        "SELECT collate(word, 'UTF8_LCASE') k, sum(x) FROM t GROUP BY 1" -> "has a collation",
+        "SELECT few, sum(size(filter(list, n -> n > 0))) FROM t GROUP BY 1" -> "no code for filter()",
+        "SELECT few, sum(big), min(word) FROM t GROUP BY 1" -> "decimals of 38 digits",
+        s"SELECT few, ${sums(101)} FROM t GROUP BY 1" -> "maxFields"
+      )
+    ) {
+      assertThat(BatchedAggregates.fallbacksIn(spark.repeatablePlan(sql)).last).contains(reason)
+      assertThat(shape(sql)).contains("spark")
+      val rows = rowsOf(spark, batched(spark, sql))
+      assert(rows == rowsOf(spark, spark.repeatablePlan(sql)), sql)
+    }
+  }
+
+  @Test def withoutGeneratedCodeTheRowsAreTheSame(): Unit = withSpark() { spark =>
+    val sql = "SELECT name, avg(x), count(*) FROM t GROUP BY 1"
+    val expected = sequencesOf(spark, batched(spark, sql))
+    spark.session.conf.set("spark.sql.codegen.wholeStage", false)
+    assert(sequencesOf(spark, batched(spark, sql)) == expected)
+  }
+
+  @Test def manyFunctionsMakeNoMethodTooLongToCompile(): Unit = withSpark() { spark =>
+    val plan = batched(spark, s"SELECT few, ${sums(90)} FROM t GROUP BY 1")
+    val partial = plan.collectFirst { case exchange: ShuffleExchangeExec => exchange.child }.get
+    val (_, _, sizes) = debug.codegenStringSeq(spark.executable(partial)).head
+    assertThat(sizes.maxMethodCodeSize).isBetween(1, 8000)
+  }
+
+  private def withSpark[T](settings: (String, String)*)(body: LocalSpark => T): T = {
+    val strict = settings :+ "spark.sql.codegen.fallback" -> "false"
+    Using.resource(new LocalSpark(strict: _*))(spark =>
+      body(RandomAggregates.withTable(spark, folder.resolve("t")))
+    )
+  }
+}
+
+private object BatchedAggregateTest {
+
+  /** Each needs more memory than [[LocalSpark.Cramped]] gives. */
+  private val Spilling = Seq(
+    "SELECT many, name, sum(x), avg(real), stddev(x), first(text), last(pair) FROM t GROUP BY 1, 2",
+    // A few groups have half of the rows, before the spill and after it.
+    "SELECT if(flag, few, id), sum(x), max_by(name, few), sum(wide) FROM t GROUP BY 1",
+    "SELECT DISTINCT wide, odd, blob, text, list FROM t",
+    // The groups come out unsorted, while the next operator takes their memory.
+    "SELECT n, name, count(*) FROM (SELECT name, time, sum(tiny) n FROM t GROUP BY 1, 2) GROUP BY 1, 2",
+    "SELECT *, repeat(name, 9) r FROM (SELECT many, min(name) name, sum(x) x FROM t GROUP BY 1) SORT BY r",
+    """SELECT /*+ MERGE(a) */ a.many, avg(b.x) FROM t a JOIN t b ON a.time = b.time
+      |GROUP BY 1""".stripMargin,
+    // Values that are each larger than a batch.
+    "SELECT repeat(string(id % 40), 200000), max(repeat(name, 9999)), sum(x) FROM t WHERE id < 99 GROUP BY 1"
+  )
+
+  private def sums(count: Int) =
+    (1 to count).map(n => s"sum(CASE WHEN never % 97 = $n THEN many * $n END)").mkString(", ")
+
+  /** Spark's own sort does not keep the order of ties, which decides `first` and sums of doubles. */
+  private def stockWithStableSorts(spark: LocalSpark, sql: String) = spark
+    .stockPlan(sql)
+    .transformUp { case sort: SortExec => StableSortExec(sort.sortOrder, sort.child) }
+
+  private def batched(spark: LocalSpark, sql: String) =
+    BatchedAggregates(RedundantSteps(spark.repeatablePlan(sql)))
+
+  /** A digest of each row. */
+  private def rowsOf(spark: LocalSpark, plan: SparkPlan): Seq[Long] = {
+    val schema = plan.schema
+    val digests = spark.executable(plan).execute().mapPartitions { rows =>
+      val toUnsafe = UnsafeProjection.create(schema)
+      rows.map(row => Digest.of(toUnsafe(row).getBytes).low)
+    }
+    digests.collect().toSeq
+  }
+
+  /** The rows that leave the root, and those that enter each exchange. */
+  private def sequencesOf(spark: LocalSpark, plan: SparkPlan): Seq[Seq[Long]] =
+    (plan +: plan.collect { case exchange: ShuffleExchangeExec => exchange.child })
+      .map(rowsOf(spark, _))
+
+  private def outcome(spark: LocalSpark, plan: SparkPlan): Either[String, Seq[Long]] =
+    try Right(rowsOf(spark, plan).sorted)
+    catch { case error: SparkThrowable => Left(error.getCondition) }
+}
