@@ -25,6 +25,8 @@ Only the last was built. The others were rejected on paper.
 - **`./carpool` takes that build's jars**, unless a source changed after the build began. Its `lib/` had the same file names as that of a build of its own.
 - **An eighth of the cores is kept for the classes that inject faults**, by `taskset` on all other checks. Giving each fault test a few cores to itself
   was rejected: the product sizes itself by the cores that it sees, so the tests would change.
+- **Small pools and short unit classes run without the optimizing compiler.** That took `TablesTest` and `BadInputTest` from 699 CPU seconds to 590, in one run each.
+  The classes that inject faults keep the product's options, so that their timing is unchanged, and so do five that handle many rows.
 - **The known bugs' scripts left CI.** No outcome of theirs could fail it, and three at once took about 21 GB.
 
 ## Numbers

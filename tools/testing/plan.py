@@ -16,6 +16,11 @@ from .project import RESULTS, ROOT, Module, TestClass, modules, test_classes, ve
 QUICK = ("lint", "SimulationTest", "LostNodeTest#everyOutputIsFetched*", "WrongBytesTest")
 QUICK_UNIT_SECONDS = 10
 INJECTS_FAULTS = re.compile(r"ChaosRun|(\.|::)(kill|pause|destroyForcibly)\b|\bnft\b|\bkill -|class (Damaged|Wrong|Lost|Sick)")
+# Their pools keep the product's JVM options, as do those of the tests that inject faults.
+FULL_SPEED = ("NightTest", "SameBytesTest", "DemoTest", "LinkBytesTest", "LargeStageTest")
+# JVMs that handle few rows spend more on the optimizing compiler than it saves.
+ONLY_C1 = "-XX:TieredStopAtLevel=1"
+POOL_OPTIONS = ("CARPOOL_CLIENT_OPTS", "CARPOOL_DAEMON_OPTS", "CARPOOL_EXECUTOR_OPTS")
 # Maven is soon done, so it runs on C1 alone. The code cache would then be too small for the Scala compiler.
 MAVEN_OPTS = "-XX:TieredStopAtLevel=1 -XX:ReservedCodeCacheSize=240m -XX:+UseParallelGC"
 
@@ -70,8 +75,12 @@ def class_check(test: TestClass, name: str, jvm_options: list[str]) -> Check:
     methods: list[str] = []
 
     def command() -> list[str]:
+        has_small_pool = test.is_system_test and not job.injects_faults and test.name not in FULL_SPEED
+        is_short = not test.is_system_test and job.cost.seconds < QUICK_UNIT_SECONDS  # An unmeasured class is not.
         return [
-            *junit.command(test.module, RESULTS / name, jvm_options), "--details=testfeed", f"--select-class={test.full_name}",
+            "env", *(f"{variable}={ONLY_C1} {os.environ.get(variable, '')}" for variable in POOL_OPTIONS if has_small_pool),
+            *junit.command(test.module, RESULTS / name, [ONLY_C1, *jvm_options] if is_short else jvm_options),
+            "--details=testfeed", f"--select-class={test.full_name}",
             *(f"--include-methodname=.*#{method.replace('*', '.*')}" for method in methods)]
 
     job = Job(name, Kind.SYSTEM if test.is_system_test else Kind.UNIT, command, costs.estimate(test), test.module.folder)
