@@ -1,9 +1,11 @@
 package carpool.spark.plan.rules
 
 import java.time.ZoneOffset
+import java.util.Locale
 
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.expressions.codegen.{CodegenContext, ExprCode}
+import org.apache.spark.sql.catalyst.expressions.objects.StaticInvoke
 import org.apache.spark.sql.catalyst.util.DateTimeConstants._
 import org.apache.spark.sql.catalyst.util.DateTimeUtils
 import org.apache.spark.sql.execution._
@@ -22,6 +24,13 @@ object UtcArithmetic {
     DateTimeUtils.parseTruncLevel(UTF8String.fromString("day")) -> MICROS_PER_DAY
   )
 
+  private val MicrosByUnit = Map(
+    "SECOND" -> MICROS_PER_SECOND,
+    "MINUTE" -> MICROS_PER_MINUTE,
+    "HOUR" -> MICROS_PER_HOUR,
+    "DAY" -> MICROS_PER_DAY
+  )
+
   // Aggregates are left out: a copy of an aggregate function names its buffer anew.
   def apply(plan: SparkPlan): SparkPlan = plan.transformUp {
     case operator @ (_: ProjectExec | _: FilterExec | _: ExpandExec | _: StableSortExec |
@@ -34,6 +43,25 @@ object UtcArithmetic {
       UnitsWithin(time, MICROS_PER_HOUR, MICROS_PER_DAY)
     case minute @ Minute(time, _) if isUtc(minute, time) =>
       UnitsWithin(time, MICROS_PER_MINUTE, MICROS_PER_HOUR)
+    case second @ Second(time, _) if isUtc(second, time) =>
+      UnitsWithin(time, MICROS_PER_SECOND, MICROS_PER_MINUTE)
+    case cast @ Cast(time, to @ (TimestampType | TimestampNTZType), _, _)
+        if isTimestamp(time) && isUtc(cast) =>
+      SameMicros(time, to)
+    case cast @ Cast(day, to @ (TimestampType | TimestampNTZType), _, mode)
+        if mode != EvalMode.TRY && day.dataType == DateType && (to == TimestampNTZType || isUtc(
+          cast
+        )) =>
+      StartOfDay(day, to)
+    case add @ TimestampAddInterval(time, interval, _)
+        if interval.dataType.isInstanceOf[DayTimeIntervalType] && isUtc(add, time) =>
+      call(classOf[Math], "addExact", add.dataType, time, interval)
+    case subtract @ SubtractTimestamps(end, start, false, _) if isUtc(subtract, end) =>
+      call(classOf[Math], "subtractExact", subtract.dataType, end, start)
+    case diff @ TimestampDiff(unit, start, end, _) if isUtc(diff, end) =>
+      MicrosByUnit.get(unit.toUpperCase(Locale.ROOT)).fold[Expression](diff) { micros =>
+        call(UtcArithmetic.getClass, "unitsBetween", LongType, start, end, Literal(micros))
+      }
     case cast @ Cast(time, DateType, _, _) if isUtc(cast, time) => EpochDay(time)
     case trunc @ TruncTimestamp(Literal(level: UTF8String, _), time, _) if isUtc(trunc, time) =>
       MicrosByLevel
@@ -41,9 +69,34 @@ object UtcArithmetic {
         .fold[Expression](trunc)(StartOfUnit(time, _))
   }
 
+  /** Whole units, rounded towards zero. The difference itself may not fit a long. */
+  def unitsBetween(start: Long, end: Long, unitMicros: Long): Long = {
+    val units = Math.floorDiv(end, unitMicros) - Math.floorDiv(start, unitMicros)
+    val rest = Math.floorMod(end, unitMicros) - Math.floorMod(start, unitMicros)
+    if (units > 0 && rest < 0) units - 1 else if (units < 0 && rest > 0) units + 1 else units
+  }
+
+  private def call(owner: Class[_], method: String, result: DataType, arguments: Expression*) =
+    StaticInvoke(owner, result, method, arguments, returnNullable = false)
+
+  private def isTimestamp(time: Expression): Boolean =
+    time.dataType == TimestampType || time.dataType == TimestampNTZType
+
+  private def isUtc(call: TimeZoneAwareExpression): Boolean =
+    call.timeZoneId.nonEmpty && call.zoneId.normalized == ZoneOffset.UTC
+
   private def isUtc(call: TimeZoneAwareExpression, time: Expression): Boolean =
-    time.dataType == TimestampNTZType ||
-      (time.dataType == TimestampType && call.zoneId.normalized == ZoneOffset.UTC)
+    time.dataType == TimestampNTZType || (time.dataType == TimestampType && isUtc(call))
+}
+
+/** Like Spark's, it fails if the day is outside the range of timestamps. */
+final case class StartOfDay(child: Expression, dataType: DataType) extends UnaryExpression {
+  override def nullIntolerant: Boolean = true
+  override protected def nullSafeEval(day: Any): Any =
+    Math.multiplyExact(day.asInstanceOf[Int].toLong, MICROS_PER_DAY)
+  override protected def doGenCode(ctx: CodegenContext, ev: ExprCode): ExprCode =
+    defineCodeGen(ctx, ev, day => s"Math.multiplyExact((long) $day, ${MICROS_PER_DAY}L)")
+  override protected def withNewChildInternal(newChild: Expression): Expression = copy(newChild)
 }
 
 /** A function of a timestamp's microseconds. */
@@ -55,6 +108,12 @@ sealed abstract class OfMicros extends UnaryExpression {
   override protected def nullSafeEval(micros: Any): Any = compute(micros.asInstanceOf[Long])
   override protected def doGenCode(ctx: CodegenContext, ev: ExprCode): ExprCode =
     defineCodeGen(ctx, ev, javaFor)
+}
+
+final case class SameMicros(child: Expression, dataType: DataType) extends OfMicros {
+  override protected def compute(micros: Long): Any = micros
+  override protected def javaFor(micros: String): String = micros
+  override protected def withNewChildInternal(newChild: Expression): Expression = copy(newChild)
 }
 
 /** How many whole units have passed since the current period began. */

@@ -18,25 +18,53 @@ class UtcArithmeticTest {
       (-2 to 2).flatMap(day => (-1 to 1).map(day * MICROS_PER_DAY + _)) ++
       Seq.fill(5000)(random.nextLong() >> random.nextInt(40))
 
+  /** Each has two timestamps, of which the second may be taken as an interval, and a date. */
+  private val rows: Seq[InternalRow] = {
+    val edges = times.take(18)
+    val pairs = edges.flatMap(first => edges.map(first -> _)) ++ times.zip(times.reverse)
+    pairs.map { case (first, second) =>
+      InternalRow(first, second, Option(first).map(_.## >> random.nextInt(20)).getOrElse[Any](null))
+    }
+  }
+
   private def calls(dataType: DataType, zone: String): Seq[Expression] = {
-    val (time, in) = (BoundReference(0, dataType, nullable = true), Some(zone))
-    val levels = if (dataType == TimestampType) Seq("minute", "HOUR", "dd") else Nil
-    Seq(Hour(time, in), Minute(time, in), Cast(time, DateType, in)) ++
-      levels.map(level => TruncTimestamp(Literal(level), time, in))
+    def field(position: Int, as: DataType) = BoundReference(position, as, nullable = true)
+    val (time, other, in) = (field(0, dataType), field(1, dataType), Some(zone))
+    val withZone = Seq("minute", "HOUR", "dd").map(it => TruncTimestamp(Literal(it), time, in)) ++
+      Seq("second", "MINUTE", "Hour", "DAY").map(TimestampDiff(_, time, other, in)) ++
+      Seq(Cast(time, TimestampNTZType, in), Cast(field(0, TimestampNTZType), TimestampType, in))
+    Seq(
+      Hour(time, in),
+      Minute(time, in),
+      Second(time, in),
+      Cast(time, DateType, in),
+      Cast(field(2, DateType), dataType, in),
+      TimestampAddInterval(time, field(1, DayTimeIntervalType()), in),
+      SubtractTimestamps(time, other, legacyInterval = false, in)
+    ) ++ (if (dataType == TimestampType) withZone else Nil)
   }
 
   @Test
   def givesSparksValuesAndFailsWhereSparkFails(): Unit =
     (calls(TimestampType, "UTC") ++ calls(TimestampNTZType, "Asia/Kolkata")).foreach { stock =>
       val replaced = UtcArithmetic.replacements(stock)
-      assertThat(replaced.isInstanceOf[OfMicros]).isTrue
+      assertThat(replaced == stock).isFalse
+      assertThat(replaced.dataType).isEqualTo(stock.dataType)
       val compiled = GenerateMutableProjection.generate(Seq(replaced))
-      times.map(InternalRow(_)).foreach { row =>
-        val expected = Try(stock.eval(row)).toOption
-        val actual = Seq(Try(replaced.eval(row)), Try(compiled(row).get(0, stock.dataType)))
-        assertThat(actual.forall(_.toOption == expected)).as(s"$stock of $row").isTrue
+      def outcome(value: => Any) = Try(value).toEither.left.map(_.getClass)
+      rows.foreach { row =>
+        val expected = outcome(stock.eval(row))
+        val actual =
+          Seq(outcome(replaced.eval(row)), outcome(compiled(row).get(0, stock.dataType)))
+        assertThat(actual.forall(_ == expected)).as(s"$stock of $row: $actual").isTrue
       }
     }
+
+  @Test
+  def aTryCastStillGivesNullForADateThatNoTimestampHolds(): Unit = {
+    val cast = Cast(Literal(Int.MaxValue, DateType), TimestampType, Some("UTC"), EvalMode.TRY)
+    assertThat(cast.transformUp(UtcArithmetic.replacements) == cast).isTrue
+  }
 
   @Test
   def leavesOtherZonesAlone(): Unit =
