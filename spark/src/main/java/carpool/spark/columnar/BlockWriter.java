@@ -2,7 +2,7 @@ package carpool.spark.columnar;
 
 import java.util.List;
 
-/** Writes one block at a time, from rows in Spark's unsafe layout. Not thread-safe. */
+/** Writes one block at a time, from buffered columns. Not thread-safe. */
 final class BlockWriter implements AutoCloseable {
   private final Codecs codecs = new Codecs();
   private final ColumnEncoder[] columns;
@@ -13,14 +13,10 @@ final class BlockWriter implements AutoCloseable {
     columns = shapes.stream().map(s -> new ColumnEncoder(s, codecs)).toArray(ColumnEncoder[]::new);
   }
 
-  /**
-   * A block of {@code count} rows, starting at {@code rows[from]}. It lasts until the next call.
-   *
-   * @param rows spans of {@code bytes}
-   */
-  Output write(byte[] bytes, long[] rows, int from, int count) {
+  /** A block of {@code count} rows, starting at row {@code from}. It lasts until the next call. */
+  Output write(ColumnBuffer rows, int from, int count) {
     begin(BlockFormat.VERSION, count);
-    return finish(bytes, rows, from, count);
+    return finish(rows, from, count);
   }
 
   /**
@@ -28,7 +24,7 @@ final class BlockWriter implements AutoCloseable {
    *
    * @param slots the slot of each of the block's rows, from index 0. Its contents are lost.
    */
-  Output writeShared(byte[] bytes, long[] rows, int from, int count, long[] slots) {
+  Output writeShared(ColumnBuffer rows, int from, int count, long[] slots) {
     int present = BlockFormat.presentSlots(slots, count);
     begin(BlockFormat.SHARED_VERSION, count);
     block.varint(present);
@@ -39,7 +35,7 @@ final class BlockWriter implements AutoCloseable {
       codecs.integers.write(slots, count, section);
       section.drainSectionTo(block);
     }
-    return finish(bytes, rows, from, count);
+    return finish(rows, from, count);
   }
 
   private void begin(int version, int count) {
@@ -49,10 +45,9 @@ final class BlockWriter implements AutoCloseable {
     block.varint(count);
   }
 
-  private Output finish(byte[] bytes, long[] rows, int from, int count) {
-    ColumnEncoder.gatherFields(columns, bytes, rows, from, from + count);
+  private Output finish(ColumnBuffer rows, int from, int count) {
     for (int field = 0; field < columns.length; field++) {
-      columns[field].write(bytes, section);
+      columns[field].write(rows, field, from, count, section);
       if (count > BlockFormat.SMALL_ROWS || field == columns.length - 1) {
         section.drainSectionTo(block);
       }

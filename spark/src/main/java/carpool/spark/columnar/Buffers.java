@@ -51,6 +51,25 @@ final class Buffers {
     Platform.putLong(buffer, BASE + offset, word);
   }
 
+  static int getInt(byte[] buffer, int offset) {
+    return Platform.getInt(buffer, BASE + offset);
+  }
+
+  static void putInt(byte[] buffer, int offset, int value) {
+    Platform.putInt(buffer, BASE + offset, value);
+  }
+
+  /** Quick for short strings. It may overwrite the {@link #SLACK} bytes after the copy. */
+  static void copy(byte[] source, int from, byte[] target, int to, int length) {
+    if (length > 2 * Long.BYTES) {
+      System.arraycopy(source, from, target, to, length);
+    } else if (length > 0) {
+      int second = Math.max(0, length - Long.BYTES);
+      putWord(target, to, word(source, from));
+      putWord(target, to + second, word(source, from + second));
+    }
+  }
+
   /** How many bits an unsigned value needs. */
   static int bits(long value) {
     return Long.SIZE - Long.numberOfLeadingZeros(value);

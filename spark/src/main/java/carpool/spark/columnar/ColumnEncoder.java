@@ -11,8 +11,8 @@ import org.apache.spark.sql.catalyst.expressions.UnsafeArrayData;
 import org.apache.spark.sql.catalyst.expressions.UnsafeRow;
 
 /**
- * Gathers one column from a buffer of rows in Spark's unsafe layout, and writes it. Nothing in a
- * null's slot or in the padding reaches the output.
+ * Writes one column of a block. A nested value comes in Spark's unsafe layout, and is taken apart
+ * into columns of its own. Nothing in a null's slot or in the padding reaches the output.
  */
 final class ColumnEncoder {
   /** So many rows stay in the first-level cache while each of their fields is picked out. */
@@ -30,6 +30,7 @@ final class ColumnEncoder {
 
   private int rowCount;
   private int present;
+  private boolean isInterned;
   private long[] lengths = new long[0];
 
   /** Never read: it only keeps the JIT from dropping {@link #prefetch}. */
@@ -44,17 +45,45 @@ final class ColumnEncoder {
             .toArray(ColumnEncoder[]::new);
   }
 
-  /** Gathers every field of the unsafe rows that {@code rows[from]} up to {@code rows[to]} span. */
-  static void gatherFields(ColumnEncoder[] fields, byte[] bytes, long[] rows, int from, int to) {
+  /** Writes {@code count} rows of one of the buffer's fields. */
+  void write(ColumnBuffer columns, int field, int from, int count, Output out) {
+    begin(count);
+    int start = columns.start(field) + from;
+    rowCount = count;
+    if (columns.hasNulls(field)) {
+      System.arraycopy(columns.nulls(), start, nulls, 0, count);
+      present = copyPresent(columns.values(), start, count);
+    } else {
+      System.arraycopy(columns.values(), start, values, 0, count);
+      present = count;
+    }
+    isInterned = columns.isInterned(field);
+    if (shape.isSpan() && !isInterned) {
+      prefetch(columns.text());
+    }
+    write(columns.text(), out);
+  }
+
+  private int copyPresent(long[] source, int start, int count) {
+    long[] values = this.values;
+    byte[] nulls = this.nulls;
+    int next = 0;
+    for (int i = 0; i < count; i++) {
+      values[next] = source[start + i];
+      next += 1 - nulls[i];
+    }
+    return next;
+  }
+
+  /** Gathers every field of the structs that {@code rows[from]} up to {@code rows[to]} span. */
+  private static void gatherFields(
+      ColumnEncoder[] fields, byte[] bytes, long[] rows, int from, int to) {
     for (ColumnEncoder field : fields) {
       field.begin(to - from);
     }
     int firstSlot = UnsafeRow.calculateBitSetWidthInBytes(fields.length);
     for (int start = from; start < to; start += TILE_ROWS) {
       int end = Math.min(to, start + TILE_ROWS);
-      if (fields.length > 0) {
-        fields[0].prefetch(bytes, rows, start, end);
-      }
       for (int i = 0; i < fields.length; i++) {
         fields[i].gatherField(bytes, rows, start, end, i, firstSlot + i * Long.BYTES);
       }
@@ -62,7 +91,7 @@ final class ColumnEncoder {
   }
 
   /** Writes what was gathered, from the same buffer. */
-  void write(byte[] bytes, Output out) {
+  private void write(byte[] bytes, Output out) {
     if (present == 0 || shape.kind() == Shape.Kind.NULL) {
       out.u8(BlockFormat.ALL_NULL);
       return;
@@ -74,7 +103,7 @@ final class ColumnEncoder {
     switch (shape.kind()) {
       case INTEGER -> codecs.integers.write(values, present, out);
       case DOUBLE -> codecs.doubles.write(values, present, out);
-      case STRING -> codecs.strings.write(bytes, values, present, out);
+      case STRING -> codecs.strings.write(bytes, values, present, isInterned, out);
       case WIDE_DECIMAL -> writeWideDecimals(bytes, present, out);
       case ARRAY -> writeArrays(bytes, present, out);
       case MAP -> writeMaps(bytes, present, out);
@@ -86,15 +115,15 @@ final class ColumnEncoder {
   }
 
   /**
-   * A partition's rows are scattered over the buffer. These reads depend on nothing, so their cache
-   * misses overlap, which those of {@link #gatherField} cannot.
+   * A partition's values are scattered over the text. These reads depend on nothing, so their cache
+   * misses overlap, which those of the codecs cannot.
    */
-  private void prefetch(byte[] bytes, long[] rows, int from, int to) {
+  private void prefetch(byte[] bytes) {
     int sum = 0;
-    for (int i = from; i < to; i++) {
-      int row = offset(rows[i]);
-      int length = length(rows[i]);
-      sum += bytes[row] + bytes[row + length / 2] + bytes[row + length - 1];
+    for (int i = 0; i < present; i++) {
+      int start = offset(values[i]);
+      int length = length(values[i]);
+      sum += bytes[start] + bytes[start + length / 2] + bytes[start + length];
     }
     prefetched = sum;
   }
@@ -109,8 +138,8 @@ final class ColumnEncoder {
   private void gatherField(byte[] bytes, long[] rows, int from, int to, int field, int slot) {
     long[] values = this.values;
     byte[] nulls = this.nulls;
-    int unusedBits = unusedBits();
-    long rowMask = rowMask();
+    int unusedBits = shape.unusedBits();
+    long rowMask = shape.offsetMask();
     int nextRow = rowCount;
     int nextValue = present;
     for (int i = from; i < to; i++) {
@@ -126,26 +155,16 @@ final class ColumnEncoder {
     present = nextValue;
   }
 
-  /** How much of a word lies past a value of this type. */
-  private int unusedBits() {
-    return Long.SIZE - shape.slotBytes() * Byte.SIZE;
-  }
-
-  /** A span in a slot counts from its row: this picks the row's offset out of the row's span. */
-  private long rowMask() {
-    return shape.isSpan() ? span(-1, 0) : 0;
-  }
-
   /** Writes the elements of some unsafe arrays, which number {@code total}. */
   private void writeElements(byte[] bytes, long[] arrays, int count, int total, Output out) {
     out.claim((long) total * Long.BYTES);
     begin(total);
-    int unusedBits = unusedBits();
+    int unusedBits = shape.unusedBits();
     for (int i = 0; i < count; i++) {
       int array = offset(arrays[i]);
       int size = (int) word(bytes, array);
       int slot = array + UnsafeArrayData.calculateHeaderPortionInBytes(size);
-      long base = arrays[i] & rowMask();
+      long base = arrays[i] & shape.offsetMask();
       for (int element = 0; element < size; element++, slot += shape.slotBytes()) {
         int isNull = bytes[array + Long.BYTES + (element >>> 3)] >> (element & 7) & 1;
         nulls[rowCount++] = (byte) isNull;
@@ -172,7 +191,7 @@ final class ColumnEncoder {
     for (int i = 0; i < count; i++) {
       if (length(values[i]) > Long.BYTES) {
         out.u8(BlockFormat.DECIMAL_BYTES);
-        codecs.strings.write(bytes, values, count, out);
+        codecs.strings.write(bytes, values, count, false, out);
         return;
       }
     }

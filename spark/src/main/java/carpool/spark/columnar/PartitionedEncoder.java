@@ -1,6 +1,7 @@
 package carpool.spark.columnar;
 
 import carpool.spark.columnar.codebook.Codebook;
+import java.lang.ref.SoftReference;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -15,13 +16,25 @@ import org.apache.spark.sql.types.StructType;
  * partition's rows keep their order.
  *
  * <p>The bytes depend on nothing but the rows added since the last {@link #flush}: not on memory,
- * on what was encoded before, or on the padding in the rows. That is what lets the holders of a
- * chunk cancel each other's map output. Not thread-safe.
+ * on what was encoded before, on the padding in the rows, or on whether they came as {@link
+ * BatchRow}s. That is what lets the holders of a chunk cancel each other's map output. Not
+ * thread-safe.
  */
 public final class PartitionedEncoder implements AutoCloseable {
   private static final long MAX_BUFFERED_BYTES = 32 << 20;
   private static final int TYPICAL_SPAN_BYTES = 12;
   private static final int HUGE_ROW_BYTES = 1 << 20;
+
+  /**
+   * What each row counts towards a flush, beside its content. Where a flush falls decides a chunk's
+   * bytes, which a recorded plan must be able to make again, so the count may not change.
+   */
+  private static final int ROW_OVERHEAD_BYTES = 20;
+
+  /** Growing buffers afresh was a third of a short task's encoding, so a thread keeps its last. */
+  private static final ThreadLocal<SoftReference<Spare>> SPARE = new ThreadLocal<>();
+
+  private record Spare(ColumnBuffer columns, RowOrder order) {}
 
   /** So many rows of one partition encode well alone, in blocks that other reducers can skip. */
   public static final int OWN_BLOCK_ROWS = 4096;
@@ -30,9 +43,9 @@ public final class PartitionedEncoder implements AutoCloseable {
   private final Shares shares;
   private final int partitions;
   private final BlockSink sink;
-  private final long maxBufferedRows;
+  private final int maxBufferedRows;
+  private final List<Shape> shapes;
   private BlockWriter writer;
-  private final int[] spanFields;
   private final int fixedRowBytes;
   private final int fields;
   private long[] slots = new long[0];
@@ -40,8 +53,11 @@ public final class PartitionedEncoder implements AutoCloseable {
   private CodebookBlockWriter codebookWriter;
   private UnsafeProjection toUnsafe;
 
-  // Adding a row is one copy. Columns are gathered at the flush, a block at a time and so in cache.
-  private RowBuffer rows = RowBuffer.acquire();
+  // Rows reach the columns through one of the last two, each of which may hold some back.
+  private ColumnBuffer columns;
+  private RowOrder order;
+  private RowTile unsafeRows;
+  private BatchSelection batchRows;
   private long contentBytes;
 
   /** With a share for each partition. */
@@ -57,20 +73,31 @@ public final class PartitionedEncoder implements AutoCloseable {
     this.shares = shares;
     this.partitions = shares.partitions();
     this.sink = sink;
-    this.maxBufferedRows = (long) partitions * BlockFormat.MAX_ROWS;
-    List<Shape> shapes = Shape.ofFields(schema);
+    this.shapes = Shape.ofFields(schema);
     this.fields = shapes.size();
     this.writer = new BlockWriter(shapes);
-    this.spanFields = IntStream.range(0, fields).filter(i -> shapes.get(i).isSpan()).toArray();
     this.fixedRowBytes = fixedRowBytes(fields);
+    long rowsThatFit = MAX_BUFFERED_BYTES / (fixedRowBytes + ROW_OVERHEAD_BYTES) + 1;
+    this.maxBufferedRows = (int) Math.min((long) partitions * BlockFormat.MAX_ROWS, rowsThatFit);
+    Spare spare = SPARE.get() == null ? null : SPARE.get().get();
+    SPARE.remove();
+    useBuffers(spare != null ? spare : new Spare(new ColumnBuffer(), new RowOrder()));
+  }
+
+  private void useBuffers(Spare buffers) {
+    columns = buffers.columns();
+    order = buffers.order();
+    columns.reset(shapes, maxBufferedRows);
+    order.clear();
+    unsafeRows = new RowTile(columns, IntStream.range(0, fields).toArray());
+    batchRows = null;
   }
 
   /** About the most rows of this schema that are encoded together, over all partitions. */
   public static long rowsPerFlush(StructType schema) {
     long spanBytes =
         Shape.ofFields(schema).stream().filter(Shape::isSpan).count() * TYPICAL_SPAN_BYTES;
-    return MAX_BUFFERED_BYTES
-        / (fixedRowBytes(schema.size()) + spanBytes + RowBuffer.BOOKKEEPING_BYTES);
+    return MAX_BUFFERED_BYTES / (fixedRowBytes(schema.size()) + spanBytes + ROW_OVERHEAD_BYTES);
   }
 
   private static int fixedRowBytes(int fields) {
@@ -80,36 +107,67 @@ public final class PartitionedEncoder implements AutoCloseable {
   /** Copies the row, and flushes if enough rows or bytes have gathered. */
   public void add(int partition, InternalRow row) {
     Objects.checkIndex(partition, partitions);
-    UnsafeRow unsafe = row instanceof UnsafeRow given ? given : project(row);
-    if (unsafe.numFields() != fields) {
+    if (row.numFields() != fields) {
       throw new IllegalArgumentException(
-          "a row of " + unsafe.numFields() + " fields does not fit " + schema.simpleString());
+          "a row of " + row.numFields() + " fields does not fit " + schema.simpleString());
     }
-    long content = contentBytes(unsafe);
-    if (unsafe.getSizeInBytes() > 4 * content) {
-      // Dead space is not counted towards a flush, so it must not be allowed to fill the buffer.
-      unsafe = project(unsafe);
-    }
-    rows.append(partition, unsafe);
-    contentBytes += content + RowBuffer.BOOKKEEPING_BYTES;
-    if (contentBytes >= MAX_BUFFERED_BYTES || rows.count() >= maxBufferedRows) {
+    long spanBytes =
+        row instanceof BatchRow view && view.isDecoded()
+            ? selectionOf(view).add(order.count())
+            : unsafeRows.add(order.count(), row instanceof UnsafeRow given ? given : project(row));
+    order.append(partition);
+    contentBytes += fixedRowBytes + spanBytes + ROW_OVERHEAD_BYTES;
+    if (contentBytes >= MAX_BUFFERED_BYTES || order.count() >= maxBufferedRows) {
       flush();
+    }
+  }
+
+  private BatchSelection selectionOf(BatchRow view) {
+    if (batchRows == null || batchRows.source() != view) {
+      drain();
+      batchRows = new BatchSelection(columns, view);
+    }
+    return batchRows;
+  }
+
+  private void drain() {
+    unsafeRows.drain();
+    if (batchRows != null) {
+      batchRows.drain();
     }
   }
 
   /** Hands every buffered row to the sink. More rows may follow. */
   public void flush() {
-    if (rows.count() == 0) {
+    drain();
+    int count = order.count();
+    if (count == 0) {
       return;
     }
-    int[] ends = shares.isMerged() ? rows.sortByGroup(groups()) : rows.sortByPartition(partitions);
-    if (sampler != null) {
-      sampler.expect(rows.count());
+    boolean hasHugeRows = contentBytes / count >= HUGE_ROW_BYTES;
+    try {
+      writeBlocks(count);
+    } finally {
+      // Also if the sink fails, so that closing does not send the same rows again.
+      order.clear();
+      contentBytes = 0;
+      columns.clear();
     }
-    boolean hasHugeRows = contentBytes / rows.count() >= HUGE_ROW_BYTES;
-    // Emptied first, so that if the sink fails, closing does not send the same rows again.
-    rows.clear();
-    contentBytes = 0;
+    if (hasHugeRows) {
+      dropBuffers();
+    }
+  }
+
+  private void writeBlocks(int count) {
+    int[] ends = {count};
+    if (partitions > 1) {
+      int[] counts = order.countByPartition(partitions);
+      ends = order.sortByGroup(groups(counts), counts);
+      columns.moveRows(order.places(), count);
+    }
+    if (sampler != null) {
+      sampler.expect(count);
+    }
     int from = 0;
     for (int partition = 0; partition < partitions; partition++) {
       while (from < ends[partition]) {
@@ -118,9 +176,6 @@ public final class PartitionedEncoder implements AutoCloseable {
         from += blockRows;
       }
     }
-    if (hasHugeRows) {
-      dropBuffers();
-    }
   }
 
   /**
@@ -128,20 +183,20 @@ public final class PartitionedEncoder implements AutoCloseable {
    * such as a collect_list, needs that memory and cannot spill.
    */
   private void dropBuffers() {
-    rows = new RowBuffer();
+    useBuffers(new Spare(new ColumnBuffer(), new RowOrder()));
     writer.close();
-    writer = new BlockWriter(Shape.ofFields(schema));
+    writer = new BlockWriter(shapes);
   }
 
   /** Writes the blocks from now on with a codebook, which was trained on rows of this schema. */
   public void use(Codebook codebook) {
-    codebookWriter = new CodebookBlockWriter(Shape.ofFields(schema), codebook);
+    codebookWriter = new CodebookBlockWriter(shapes, codebook);
   }
 
   /** Has the blocks that are written from now on sampled, for {@link #blockSizeSample}. */
   public void startSampling() {
     if (sampler == null) {
-      sampler = new BlockSizeSampler();
+      sampler = new BlockSizeSampler(shapes);
     }
   }
 
@@ -153,15 +208,15 @@ public final class PartitionedEncoder implements AutoCloseable {
   /** Flushes, and frees native memory. Closing again does nothing. */
   @Override
   public void close() {
-    if (rows == null) {
+    if (order == null) {
       return;
     }
     try {
       flush();
+      SPARE.set(new SoftReference<>(new Spare(columns, order)));
     } finally {
       writer.close();
-      rows.release();
-      rows = null;
+      order = null;
     }
   }
 
@@ -172,21 +227,11 @@ public final class PartitionedEncoder implements AutoCloseable {
     return toUnsafe.apply(row);
   }
 
-  /** The row's size without its padding, or the space left behind by fields that became null. */
-  private long contentBytes(UnsafeRow row) {
-    long bytes = fixedRowBytes;
-    for (int field : spanFields) {
-      bytes += row.isNullAt(field) ? 0 : Spans.length(row.getLong(field));
-    }
-    return bytes;
-  }
-
   /**
    * By partition, the first of the partitions that have their buffered rows in the same blocks.
    * Those are the partitions of a share that have too few rows for blocks of their own.
    */
-  private int[] groups() {
-    int[] counts = rows.countByPartition(partitions);
+  private int[] groups(int[] counts) {
     int[] firstOfShare = new int[shares.count()];
     Arrays.fill(firstOfShare, -1);
     int[] groups = new int[partitions];
@@ -207,7 +252,7 @@ public final class PartitionedEncoder implements AutoCloseable {
   private void writeBlock(int share, int from, int count) {
     Output block = encodeBlock(share, from, count);
     if (sampler != null) {
-      sampler.offer(rows.bytes(), rows.sortedRows(), from, count, block.size());
+      sampler.offer(columns, from, count, block.size());
     }
     sink.write(share, block.bytes(), 0, block.size());
   }
@@ -217,7 +262,7 @@ public final class PartitionedEncoder implements AutoCloseable {
     boolean isShared = shares.size(share) > 1;
     slots = Buffers.atLeast(slots, count);
     if (isShared) {
-      int[] partitionOfRow = rows.sortedPartitions();
+      int[] partitionOfRow = order.sortedPartitions();
       for (int i = 0; i < count; i++) {
         slots[i] = shares.slotOf(partitionOfRow[from + i]);
       }
@@ -227,15 +272,15 @@ public final class PartitionedEncoder implements AutoCloseable {
       if (!isShared) {
         Arrays.fill(slots, 0, count, 0);
       }
-      withCodebook = codebookWriter.write(rows.bytes(), rows.sortedRows(), from, count, slots);
+      withCodebook = codebookWriter.write(columns, from, count, slots);
       if (withCodebook != null && !codebookWriter.isPoor(withCodebook, count)) {
         return withCodebook;
       }
     }
     Output ordinary =
         isShared
-            ? writer.writeShared(rows.bytes(), rows.sortedRows(), from, count, slots)
-            : writer.write(rows.bytes(), rows.sortedRows(), from, count);
+            ? writer.writeShared(columns, from, count, slots)
+            : writer.write(columns, from, count);
     return withCodebook != null && withCodebook.size() < ordinary.size() ? withCodebook : ordinary;
   }
 }

@@ -85,4 +85,16 @@ record Shape(DataType type, Kind kind, int slotBytes, List<Shape> children) {
   boolean isSpan() {
     return kind != Kind.NULL && kind != Kind.INTEGER && kind != Kind.DOUBLE;
   }
+
+  /** How much of a word lies past a value of this type. */
+  int unusedBits() {
+    return Long.SIZE - slotBytes * Byte.SIZE;
+  }
+
+  /**
+   * A span in a slot counts from its row or array: this picks that one's offset out of its span.
+   */
+  long offsetMask() {
+    return isSpan() ? Spans.span(-1, 0) : 0;
+  }
 }

@@ -59,6 +59,11 @@ public final class Spans {
 
   /** Whether two spans hold equal bytes. */
   public static boolean same(byte[] bytes, long first, long second) {
+    return same(bytes, first, bytes, second);
+  }
+
+  /** The same for spans of two buffers. */
+  static boolean same(byte[] bytes, long first, byte[] others, long second) {
     int length = length(first);
     if (length != length(second)) {
       return false;
@@ -66,11 +71,11 @@ public final class Spans {
     int a = offset(first);
     int b = offset(second);
     for (; length >= Long.BYTES; length -= Long.BYTES, a += Long.BYTES, b += Long.BYTES) {
-      if (word(bytes, a) != word(bytes, b)) {
+      if (word(bytes, a) != word(others, b)) {
         return false;
       }
     }
-    return firstBytes(word(bytes, a) ^ word(bytes, b), length) == 0;
+    return firstBytes(word(bytes, a) ^ word(others, b), length) == 0;
   }
 
   /** Drops what lies past a string's end, which is not always zero. */

@@ -33,6 +33,7 @@ final class StringCodec {
   private final IntegerCodec integers;
   private final StringDictionary dictionary = new StringDictionary();
   private byte[] scratch = new byte[0];
+  private byte[] plane = new byte[0];
   private long[] numbers = new long[0];
 
   StringCodec(ByteCodec runs, IntegerCodec integers) {
@@ -40,9 +41,13 @@ final class StringCodec {
     this.integers = integers;
   }
 
-  /** Writes at least one string. */
-  void write(byte[] bytes, long[] spans, int count, Output out) {
-    if (count >= MIN_FOR_DICTIONARY && dictionary.build(bytes, spans, count)) {
+  /**
+   * Writes at least one string.
+   *
+   * @param isInterned whether they all came from one {@link StringInterner}. It changes no byte.
+   */
+  void write(byte[] bytes, long[] spans, int count, boolean isInterned, Output out) {
+    if (count >= MIN_FOR_DICTIONARY && dictionary.build(bytes, spans, count, isInterned)) {
       out.u8(DICTIONARY);
       out.varint(dictionary.size());
       writeDistinct(bytes, dictionary.entries(), dictionary.size(), out);
@@ -87,34 +92,35 @@ final class StringCodec {
     if (differences != 0 || first > MAX_TAGGED_LENGTH) {
       out.u8(TEXT);
       integers.write(lengths, count, out);
-      writeText(bytes, spans, count, total, out);
+      runs.writeText(concatenate(bytes, spans, count, total), total, out);
     } else if (count < MIN_FOR_PLANES || first > MAX_PLANES) {
       out.u8(SAME_LENGTH + first);
-      writeText(bytes, spans, count, total, out);
+      runs.writeText(concatenate(bytes, spans, count, total), total, out);
     } else {
       out.u8(PLANES + first);
+      byte[] text = concatenate(bytes, spans, count, total);
       for (int position = 0; position < first; position++) {
-        writePlane(bytes, spans, count, position, out);
+        writePlane(text, position, first, count, out);
       }
     }
   }
 
-  private void writeText(byte[] bytes, long[] spans, int count, int total, Output out) {
+  private byte[] concatenate(byte[] bytes, long[] spans, int count, int total) {
     byte[] text = scratch = Buffers.atLeast(scratch, total);
     for (int i = 0, at = 0; i < count; i++) {
       int length = length(spans[i]);
-      System.arraycopy(bytes, offset(spans[i]), text, at, length);
+      Buffers.copy(bytes, offset(spans[i]), text, at, length);
       at += length;
     }
-    runs.writeText(text, total, out);
+    return text;
   }
 
-  private void writePlane(byte[] bytes, long[] spans, int count, int position, Output out) {
-    byte[] plane = scratch = Buffers.atLeast(scratch, count);
+  private void writePlane(byte[] text, int at, int stride, int count, Output out) {
+    byte[] plane = this.plane = Buffers.atLeast(this.plane, count);
     int least = 0xff;
     int greatest = 0;
-    for (int i = 0; i < count; i++) {
-      int value = bytes[offset(spans[i]) + position] & 0xff;
+    for (int i = 0; i < count; i++, at += stride) {
+      int value = text[at] & 0xff;
       plane[i] = (byte) value;
       least = Math.min(least, value);
       greatest = Math.max(greatest, value);

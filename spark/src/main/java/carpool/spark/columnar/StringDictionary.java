@@ -18,21 +18,33 @@ final class StringDictionary {
   private long[] entries = new long[0];
   private long[] codes = new long[0];
   private int size;
+  private int tableBits;
 
-  /** Returns false if too few strings repeat for a dictionary to pay. */
-  boolean build(byte[] bytes, long[] spans, int count) {
-    int tableBits = Buffers.bits(count) + 1;
-    table = Buffers.atLeast(table, 1 << tableBits);
-    Arrays.fill(table, 0, 1 << tableBits, 0);
-    hashes = Buffers.atLeast(hashes, count);
+  /**
+   * Returns false if too few strings repeat for a dictionary to pay.
+   *
+   * @param isInterned whether they all came from one {@link StringInterner}
+   */
+  boolean build(byte[] bytes, long[] spans, int count, boolean isInterned) {
     entries = Buffers.atLeast(entries, count);
     codes = Buffers.atLeast(codes, count);
     size = 0;
+    if (!isInterned) {
+      tableBits = Buffers.bits(count) + 1;
+      table = Buffers.atLeast(table, 1 << tableBits);
+      Arrays.fill(table, 0, 1 << tableBits, 0);
+      hashes = Buffers.atLeast(hashes, count);
+    }
     int trial = Math.min(count, TRIAL_STRINGS);
-    return add(bytes, spans, 0, trial, tableBits)
-        && size <= trial - trial / 32
-        && add(bytes, spans, trial, count, tableBits)
-        && size < count - count / 4;
+    boolean pays =
+        add(bytes, spans, 0, trial, isInterned)
+            && size <= trial - trial / 32
+            && add(bytes, spans, trial, count, isInterned)
+            && size < count - count / 4;
+    for (int i = 0; isInterned && i < size; i++) {
+      Buffers.putInt(bytes, markOf(entries[i]), NEW);
+    }
+    return pays;
   }
 
   int size() {
@@ -49,7 +61,35 @@ final class StringDictionary {
     return codes;
   }
 
-  private boolean add(byte[] bytes, long[] spans, int from, int to, int tableBits) {
+  private boolean add(byte[] bytes, long[] spans, int from, int to, boolean isInterned) {
+    if (!isInterned) {
+      return addByHash(bytes, spans, from, to);
+    }
+    addByMark(bytes, spans, from, to);
+    return true;
+  }
+
+  /** Keeps each string's code in its mark, without a branch that first uses would confuse. */
+  private void addByMark(byte[] bytes, long[] spans, int from, int to) {
+    int size = this.size;
+    for (int i = from; i < to; i++) {
+      int mark = markOf(spans[i]);
+      int code = Buffers.getInt(bytes, mark);
+      int isNew = code - 1 >>> 31;
+      entries[size] = spans[i];
+      size += isNew;
+      Buffers.putInt(bytes, mark, code | size & -isNew);
+      codes[i] = code;
+    }
+    this.size = size;
+  }
+
+  private static int markOf(long interned) {
+    return Spans.offset(interned) - StringInterner.MARK_BYTES;
+  }
+
+  private boolean addByHash(byte[] bytes, long[] spans, int from, int to) {
+    int tableBits = this.tableBits;
     int mask = (1 << tableBits) - 1;
     for (int i = from; i < to; i++) {
       long span = spans[i];

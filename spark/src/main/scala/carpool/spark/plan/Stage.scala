@@ -9,6 +9,7 @@ import carpool.shuffle.tasks.Reruns
 import carpool.spark.aggregate.BatchedAggregates
 import carpool.spark.common.Settings
 import carpool.spark.plan.rules.{
+  ColumnarMaps,
   GroupSizeLimits,
   HiddenRandomness,
   KnownDeterministic,
@@ -179,7 +180,9 @@ class Stage(
     // These change no row, which is why the id need not know of them.
     val aggregated = BatchedAggregates(RedundantSteps(bound))
     val faster = UtcArithmetic(GroupSizeLimits(CompiledWindows(aggregated)))
-    val withRows = ApplyColumnarRulesAndInsertTransitions(Nil, outputsColumnar = false)(faster)
+    val transitions = ApplyColumnarRulesAndInsertTransitions(Nil, outputsColumnar = false)
+    val withRows =
+      if (partitioning.isEmpty) transitions(faster) else ColumnarMaps(faster, transitions(_))
     val compiled = CollapseCodegenStages()(withRows)
     // Metrics are created lazily and need the session, which a task does not have. Some operators,
     // such as that of MERGE, first use theirs in a task.
@@ -203,7 +206,7 @@ class Stage(
     keys match {
       case Some(hash: HashPartitioning) =>
         val id = BindReferences.bindReference(hash.partitionIdExpression, plan.output)
-        Router.ByExpression(partitions, id)
+        Router.ByExpression(partitions, id.transformUp(UtcArithmetic.replacements))
       case Some(range: RangePartitioning) =>
         val order = BindReferences.bindReferences(range.ordering, plan.output)
         Router.byRange(partitions, order, samples.get)
