@@ -12,6 +12,10 @@ final class Buffers {
   static final int SLACK = 8;
 
   private static final int MAX_LENGTH = Integer.MAX_VALUE - 64;
+
+  /** A larger buffer grows by less, or a few bytes after a huge value would cost as much again. */
+  private static final int MAX_DOUBLED_LENGTH = 8 << 20;
+
   private static final long BASE = Platform.BYTE_ARRAY_OFFSET;
 
   private Buffers() {}
@@ -39,7 +43,8 @@ final class Buffers {
   }
 
   private static int grown(int current, long needed) {
-    return Math.toIntExact(Math.max(needed, Math.min(2L * current, MAX_LENGTH)));
+    long step = Math.min(current, Math.max(MAX_DOUBLED_LENGTH, current / 4));
+    return Math.toIntExact(Math.max(needed, Math.min(current + step, MAX_LENGTH)));
   }
 
   /** Little-endian, and not bounds-checked: the caller vouches for all eight bytes. */

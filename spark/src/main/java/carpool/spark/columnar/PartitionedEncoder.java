@@ -59,6 +59,7 @@ public final class PartitionedEncoder implements AutoCloseable {
   private RowTile unsafeRows;
   private BatchSelection batchRows;
   private long contentBytes;
+  private long hugeRowsBytes;
 
   /** With a share for each partition. */
   public PartitionedEncoder(StructType schema, int partitions, BlockSink sink) {
@@ -116,6 +117,7 @@ public final class PartitionedEncoder implements AutoCloseable {
             ? selectionOf(view).add(order.count())
             : unsafeRows.add(order.count(), row instanceof UnsafeRow given ? given : project(row));
     order.append(partition);
+    hugeRowsBytes += spanBytes >= HUGE_ROW_BYTES ? spanBytes : 0;
     contentBytes += fixedRowBytes + spanBytes + ROW_OVERHEAD_BYTES;
     if (contentBytes >= MAX_BUFFERED_BYTES || order.count() >= maxBufferedRows) {
       flush();
@@ -144,13 +146,14 @@ public final class PartitionedEncoder implements AutoCloseable {
     if (count == 0) {
       return;
     }
-    boolean hasHugeRows = contentBytes / count >= HUGE_ROW_BYTES;
+    boolean hasHugeRows = hugeRowsBytes > contentBytes / 2;
     try {
       writeBlocks(count);
     } finally {
       // Also if the sink fails, so that closing does not send the same rows again.
       order.clear();
       contentBytes = 0;
+      hugeRowsBytes = 0;
       columns.clear();
     }
     if (hasHugeRows) {

@@ -15,6 +15,17 @@ import org.junit.jupiter.api.Test
 class HugeRowsTest {
 
   @Test
+  def smallRowsBeforeAHugeOneDoNotKeepItsCopiesAlive(): Unit = {
+    val schema = StructType.fromDDL("value BINARY")
+    val toUnsafe = UnsafeProjection.create(schema)
+    Using.resource(new PartitionedEncoder(schema, 1, (_, _, _, _) => ())) { encoder =>
+      for (bytes <- Seq.fill(1000)(10) :+ (38 << 20))
+        encoder.add(0, toUnsafe(InternalRow(new Array[Byte](bytes))))
+      assertThat(SizeEstimator.estimate(encoder)).isLessThan(1L << 20)
+    }
+  }
+
+  @Test
   def anEncoderKeepsNoCopyOfAHugeRowThatItHasWritten(): Unit = {
     val (schema, blocks) = (StructType.fromDDL("value BINARY"), new ByteArrayOutputStream)
     val values = Seq(38 << 20, 10, 33 << 20).map(new Random(1).nextBytes(_))
