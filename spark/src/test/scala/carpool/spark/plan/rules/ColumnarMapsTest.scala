@@ -14,7 +14,7 @@ import org.apache.spark.TaskContext
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.Row
 import org.apache.spark.sql.catalyst.InternalRow
-import org.apache.spark.sql.catalyst.expressions.{BindReferences, UnsafeRow}
+import org.apache.spark.sql.catalyst.expressions.BindReferences
 import org.apache.spark.sql.catalyst.plans.physical.HashPartitioning
 import org.apache.spark.sql.execution._
 import org.apache.spark.sql.execution.vectorized.OnHeapColumnVector
@@ -125,10 +125,11 @@ class ColumnarMapsTest {
     val keys = HashPartitioning(plan.output.take(2), Partitions).partitionIdExpression
     val router = Router.ByExpression(Partitions, BindReferences.bindReference(keys, plan.output))
     val Seq(expected, actual) = Seq(spark.executable(plan).execute(), columnar(plan)).map { rows =>
-      (rowsDigest(rows), piecesDigest(rows, plan.schema, router, shares, book))
+      // Copies are made through the rows' getters. They are encoded too, since their padding varies.
+      Seq(rows, rows.map(_.copy())).map(piecesDigest(_, plan.schema, router, shares, book))
     }: @unchecked
     assertThat(actual).as(s"$plan").isEqualTo(expected)
-    actual._2
+    actual.head
   }
 }
 
@@ -155,14 +156,6 @@ private object ColumnarMapsTest {
       Using.resource(encoder)(_ => rows.foreach(encoder.add(0, _)))
       out.toByteArray
     }
-
-  private def rowsDigest(rows: RDD[InternalRow]): Digest = rows
-    .mapPartitions { all =>
-      val hasher = Digest.hasher()
-      all.map(_.copy().asInstanceOf[UnsafeRow].getBytes).foreach(it => hasher.put(it, 0, it.length))
-      Iterator(hasher.finish())
-    }
-    .first()
 
   private def piecesDigest(
       rows: RDD[InternalRow],
