@@ -31,6 +31,11 @@ public record DataFolder(Path root) {
     return root.resolve("scratch");
   }
 
+  /** It is made when it is first needed, and the node works without it. */
+  public Path receipts() {
+    return root.resolve("receipts");
+  }
+
   public Path executorTemp() {
     return scratch().resolve("executor").toAbsolutePath();
   }

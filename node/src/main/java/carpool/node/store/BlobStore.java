@@ -203,6 +203,17 @@ public final class BlobStore implements AutoCloseable {
     return true;
   }
 
+  /** Claims a blob that a job has already kept here, if it {@link #hasFile}. It is not read. */
+  boolean claimUnread(Digest digest) {
+    synchronized (this) {
+      Blob old = blobs.get(digest);
+      if (old != null) {
+        claim(digest, old.bytes(), Claimant.ANY, old.damaged());
+      }
+    }
+    return hasFile(digest);
+  }
+
   void syncNames() throws IOException {
     files.syncNames();
   }

@@ -106,6 +106,34 @@ public final class StoreClient {
     return ask(node, request, new Meter(), in -> in.ints().stream().map(digests::get).toList());
   }
 
+  /** Adds a receipt to the node's list of that name. Its blob must be synced there already. */
+  public CompletableFuture<Void> addReceipt(int node, Digest list, Receipt receipt) {
+    WireWriter request = StoreOp.ADD_RECEIPT.request().digest(list);
+    Receipt.write(request, receipt);
+    return ask(node, request, new Meter(), answer -> null);
+  }
+
+  /**
+   * The receipts in the node's list whose blobs it still has. Those blobs are then as safe from
+   * collection as if they had just been kept.
+   */
+  public CompletableFuture<List<Receipt>> receipts(int node, Digest list) {
+    return receipts(node, list, 0, new ArrayList<>());
+  }
+
+  private CompletableFuture<List<Receipt>> receipts(
+      int node, Digest list, int first, List<Receipt> found) {
+    return ask(node, StoreOp.RECEIPTS.request().digest(list).varint(first), new Meter(), in -> in)
+        .thenCompose(
+            in -> {
+              found.addAll(in.list(Receipt::read));
+              int next = in.varint32();
+              return next > first
+                  ? receipts(node, list, next, found)
+                  : CompletableFuture.completedFuture(found);
+            });
+  }
+
   /** See {@link SharedFolders}. */
   public CompletableFuture<Boolean> seesFolder(int node, Path stagingFolder) {
     WireWriter request = StoreOp.SEES_FOLDER.request().string(stagingFolder.toString());

@@ -33,7 +33,11 @@ public enum StoreOp {
   /** the path of a program's staging folder → whether the node sees it. */
   SEES_FOLDER,
   /** nothing → the paths of the data folders that the node uses. */
-  DATA_FOLDERS;
+  DATA_FOLDERS,
+  /** the name of a list, a {@link Receipt} → nothing. */
+  ADD_RECEIPT,
+  /** the name of a list, a position in it → {@link Receipt}s, the next position or 0. */
+  RECEIPTS;
 
   /** The first byte of the store's requests and frames. */
   public static final int SERVICE = 1;

@@ -32,6 +32,7 @@ public final class StoreService implements CallHandler, FrameHandler {
   }
 
   private final BlobStore store;
+  private final Receipts receipts;
   private final Disk disk;
   private final Uploads uploads;
   private final Copier copier;
@@ -55,6 +56,7 @@ public final class StoreService implements CallHandler, FrameHandler {
       IntSupplier missingCopies,
       BooleanSupplier caughtUp) {
     this.store = store;
+    this.receipts = new Receipts(store);
     this.disk = disk;
     this.uploads = uploads;
     this.copier = copier;
@@ -122,6 +124,8 @@ public final class StoreService implements CallHandler, FrameHandler {
       case DATA_FOLDERS -> this::dataFolders;
       case HASH_SO_FAR -> hashSoFar(in.string());
       case LACKING -> lacking(in.list(WireReader::digest));
+      case ADD_RECEIPT -> addReceipt(in.digest(), Receipt.read(in));
+      case RECEIPTS -> receipts(in.digest(), in.varint32());
       case SEES_FOLDER -> throw new IllegalArgumentException("it has a thread of its own");
     };
   }
@@ -149,6 +153,20 @@ public final class StoreService implements CallHandler, FrameHandler {
     return () -> {
       store.keep(scratchName, digest, bytes);
       return DONE;
+    };
+  }
+
+  private Work addReceipt(Digest list, Receipt receipt) {
+    return () -> {
+      receipts.add(list, receipt);
+      return DONE;
+    };
+  }
+
+  private Work receipts(Digest list, int first) {
+    return () -> {
+      Receipts.Page page = receipts.read(list, first);
+      return new WireWriter().list(page.receipts(), Receipt::write).varint(page.next()).toBytes();
     };
   }
 

@@ -9,6 +9,7 @@ import carpool.shuffle.health.StageFailure.FailureKind;
 import carpool.shuffle.tasks.TaskScheduler;
 import carpool.shuffle.tasks.Work;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -23,7 +24,8 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * A job's last stage: has every part written, and synced on two nodes that can't fail together. Two
- * writers that wrote the same bytes are those two. Otherwise the part is copied.
+ * writers that wrote the same bytes are those two. Otherwise the part is copied. Parts that an
+ * earlier driver had written are adopted from the nodes, and not written again.
  */
 public final class OutputCommitter implements TaskScheduler.Listener<Part> {
   private static final long RETRY_MILLIS = 500;
@@ -70,6 +72,8 @@ public final class OutputCommitter implements TaskScheduler.Listener<Part> {
   private final Work<Part> work;
   private final ReplicaWriters replicaWriters;
   private final Copier copier;
+  private final FinishedParts finished;
+  private final BitSet adopted = new BitSet();
   private final boolean isNeeded;
   private final TaskScheduler<Part> scheduler;
   private final ShuffleMetrics metrics = new ShuffleMetrics();
@@ -93,6 +97,7 @@ public final class OutputCommitter implements TaskScheduler.Listener<Part> {
       Work<Part> work,
       ReplicaWriterInput replicaRows,
       Copier copier,
+      FinishedParts finished,
       boolean isNeeded) {
     this.pod = pod;
     this.work = work;
@@ -100,22 +105,66 @@ public final class OutputCommitter implements TaskScheduler.Listener<Part> {
         new ReplicaWriters(
             pod, work, replicaRows, isNeeded, metrics, this::onReplicaWritten, this::secure);
     this.copier = copier;
+    this.finished = finished;
     this.isNeeded = isNeeded;
     this.scheduler = new TaskScheduler<>(pod, work, this);
   }
 
   /** Completes with what may be committed, in input order, or with a {@link StageFailure}. */
   public CompletableFuture<List<Kept>> start() {
-    Map<Integer, List<Integer>> nodesByInput = new TreeMap<>();
     for (int input = 0; input < work.inputs(); input++) {
       parts.add(new Progress());
-      nodesByInput.put(
-          input, work.candidates(input).stream().limit(1).filter(pod::isAvailable).toList());
     }
-    scheduler.start(nodesByInput);
-    replaceLostCopies();
-    pod.loop().schedule(CONFIRM_MILLIS, this::confirmRegularly);
+    List<Integer> asked = finished.mayExist() ? pod.membersAndNeighbours() : List.of();
+    CompletableFuture.allOf(
+            asked.stream()
+                .filter(pod::isReachable)
+                .map(this::adoptPartsOf)
+                .toArray(CompletableFuture<?>[]::new))
+        .thenCompose(ignored -> writeTheRest())
+        .exceptionally(this::failUnexpectedly);
     return done;
+  }
+
+  /** Never fails: a node that does not answer has nothing. */
+  private CompletableFuture<?> adoptPartsOf(int node) {
+    return pod.await(List.of(node), finished.on(node))
+        .exceptionally(failure -> List.of())
+        .thenAccept(
+            found -> {
+              for (FinishedParts.Found one : found) {
+                if (one.input() < parts.size()) {
+                  adopted.set(one.input());
+                  addCopy(one.input(), node, one.part());
+                }
+              }
+            });
+  }
+
+  private CompletableFuture<Void> writeTheRest() {
+    Map<Integer, List<Integer>> nodesByInput = new TreeMap<>();
+    replicaWriters.skip(adopted);
+    return pod.loop()
+        .inSlices(
+            work.inputs(),
+            input -> {
+              if (!adopted.get(input)) {
+                nodesByInput.put(
+                    input,
+                    work.candidates(input).stream().limit(1).filter(pod::isAvailable).toList());
+              }
+            })
+        .thenRun(
+            () -> {
+              scheduler.start(nodesByInput);
+              replaceLostCopies();
+              pod.loop().schedule(CONFIRM_MILLIS, this::confirmRegularly);
+            });
+  }
+
+  /** How many parts an earlier driver had written. */
+  public int partsAdopted() {
+    return adopted.cardinality();
   }
 
   public ShuffleMetrics tally() {
@@ -138,13 +187,17 @@ public final class OutputCommitter implements TaskScheduler.Listener<Part> {
 
   @Override
   public void onResult(int input, int node, Part part) {
+    addCopy(input, node, part);
+    metrics.ranOn.add(node);
+  }
+
+  private void addCopy(int input, int node, Part part) {
     Progress progress = parts.get(input);
     if (progress.firstWritten == null) {
       progress.firstWritten = part;
     }
     writersDiffered |= !part.equals(progress.firstWritten);
     progress.copies.put(node, new Copy(part, pod.outages(node)));
-    metrics.ranOn.add(node);
   }
 
   private void onReplicaWritten(int input, int node, Part part) {
@@ -154,8 +207,12 @@ public final class OutputCommitter implements TaskScheduler.Listener<Part> {
 
   @Override
   public void onSettled(int input) {
-    long bytes = bestHeld(input).map(kept -> kept.part.bytes()).orElse(0L);
-    replicaWriters.onWritten(input, bytes, scheduler.taskMillis());
+    if (adopted.get(input)) {
+      secure(input);
+    } else {
+      long bytes = bestHeld(input).map(kept -> kept.part.bytes()).orElse(0L);
+      replicaWriters.onWritten(input, bytes, scheduler.taskMillis());
+    }
   }
 
   @Override
@@ -244,6 +301,7 @@ public final class OutputCommitter implements TaskScheduler.Listener<Part> {
                 metrics.copyBytes += wireBytes;
                 pod.transferLimiter().recordTraffic(wireBytes);
                 progress.copies.put(target, copy);
+                finished.recordCopy(target, held.input, held.part);
               } else {
                 StageFailure refusal = StageFailure.of(failure, FailureKind.NODE);
                 progress.refused.add(target);

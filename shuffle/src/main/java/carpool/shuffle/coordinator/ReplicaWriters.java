@@ -39,6 +39,7 @@ final class ReplicaWriters implements TaskScheduler.Listener<Part> {
   private final TaskScheduler<Part> scheduler;
   private final BitSet written = new BitSet();
   private final BitSet replicaIsOver = new BitSet();
+  private final BitSet skipped = new BitSet();
   private long sampledInputBytes;
   private long sampledOutputBytes;
   private boolean decided;
@@ -64,6 +65,11 @@ final class ReplicaWriters implements TaskScheduler.Listener<Part> {
     this.scheduler = new TaskScheduler<>(pod, work, this);
   }
 
+  /** These inputs get no replica writer, and {@link #onWritten} is not called for them. */
+  void skip(BitSet inputs) {
+    skipped.or(inputs);
+  }
+
   /** The input has been written by its owner, whose tasks have taken this long so far. */
   void onWritten(int input, long partBytes, long taskMillis) {
     written.set(input);
@@ -71,7 +77,8 @@ final class ReplicaWriters implements TaskScheduler.Listener<Part> {
     sampledOutputBytes += partBytes;
     if (replicaIsOver.get(input)) {
       secure.accept(input);
-    } else if (!decided && written.cardinality() * SAMPLE_ONE_IN >= work.inputs()) {
+    } else if (!decided
+        && written.cardinality() * SAMPLE_ONE_IN >= work.inputs() - skipped.cardinality()) {
       decided = true;
       decide(taskMillis);
     }
@@ -79,14 +86,17 @@ final class ReplicaWriters implements TaskScheduler.Listener<Part> {
 
   private void decide(long taskMillis) {
     double scale =
-        IntStream.range(0, work.inputs()).mapToDouble(input -> work.bytes(input) + 1).sum()
+        IntStream.range(0, work.inputs())
+                .filter(input -> !skipped.get(input))
+                .mapToDouble(input -> work.bytes(input) + 1)
+                .sum()
             / sampledInputBytes;
     long outputBytes = (long) (sampledOutputBytes * scale);
     double millisPerByte = (double) taskMillis / sampledInputBytes;
     Map<Integer, List<Integer>> partners = partnersThatListened();
     if (!partners.isEmpty()) {
       if (rows.pays(outputBytes, (long) (taskMillis * scale), true)) {
-        scheduler.startOptional(partners, millisPerByte);
+        startWriters(partners, millisPerByte);
       } else {
         giveUp();
       }
@@ -108,7 +118,7 @@ final class ReplicaWriters implements TaskScheduler.Listener<Part> {
             (wireBytes, failure) -> {
               if (failure == null) {
                 metrics.copyBytes += wireBytes;
-                scheduler.startOptional(nodesByInput, millisPerByte);
+                startWriters(nodesByInput, millisPerByte);
               } else {
                 giveUp();
               }
@@ -140,6 +150,11 @@ final class ReplicaWriters implements TaskScheduler.Listener<Part> {
             ? OutputHolders.twins(owners, live, pod::areApart)
             : Ownership.twins(owners, live, pod::areApart);
     return Arrays.stream(writers).boxed().toList();
+  }
+
+  private void startWriters(Map<Integer, List<Integer>> nodesByInput, double millisPerByte) {
+    nodesByInput.keySet().removeIf(skipped::get);
+    scheduler.startOptional(nodesByInput, millisPerByte);
   }
 
   private void giveUp() {

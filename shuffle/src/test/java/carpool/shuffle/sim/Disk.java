@@ -2,10 +2,12 @@ package carpool.shuffle.sim;
 
 import carpool.link.Digest;
 import carpool.link.RefusedException;
+import carpool.shuffle.coordinator.FinishedParts;
 import carpool.shuffle.protocol.DiskBudget;
 import carpool.shuffle.worker.storage.Folders;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -24,6 +26,7 @@ final class Disk implements DiskBudget {
 
   final Path stages;
   final Set<Mapped> mapped = new HashSet<>();
+  final Map<Digest, List<FinishedParts.Found>> receipts = new HashMap<>();
   int fullnesses;
 
   private final Events events;
@@ -62,6 +65,10 @@ final class Disk implements DiskBudget {
     blobs.put(Digest.of(blob), blob);
   }
 
+  void addReceipt(Digest list, FinishedParts.Found part) {
+    receipts.computeIfAbsent(list, key -> new ArrayList<>()).add(part);
+  }
+
   Optional<byte[]> intact(Digest blob) {
     return Optional.ofNullable(blobs.get(blob)).filter(bytes -> Digest.of(bytes).equals(blob));
   }
@@ -87,6 +94,7 @@ final class Disk implements DiskBudget {
   void wipe() {
     blobs.keySet().forEach(blob -> lostAtMillis.put(blob, events.nowMillis()));
     blobs.clear();
+    receipts.clear();
     mapped.clear();
     Io.run(() -> Folders.delete(stages));
   }

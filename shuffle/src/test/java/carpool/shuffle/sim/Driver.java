@@ -47,6 +47,9 @@ final class Driver {
   /** What the first stage's offers to twins cost. */
   final List<ShuffleMetrics> twinOffers = new ArrayList<>();
 
+  /** An input of the last stage is here once for each task that it was given to. */
+  final List<Integer> reducersLaunched = new ArrayList<>();
+
   OutputCommitter committer;
 
   private final JoinedStages joined = new JoinedStages();
@@ -220,14 +223,17 @@ final class Driver {
   }
 
   private CompletableFuture<Journal.Outcome> publish(Shuffle last) {
+    Digest.Hasher name = Digest.hasher().putDigest(last.id());
+    last.acceptedChecksums().forEach(name::putDigest);
+    Receipts receipts = new Receipts(world, program, name.finish(), epoch > 1);
     Engine<Part> engine =
         new Engine<>(
             world,
             program,
             Optional.of(last),
             job.secondPartitions(),
-            Driver::write,
-            (input, node) -> {});
+            (machine, input, rows) -> receipts.add(machine, input, write(machine, rows)),
+            (input, node) -> reducersLaunched.add(input));
     ReplicaWriterInput twinning =
         new ReplicaWriterInput() {
           @Override
@@ -253,14 +259,15 @@ final class Driver {
                 .thenApply(ShuffleMetrics::measuredBytes);
           }
         };
-    committer = new OutputCommitter(pod, engine, twinning, new Copier(world, program), false);
+    committer =
+        new OutputCommitter(pod, engine, twinning, new Copier(world, program), receipts, false);
     return committer
         .start()
         .thenApply(
             parts -> new Journal.Outcome(last.id(), parts, program.informedUntilMillis(), null));
   }
 
-  private static Part write(Machine machine, int input, byte[] rows) {
+  private static Part write(Machine machine, byte[] rows) {
     if (rows.length == 0) {
       return Part.NONE;
     }

@@ -47,6 +47,7 @@ final class Machine {
   private long startedAtMillis;
   private long latestEpoch;
   private int outages = 1;
+  private int executorsEnded;
 
   Machine(World world, NodeTracker.Node spec, Path stages) {
     this.world = world;
@@ -145,6 +146,12 @@ final class Machine {
     return handle(request).join();
   }
 
+  /** Its queued and running tasks never end. */
+  void endTasks() {
+    executorsEnded++;
+    Arrays.fill(coreFreeAtMillis, 0);
+  }
+
   /** Runs the body at the end of the task's time on a core, unless it was withdrawn first. */
   <R> CompletableFuture<List<R>> execute(Task<R> task, long millis, IntFunction<R> body) {
     if (isExecutorStuck) {
@@ -156,6 +163,7 @@ final class Machine {
     coreFreeAtMillis[0] = program.nowMillis() + waitMillis + runMillis;
     CompletableFuture<List<R>> results = new CompletableFuture<>();
     Program life = program;
+    int executor = executorsEnded;
     life.schedule(
         waitMillis,
         () -> {
@@ -163,7 +171,9 @@ final class Machine {
             results.cancel(false);
           } else {
             task.started();
-            results.completeAsync(() -> run(task, body), end -> life.schedule(runMillis, end));
+            results.completeAsync(
+                () -> executor == executorsEnded ? run(task, body) : List.of(),
+                end -> life.schedule(runMillis, end));
           }
         });
     return results;

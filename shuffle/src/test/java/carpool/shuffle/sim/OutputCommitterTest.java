@@ -199,7 +199,8 @@ class OutputCommitterTest {
       this.hasReplicaWriters = hasReplicaWriters;
       owner = nodes().filter(node -> node != world.driver().program.node).min().orElseThrow();
       partner = nodes().filter(node -> pod.areApart(owner, node)).min().orElseThrow();
-      committer = new OutputCommitter(pod, this, this, this, false);
+      Receipts none = new Receipts(world, world.driver().program, PART.digest(), false);
+      committer = new OutputCommitter(pod, this, this, this, none, false);
       done = committer.start();
       world.runFor(10);
     }

@@ -9,7 +9,7 @@ import carpool.link.{Digest, RefusedException}
 import carpool.metadata.{BlobReference, BlobReferences}
 import carpool.metadata.catalog.Table
 import carpool.metadata.spec.StoredFile
-import carpool.node.store.StoreClient
+import carpool.node.store.{Receipt, StoreClient}
 import carpool.shuffle.coordinator.Part
 import carpool.shuffle.health.StageFailure
 import carpool.shuffle.health.StageFailure.FailureKind
@@ -26,6 +26,12 @@ private[spark] final class PoolStageFiles(holdings: BlobReferences, store: Store
 
   override def openLocal(node: Int, partition: PartitionHandle): InputStream =
     LocalNode.of(node).exchange.open(partition)
+
+  override def receipts(node: Int, list: Digest): CompletableFuture[java.util.List[Receipt]] =
+    store.receipts(node, list)
+
+  override def addReceipt(node: Int, list: Digest, receipt: Receipt): Unit =
+    store.addReceipt(node, list, receipt)
 
   override def copy(
       node: Int,

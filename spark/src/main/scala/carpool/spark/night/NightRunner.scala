@@ -11,7 +11,7 @@ import carpool.metadata.journal.CrashMarkers.Phase
 import carpool.planner.{Limits, Prices}
 import carpool.spark.host.{ApplicationRun, ProgramTries}
 import carpool.spark.plan.JobPlan
-import carpool.spark.stage.{JobRun, Run, StageOptions, StageRuns}
+import carpool.spark.stage.{JobRun, Run, RunName, StageOptions, StageRuns}
 
 /**
  * Runs whatever the journal says is unfinished and posted to its pod, whoever submitted it and whether or not a client
@@ -141,11 +141,18 @@ final class NightRunner(podContext: NightContext) {
       val byName = toRun.flatten.map { case (job, plan) => job.name -> (job, plan) }.toMap
       for ((name, last) <- nightPlan.lastStages; (job, plan) <- byName.get(name)) {
         enqueue(job, suspicion(job.record)) {
+          val stageOptions =
+            (nightPlan.stageOptions(_)).andThen(_.copy(run = Some(RunName.of(job.record))))
           if (plan.isRecursive) {
-            val stageOptions = nightPlan.stageOptions(last).copy(seatsBySize = false)
-            new RecursiveRun(podContext, runs, name, plan, stageOptions)
+            new RecursiveRun(
+              podContext,
+              runs,
+              name,
+              plan,
+              stageOptions(last).copy(seatsBySize = false)
+            )
           } else {
-            val run = new JobRun(podContext, runs, plan, last, nightPlan.stageOptions)
+            val run = new JobRun(podContext, runs, plan, last, stageOptions)
             latestEfforts(name) = run.effort
             run
           }
@@ -171,7 +178,8 @@ final class NightRunner(podContext: NightContext) {
         night.coding,
         prices,
         Seq(job.name),
-        night.isNeeded(job.name)
+        night.isNeeded(job.name),
+        run = Some(RunName.of(job.record))
       )
       enqueue(job, suspicion(job.record))(
         new ApplicationRun(podContext, runs, job.record, decisions, stageOptions)

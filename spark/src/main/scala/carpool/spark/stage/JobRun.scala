@@ -7,6 +7,7 @@ import scala.concurrent.{Future, Promise}
 import scala.jdk.CollectionConverters._
 import scala.jdk.FutureConverters._
 
+import carpool.link.Digest
 import carpool.metadata.jobs.{Decisions, Output}
 import carpool.metadata.metrics.{StageReport, StageSize}
 import carpool.metadata.spec.StoredFile
@@ -38,7 +39,6 @@ private[spark] final class JobRun(
   private var publication = Option.empty[OutputCommitter]
   private var writing = Option.empty[SparkWork[Written, Part]]
   private var printout = Option.empty[Printout]
-  private val counted = TrieMap.empty[(Int, Part), Map[String, Long]]
   private var seconds = 0.0
   private var size = Option.empty[StageSize]
 
@@ -50,9 +50,9 @@ private[spark] final class JobRun(
   override def output: Future[Output] = result.future
 
   override def start(): Unit = if (!result.isCompleted) {
-    result.completeWith(stages.adapt(output).flatMap(runs.prepare).flatMap { case (_, inputs) =>
+    result.completeWith(stages.adapt(output).flatMap(runs.prepare).flatMap { case (name, inputs) =>
       output.onComplete(_ => podContext.background(inputs.bound.unpersistBroadcasts()))
-      publish(inputs)
+      publish(name, inputs)
     })
   }
 
@@ -108,13 +108,16 @@ private[spark] final class JobRun(
     }
   }
 
-  private def publish(inputs: StageInputs): Future[Output] =
+  private def publish(name: Digest, inputs: StageInputs): Future[Output] =
     if (result.isCompleted) result.future
     else {
-      val writer = PartWriter(plan.format)
+      val run = stageOptions(last).run.filter(_ => last.isReusable)
+      val receipts = new PartReceipts(podContext.files, run, name, plan.format)
+      val writer = PartWriter(plan.format, receipts.list)
       val priority = stageOptions(last).priority
       val label = StageLabel(stageOptions(last).jobs, last.id, last)
-      val work = new SparkWork[Written, Part](podContext, label, priority, inputs, writer, note)
+      val work =
+        new SparkWork[Written, Part](podContext, label, priority, inputs, writer, receipts.note)
       writing = Some(work)
       printout = Some(inputs.printout)
       val startMillis = podContext.loop.nowMillis
@@ -124,28 +127,28 @@ private[spark] final class JobRun(
           work,
           twinning(inputs),
           podContext.files,
+          receipts,
           stageOptions(last).isNeeded
         )
       )
       publication.get.start().asScala.map { parts =>
         seconds = (podContext.loop.nowMillis - startMillis) / 1000.0
         size = Some(work.size(0))
-        manifest(parts.asScala.toSeq, inputs.bound)
+        manifest(parts.asScala.toSeq, receipts, inputs.bound)
       }
     }
 
-  private def manifest(parts: Seq[OutputCommitter.Kept], lastBound: Stage.Bound): Output = {
+  private def manifest(
+      parts: Seq[OutputCommitter.Kept],
+      receipts: PartReceipts,
+      lastBound: Stage.Bound
+  ): Output = {
     val files = parts.map(p => file(plan.format.fileName(p.input), p.part, p.holders))
-    val counts = parts.flatMap(p => counted.getOrElse(p.input -> p.part, Nil))
+    val counts = parts.flatMap(p => receipts.counters(p.input, p.part))
     val totals = counts.groupMapReduce(_._1)(_._2)(_ + _).view.mapValues(Long.box).toMap
     val bound = last.lineage.init.flatMap(s => runs.started(s).flatMap(_.bound).map(s -> _))
     val choices = Choices.of(plan, bound :+ (last -> lastBound))
     new Output(plan.stages.id.hex, files.asJava, plan.format.columns.json, totals.asJava, choices)
-  }
-
-  private def note(written: Written): Part = {
-    if (written.counters.nonEmpty) counted += (written.input -> written.part) -> written.counters
-    written.part
   }
 
   private def twinning(inputs: StageInputs): ReplicaWriterInput = new ReplicaWriterInput {

@@ -1,9 +1,12 @@
 package carpool.spark.stage
 
 import java.io.InputStream
+import java.util.concurrent.CompletableFuture
 
+import carpool.link.Digest
 import carpool.metadata.BlobReference
 import carpool.metadata.catalog.Table
+import carpool.node.store.Receipt
 import carpool.shuffle.coordinator.OutputCommitter
 import carpool.shuffle.protocol.PartitionHandle
 
@@ -18,4 +21,10 @@ trait StageFiles extends OutputCommitter.Copier {
 
   /** Blocks. Opens a shuffled partition that is whole on a node of the driver's own machine. */
   def openLocal(node: Int, partition: PartitionHandle): InputStream
+
+  /** The node's list of that name, without the receipts whose files it has lost. */
+  def receipts(node: Int, list: Digest): CompletableFuture[java.util.List[Receipt]]
+
+  /** Does not wait, and may fail unnoticed. */
+  def addReceipt(node: Int, list: Digest, receipt: Receipt): Unit
 }

@@ -13,6 +13,7 @@ import carpool.spark.plan.Stage
  * @param isNeeded whether another job will read the output, if it writes one
  * @param outputs those that its jobs write straight from its rows
  * @param readers the stages that read its partitions, if they were planned with it
+ * @param run for a job's last stage, if a later driver of that run may adopt its finished parts
  */
 private[spark] final case class StageOptions(
     priority: Int,
@@ -23,7 +24,8 @@ private[spark] final case class StageOptions(
     jobs: Seq[String],
     isNeeded: Boolean = false,
     outputs: Seq[ExpectedOutput] = Seq(ExpectedOutput.Unknown),
-    readers: Seq[Stage] = Nil
+    readers: Seq[Stage] = Nil,
+    run: Option[RunName] = None
 )
 
 /** The r that a stage runs at, and why if that is 1. */

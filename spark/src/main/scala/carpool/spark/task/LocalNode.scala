@@ -18,7 +18,7 @@ import scala.util.{DynamicVariable, Using}
 import carpool.link.{Digest, Meter, RefusedException, UnixCalls}
 import carpool.metadata.spec.{NodeSpec, StoredFile}
 import carpool.node.process.Jvm
-import carpool.node.store.StoreClient
+import carpool.node.store.{Receipt, StoreClient}
 import carpool.planner.Limits
 import carpool.shuffle.coordinator.Part
 import carpool.shuffle.health.StageFailure
@@ -131,6 +131,10 @@ final class LocalNode private (spec: NodeSpec) {
     await(store.keep(spec.id, name, part.digest, part.bytes))
     part
   }
+
+  /** A receipt only saves work after a fault, so a task goes on without it. */
+  def addReceipt(list: Digest, receipt: Receipt): Unit =
+    store.addReceipt(spec.id, list, receipt).exceptionally(_ => null).join()
 
   /** Gives `body` a path that is free, and deletes whatever it leaves there. */
   def withScratchFile[T](body: Path => T): T = {

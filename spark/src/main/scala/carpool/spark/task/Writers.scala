@@ -6,7 +6,6 @@ import scala.jdk.CollectionConverters._
 import scala.util.Using
 
 import carpool.link.Digest
-import carpool.shuffle.coordinator.Part
 import carpool.shuffle.worker.MapOutputWriter
 import carpool.spark.columnar.{
   BlockSink,
@@ -180,19 +179,6 @@ final case class BlockSampleWriter(schema: StructType, router: Router, shares: S
 final case class FirstBytesWriter(sampler: BlockSampleWriter) extends InputWriter[Long] {
   override def open(node: LocalNode): InputWriter.Open[Long] =
     (input, rows) => sampler.firstBlocks(input, rows).asScala.map(_.length.toLong).sum
-}
-
-/** An input's output file, and the counters that came with its rows. */
-final case class Written(input: Int, part: Part, counters: Map[String, Long])
-
-/** Makes an output file of each input. */
-final case class PartWriter(format: PartFormat) extends InputWriter[Written] {
-  override def open(node: LocalNode): InputWriter.Open[Written] = { (input, rows) =>
-    val counters = new Counters
-    val part =
-      if (format.isWritten(input, rows)) node.keep(format.write(rows, _, counters)) else Part.NONE
-    Written(input, part, counters.toMap)
-  }
 }
 
 /** Writes each input as an output file would be written, deletes it, and gives its row count. */
