@@ -220,6 +220,11 @@ public final class NodeTracker {
     return members().stream().filter(member -> isAvailable(member.node())).toList();
   }
 
+  /** Is some member lost, excluded or draining, so that others have its work? */
+  public boolean isShortOfNodes() {
+    return !members().stream().allMatch(member -> isAvailable(member.node()));
+  }
+
   public double capacity(int node) {
     return membership.capacity(node);
   }

@@ -55,7 +55,7 @@ public final class TransferLimiter {
   }
 
   /** Infinite until it has been measured. */
-  double linkBytesPerSecond() {
+  public double linkBytesPerSecond() {
     return linkBytesPerSecond;
   }
 

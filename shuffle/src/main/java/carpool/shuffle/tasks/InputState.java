@@ -34,7 +34,7 @@ final class InputState<R> {
   /** The nodes that had no room for its result. */
   final List<Integer> fullNodes = new ArrayList<>(0);
 
-  /** The nodes whose queues it has left because long tasks held their cores. */
+  /** The nodes whose queues it has left because other tasks held their cores. */
   final List<Integer> heldNodes = new ArrayList<>(0);
 
   int preemptions;

@@ -72,6 +72,15 @@ final class StragglerDetector {
     assumedMillisPerByte = millisPerByte;
   }
 
+  boolean hasSample() {
+    return !millis.isEmpty();
+  }
+
+  /** A best guess, unlike the others, which err on the long side. It needs a finished task. */
+  long typicalMillis(long bytes) {
+    return (long) (millisPerByte.get((millisPerByte.size() - 1) / 2) * (bytes + 1));
+  }
+
   boolean hasMeasure() {
     return !millis.isEmpty() || assumedMillisPerByte != null;
   }

@@ -10,8 +10,11 @@ import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
-/** Cuts a node's inputs into enough tasks to use its cores, of about equal bytes. */
-final class TaskCutter {
+/**
+ * Cuts each node's inputs into enough tasks to use its cores, of about equal bytes. Inputs that a
+ * fault has heaped on a node get smaller tasks, which the {@link TaskStealer} can hand out singly.
+ */
+final class TaskCutter<R> {
   /** Launching a task crosses the link, so small inputs share one. */
   private static final long SMALL_TASK_BYTES = 1 << 20;
 
@@ -23,36 +26,104 @@ final class TaskCutter {
    */
   private static final int MAX_TASKS = 20_000;
 
-  private TaskCutter() {}
+  /** One node's excess is cut into at most so many tasks for each core of the pod. */
+  private static final int FINE_TASKS_A_CORE = 4;
+
+  /** A node that has this many times the median node's bytes for each core has too many. */
+  private static final double OVERLOAD = 1.25;
+
+  private final NodeTracker pod;
+  private final Work<R> work;
+  private final Predicate<Integer> runsAlone;
 
   /**
    * @param runsAlone tells the inputs that must not share a task
    */
-  static <R> List<Task<R>> cut(
-      NodeTracker pod, Work<R> work, int node, List<Integer> inputs, Predicate<Integer> runsAlone) {
-    return Stream.concat(
-            inputs.stream().filter(runsAlone).map(List::of),
-            shares(pod, work, node, inputs.stream().filter(runsAlone.negate()).toList()).stream())
-        .map(share -> new Task<R>(node, share, pod.loop()))
-        .toList();
+  TaskCutter(NodeTracker pod, Work<R> work, Predicate<Integer> runsAlone) {
+    this.pod = pod;
+    this.work = work;
+    this.runsAlone = runsAlone;
   }
 
-  private static Collection<List<Integer>> shares(
-      NodeTracker pod, Work<?> work, int node, List<Integer> inputs) {
-    long total = inputs.stream().mapToLong(input -> work.bytes(input) + 1).sum();
-    long cores = (long) Math.ceil(pod.capacity(node));
+  List<Task<R>> cut(Map<Integer, List<Integer>> inputsByNode) {
+    return cut(inputsByNode, Double.POSITIVE_INFINITY);
+  }
+
+  /** For inputs that run on one node each. An overloaded node's excess goes last in its queue. */
+  List<Task<R>> cutExcessFinely(Map<Integer, List<Integer>> inputsByNode) {
+    double[] loads =
+        inputsByNode.entrySet().stream()
+            .mapToDouble(mine -> bytesOf(mine.getValue()) / pod.capacity(mine.getKey()))
+            .sorted()
+            .toArray();
+    return cut(inputsByNode, loads.length == 0 ? 0 : loads[(loads.length - 1) / 2]);
+  }
+
+  /** For inputs that come on top of what their nodes have to do. */
+  List<Task<R>> cutFinely(Map<Integer, List<Integer>> inputsByNode) {
+    return cut(inputsByNode, 0);
+  }
+
+  private List<Task<R>> cut(Map<Integer, List<Integer>> inputsByNode, double fairBytesPerCore) {
     double podCores = pod.members().stream().mapToDouble(Member::capacity).sum();
     long maxRounds = (long) Math.ceil(MAX_TASKS / podCores);
+    long maxFineTasks =
+        (long) Math.min(FINE_TASKS_A_CORE * podCores, MAX_TASKS / (inputsByNode.size() + 1.0));
+    List<Task<R>> tasks = new ArrayList<>();
+    inputsByNode.forEach(
+        (node, inputs) -> {
+          List<Integer> sharing = inputs.stream().filter(runsAlone.negate()).toList();
+          int fair = countWithin(sharing, fairBytesPerCore * pod.capacity(node));
+          List<Integer> usual = sharing.subList(0, fair);
+          List<Integer> excess = sharing.subList(fair, sharing.size());
+          Stream.of(
+                  inputs.stream().filter(runsAlone).map(List::of).toList(),
+                  shares(usual, taskCount(node, usual, maxRounds)),
+                  shares(excess, Math.max(maxFineTasks, taskCount(node, excess, maxRounds))))
+              .flatMap(Collection::stream)
+              .forEach(share -> tasks.add(new Task<>(node, share, pod.loop())));
+        });
+    return tasks;
+  }
+
+  /** How many of the first inputs make about so many bytes. All do, unless they are far more. */
+  private int countWithin(List<Integer> inputs, double bytes) {
+    if (bytesOf(inputs) <= OVERLOAD * bytes) {
+      return inputs.size();
+    }
+    int count = 0;
+    double left = bytes;
+    while (count < inputs.size() && bytesOf(inputs.get(count)) / 2.0 < left) {
+      left -= bytesOf(inputs.get(count++));
+    }
+    return count;
+  }
+
+  private long taskCount(int node, List<Integer> inputs, long maxRounds) {
+    long total = bytesOf(inputs);
+    long cores = (long) Math.ceil(pod.capacity(node));
     long rounds = Math.min(maxRounds, (total - 1) / (LARGE_TASK_BYTES * cores) + 1);
-    long count = Math.min(cores * rounds, (total - 1) / SMALL_TASK_BYTES + 1);
+    return Math.min(cores * rounds, (total - 1) / SMALL_TASK_BYTES + 1);
+  }
+
+  private Collection<List<Integer>> shares(List<Integer> inputs, long count) {
+    long total = bytesOf(inputs);
     Map<Long, List<Integer>> shares = new TreeMap<>();
     long before = 0;
     for (int input : inputs) {
-      long bytes = work.bytes(input) + 1;
-      long share = (long) ((before + bytes / 2.0) / total * count);
+      long share = (long) ((before + bytesOf(input) / 2.0) / total * count);
       shares.computeIfAbsent(share, key -> new ArrayList<>()).add(input);
-      before += bytes;
+      before += bytesOf(input);
     }
     return shares.values();
+  }
+
+  private long bytesOf(List<Integer> inputs) {
+    return inputs.stream().mapToLong(this::bytesOf).sum();
+  }
+
+  /** An empty input counts a little. */
+  private long bytesOf(int input) {
+    return work.bytes(input) + 1;
   }
 }

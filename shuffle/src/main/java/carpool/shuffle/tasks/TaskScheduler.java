@@ -23,8 +23,8 @@ import org.slf4j.LoggerFactory;
  * while long tasks hold all that the pod has.
  *
  * <p>This class follows the tasks' outcomes and the clock. {@link TaskPlacement} chooses nodes,
- * {@link TaskFailures} applies the {@link RetryPolicy}, and {@link Speculator} and {@link
- * QueuedTaskMover} deal with tasks that are late.
+ * {@link TaskFailures} applies the {@link RetryPolicy}, {@link Speculator} and {@link
+ * QueuedTaskMover} deal with tasks that are late, and {@link TaskStealer} feeds idle nodes.
  */
 public final class TaskScheduler<R> {
   private static final Logger LOG = LoggerFactory.getLogger(TaskScheduler.class);
@@ -61,6 +61,7 @@ public final class TaskScheduler<R> {
   private final TaskFailures<R> failures;
   private final Speculator<R> speculator;
   private final QueuedTaskMover<R> mover;
+  private final TaskStealer<R> stealer;
   private boolean advancing;
   private boolean willAdvance;
   private boolean ticking;
@@ -78,6 +79,7 @@ public final class TaskScheduler<R> {
     this.failures = new TaskFailures<>(pod, work, tasks, memory, crashes, this::fail);
     this.speculator = new Speculator<>(pod, tasks, placement, stragglers);
     this.mover = new QueuedTaskMover<>(pod, tasks, placement, stragglers);
+    this.stealer = new TaskStealer<>(pod, work, tasks, placement, stragglers);
   }
 
   /** Runs each input on the nodes given, or anywhere if there are none. Others count as done. */
@@ -110,7 +112,7 @@ public final class TaskScheduler<R> {
     List<Task<R>> first = new ArrayList<>();
     pod.loop()
         .inSlices(tasks.inputCount(), sort)
-        .thenRun(() -> first.addAll(tasks.cut(inputsByNode)))
+        .thenRun(() -> first.addAll(cutFirstTasks(nodesByInput, inputsByNode)))
         .thenCompose(
             ignored -> pod.loop().inSlices(first.size(), index -> tasks.add(first.get(index))))
         .thenRun(
@@ -123,6 +125,15 @@ public final class TaskScheduler<R> {
               advance();
             })
         .exceptionally(this::failUnexpectedly);
+  }
+
+  private List<Task<R>> cutFirstTasks(
+      Map<Integer, List<Integer>> nodesByInput, Map<Integer, List<Integer>> inputsByNode) {
+    boolean mayMove =
+        pod.isShortOfNodes()
+            && nodesByInput.entrySet().stream()
+                .allMatch(it -> it.getValue().size() <= 1 && !tasks.input(it.getKey()).hasResult);
+    return mayMove ? tasks.cutter.cutExcessFinely(inputsByNode) : tasks.cutter.cut(inputsByNode);
   }
 
   /**
@@ -223,7 +234,9 @@ public final class TaskScheduler<R> {
       }
     }
     advancing = false;
-    tasks.launch(inputsByNode);
+    if (!inputsByNode.isEmpty()) {
+      tasks.launch(tasks.cutter.cutFinely(inputsByNode));
+    }
     if (!ticking && tasks.hasWorkLeft()) {
       ticking = true;
       pod.loop().schedule(TICK_MILLIS, () -> orFail(this::tick));
@@ -326,6 +339,7 @@ public final class TaskScheduler<R> {
       check(task);
     }
     mover.leaveHeldNodes(pod.loop().nowMillis());
+    stealer.feedIdleNodes(pod.loop().nowMillis());
     advance();
   }
 

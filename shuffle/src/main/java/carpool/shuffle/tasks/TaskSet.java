@@ -37,6 +37,8 @@ final class TaskSet<R> {
   /** Inputs that failed or that no node could take, to be tried again at the next tick. */
   final Set<Integer> unplaced = new HashSet<>();
 
+  final TaskCutter<R> cutter;
+
   private final NodeTracker pod;
   private final Work<R> work;
   private final Consumer<Task<R>> onAdded;
@@ -51,6 +53,7 @@ final class TaskSet<R> {
     this.pod = pod;
     this.work = work;
     this.onAdded = onAdded;
+    this.cutter = new TaskCutter<>(pod, work, input -> inputs.get(input).runsAlone);
     for (int input = 0; input < work.inputs(); input++) {
       inputs.add(new InputState<>());
       inputs.get(input).runsAlone = work.reruns() != Reruns.FREELY;
@@ -110,22 +113,16 @@ final class TaskSet<R> {
 
   /** Cuts these inputs into tasks and runs them. One that repeats running tasks is speculative. */
   List<Task<R>> launch(Map<Integer, List<Integer>> inputsByNode) {
-    List<Task<R>> tasks = cut(inputsByNode);
+    return launch(cutter.cut(inputsByNode));
+  }
+
+  List<Task<R>> launch(List<Task<R>> tasks) {
     tasks.forEach(this::add);
     run(tasks);
     if (stopped) {
       return List.of();
     }
     tasks.forEach(task -> attempts.get(task).isSpeculative = runsElsewhereToo(task));
-    return tasks;
-  }
-
-  List<Task<R>> cut(Map<Integer, List<Integer>> inputsByNode) {
-    List<Task<R>> tasks = new ArrayList<>();
-    inputsByNode.forEach(
-        (node, mine) ->
-            tasks.addAll(
-                TaskCutter.cut(pod, work, node, mine, input -> inputs.get(input).runsAlone)));
     return tasks;
   }
 

@@ -17,6 +17,14 @@ public interface Work<R> {
     return 0;
   }
 
+  /**
+   * What a task with these inputs would put on the link if it ran on the node. That includes rows
+   * that travel with theirs, and not what the node has been sent for other tasks.
+   */
+  default long bytesToDeliver(List<Integer> inputs, int node) {
+    return inputs.stream().mapToLong(input -> bytesToFetch(input, node)).sum();
+  }
+
   /** For messages, such as "chunk 7 of table scans". */
   String describe(int input);
 

@@ -18,6 +18,8 @@ final class Executors {
   private final List<Run> queued = new ArrayList<>();
   private final List<Run> running = new ArrayList<>();
 
+  private final List<Integer> lost = new ArrayList<>();
+
   Executors(World world) {
     this.world = world;
   }
@@ -37,6 +39,11 @@ final class Executors {
     world.events.after(10, this::launch);
   }
 
+  /** The node's tasks neither start nor end any more. */
+  void lose(int node) {
+    lost.add(node);
+  }
+
   Stream<Task<Integer>> running() {
     return running.stream().map(Run::task);
   }
@@ -48,12 +55,19 @@ final class Executors {
   private void launch() {
     for (Run run : List.copyOf(queued)) {
       int node = run.task.node();
-      if (running().filter(task -> task.node() == node).count() < cores(node)) {
+      if (!lost.contains(node)
+          && running().filter(task -> task.node() == node).count() < cores(node)) {
         queued.remove(run);
         if (run.task.started()) {
           running.add(run);
           run.onStart.run();
-          world.events.after(run.millis, () -> run.task.finished(run.task.inputs()));
+          world.events.after(
+              run.millis,
+              () -> {
+                if (!lost.contains(node)) {
+                  run.task.finished(run.task.inputs());
+                }
+              });
         }
       }
     }

@@ -26,6 +26,8 @@ private[spark] final case class Shuffled(
 ) {
   private val receivers = mutable.Set.empty[(Int, Int)]
 
+  private val sharesAskedFor = mutable.Set.empty[(Int, Int)]
+
   /** The name of its data on the nodes. */
   def id: Digest = exchange.id
 
@@ -40,8 +42,19 @@ private[spark] final case class Shuffled(
       exchange.addReceiver(node, bytes(partition))
 
   /** Completes when a task on the node can read these partitions' [[source]]s. */
-  def deliver(node: Int, partitions: Seq[Int]): CompletableFuture[Void] =
-    exchange.deliver(node, partitions.map(shares.shareOf).distinct.map(Int.box).asJava)
+  def deliver(node: Int, partitions: Seq[Int]): CompletableFuture[Void] = {
+    val wanted = partitions.map(shares.shareOf).distinct
+    sharesAskedFor ++= wanted.map(node -> _)
+    exchange.deliver(node, wanted.map(Int.box).asJava)
+  }
+
+  /** What [[deliver]] would send. Whole shares travel, each once to a node. */
+  def bytesToDeliver(node: Int, partitions: Seq[Int]): Long = partitions
+    .map(shares.shareOf)
+    .distinct
+    .filterNot(share => sharesAskedFor(node -> share) || exchange.holders(share).contains(node))
+    .map(exchange.bytes)
+    .sum
 
   /** A task found its partition damaged or missing, so the next delivery to the node checks again. */
   def distrust(node: Int): Unit = exchange.distrust(node)

@@ -71,6 +71,11 @@ private[spark] final class SparkWork[W, R](
     .partitionsOf(input)
     .collect { case (from, p) if !from.holders(p).contains(node) => from.bytes(p) }
     .sum
+  override def bytesToDeliver(inputs: java.util.List[Integer], node: Int): Long = inputs.asScala
+    .flatMap(stage.partitionsOf(_))
+    .groupMap(_._1)(_._2)
+    .map { case (from, partitions) => from.bytesToDeliver(node, partitions.toSeq) }
+    .sum
   override def describe(input: Int): String = stage.describe(input)
   override def reruns(): Reruns = stage.reruns
   override def candidates(input: Int): java.util.List[Integer] =

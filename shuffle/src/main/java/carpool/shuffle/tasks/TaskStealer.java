@@ -1,0 +1,156 @@
+package carpool.shuffle.tasks;
+
+import carpool.coding.Member;
+import carpool.shuffle.health.NodeTracker;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.IntStream;
+
+/**
+ * Lets nodes that have a free core take tasks from the ends of other nodes' queues. A task moves
+ * only before it starts, so no work is repeated, and only if its rows would arrive well before its
+ * turn. Replicas stay, for they are useful only where they are. See journal/task-stealing.md.
+ */
+final class TaskStealer<R> {
+  /** A smaller gain is within the noise of the estimate. */
+  private static final long MIN_GAIN_MILLIS = 1_500;
+
+  /** Tasks may wait this long for their launch on a node that has a core for them. */
+  private static final long LAUNCH_MILLIS = 1_000;
+
+  /**
+   * While no node has failed, moved tasks may fetch this part of the stage's input. A coded shuffle
+   * sends a fifth of its bytes or more, and P6 allows half of that again.
+   */
+  private static final double FETCHED_PART = 0.03;
+
+  private static final int MAX_MOVES_OF_AN_INPUT = 2;
+
+  /** Each try looks at every node, and a pod may have hundreds. */
+  private static final int MAX_TRIES_A_TICK = 32;
+
+  private record Waiting<R>(Task<R> task, long waitMillis) {}
+
+  private record Move(int node, long fetchedBytes) {}
+
+  private final NodeTracker pod;
+  private final Work<R> work;
+  private final TaskSet<R> tasks;
+  private final TaskPlacement<R> placement;
+  private final StragglerDetector stragglers;
+  private Long budgetBytes;
+
+  /** When the link will have carried the rows of the tasks that have moved so far. */
+  private long fetchedAtMillis = Long.MIN_VALUE;
+
+  TaskStealer(
+      NodeTracker pod,
+      Work<R> work,
+      TaskSet<R> tasks,
+      TaskPlacement<R> placement,
+      StragglerDetector stragglers) {
+    this.pod = pod;
+    this.work = work;
+    this.tasks = tasks;
+    this.placement = placement;
+    this.stragglers = stragglers;
+  }
+
+  void feedIdleNodes(long nowMillis) {
+    // A shared executor has one queue for all its nodes.
+    if (pod.sharesAnExecutor() || !stragglers.hasSample()) {
+      return;
+    }
+    Set<Integer> idle = new HashSet<>();
+    pod.members().stream().map(Member::node).filter(pod.cores()::hasFreeCore).forEach(idle::add);
+    if (idle.isEmpty()) {
+      return;
+    }
+    List<Waiting<R>> waiting = movableTasks(nowMillis);
+    waiting.sort(Comparator.comparingLong(it -> -it.waitMillis));
+    for (Waiting<R> one : waiting.subList(0, Math.min(MAX_TRIES_A_TICK, waiting.size()))) {
+      if (!idle.isEmpty() && !tasks.isStopped()) {
+        cheapestMove(one.task, idle).ifPresent(move -> tryMove(one, move, nowMillis));
+        idle.removeIf(node -> !pod.cores().hasFreeCore(node));
+      }
+    }
+  }
+
+  /** A task waits for this stage's tasks that are ahead of it. Other stages' are not counted. */
+  private List<Waiting<R>> movableTasks(long nowMillis) {
+    Map<Integer, Long> aheadMillisByNode = new HashMap<>();
+    List<Waiting<R>> waiting = new ArrayList<>();
+    for (Task<R> task : tasks.running()) {
+      long millis = stragglers.typicalMillis(tasks.attemptOf(task).bytes);
+      long aheadMillis = aheadMillisByNode.getOrDefault(task.node(), 0L);
+      if (task.hasStarted()) {
+        // One that is overdue is taken to need as long again.
+        millis = Math.abs(millis - task.runningMillis());
+      } else {
+        long waitMillis = (long) (aheadMillis / pod.capacity(task.node()));
+        if (waitMillis > MIN_GAIN_MILLIS && isMovable(task, nowMillis)) {
+          waiting.add(new Waiting<>(task, waitMillis));
+        }
+      }
+      aheadMillisByNode.put(task.node(), aheadMillis + millis);
+    }
+    return waiting;
+  }
+
+  private boolean isMovable(Task<R> task, long nowMillis) {
+    return task.queuedAtMillis() != Task.NOT_STARTED
+        && task.queuedAtMillis() < nowMillis - LAUNCH_MILLIS
+        && tasks.allInputsOf(
+            task,
+            input ->
+                !input.hasResult
+                    && input.running.size() == 1
+                    && input.heldNodes.size() < MAX_MOVES_OF_AN_INPUT);
+  }
+
+  private Optional<Move> cheapestMove(Task<R> task, Set<Integer> idle) {
+    List<Integer> nodes = new ArrayList<>(placement.candidates(task.inputs().get(0)));
+    nodes.retainAll(idle);
+    for (int index : task.inputs()) {
+      if (!nodes.isEmpty()) {
+        Set<Integer> candidates = new HashSet<>(placement.candidates(index));
+        nodes.removeIf(node -> !candidates.contains(node) || !placement.mayAlsoTry(index, node));
+      }
+    }
+    return nodes.stream()
+        .map(node -> new Move(node, work.bytesToDeliver(task.inputs(), node)))
+        .min(Comparator.comparingLong(Move::fetchedBytes));
+  }
+
+  private void tryMove(Waiting<R> waiting, Move move, long nowMillis) {
+    Task<R> task = waiting.task;
+    double linkBytesPerMilli = pod.transferLimiter().linkBytesPerSecond() / 1000;
+    long arrivalMillis =
+        move.fetchedBytes == 0
+            ? nowMillis
+            : Math.max(nowMillis, fetchedAtMillis) + (long) (move.fetchedBytes / linkBytesPerMilli);
+    if (arrivalMillis + MIN_GAIN_MILLIS < nowMillis + waiting.waitMillis
+        && (move.fetchedBytes <= budgetBytes() || pod.isShortOfNodes())
+        && task.preventStart()) {
+      budgetBytes = Math.max(0, budgetBytes() - move.fetchedBytes);
+      fetchedAtMillis = Math.max(fetchedAtMillis, arrivalMillis);
+      tasks.withdraw(task);
+      task.inputs().forEach(input -> tasks.input(input).heldNodes.add(task.node()));
+      tasks.launch(Map.of(move.node, task.inputs()));
+    }
+  }
+
+  private long budgetBytes() {
+    if (budgetBytes == null) {
+      long inputBytes = IntStream.range(0, work.inputs()).mapToLong(work::bytes).sum();
+      budgetBytes = (long) (FETCHED_PART * inputBytes);
+    }
+    return budgetBytes;
+  }
+}
