@@ -20,7 +20,7 @@ record NightRecords(Night night, List<JobRecord> jobs, Map<String, LastRun> prec
   }
 
   boolean isFinished() {
-    return jobs.stream().allMatch(job -> job.state().finished());
+    return jobs.stream().allMatch(job -> job.state().finished() && job.missingOutput() == null);
   }
 
   /** Of the last of its jobs to end so far. */

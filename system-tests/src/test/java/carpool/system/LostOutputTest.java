@@ -27,6 +27,26 @@ class LostOutputTest {
       needs = ["early"]
       """;
 
+  private static final String NIGHT_WITH_A_PROGRAM =
+      """
+      [jobs.weights]
+      file = "weigh.py"
+      restartable = true
+      [jobs.later]
+      input = "grams"
+      mapper = "touch %1$s.reached; while [ -e %1$s ]; do sleep 0.1; done"
+      needs = ["weights"]
+      """;
+
+  private static final String PROGRAM =
+      """
+      from pyspark.sql import SparkSession
+      with open("%s", "a") as starts:
+          print("started", file=starts)
+      spark = SparkSession.builder.getOrCreate()
+      spark.sql("SELECT count(*) AS n FROM grams").write.mode("overwrite").saveAsTable("weighed")
+      """;
+
   private final TestPool pool = new TestPool("lost-output");
 
   @BeforeAll
@@ -55,6 +75,36 @@ class LostOutputTest {
     run.failsSaying("the output of early is lost", "another run would differ");
     assertThat(pool.carpool("history", "--json").json().at("/nights/0/state").asText())
         .isEqualTo("failed");
+    assertThat(lostOutputs()).contains("early");
+    assertThat(pool.carpool("status").out()).contains("The output of early is lost");
+  }
+
+  @Test
+  void aRestartableProgramsOutputIsMadeAgainInADetachedNight() throws IOException {
+    Path starts = pool.folder().write("starts.txt", "");
+    pool.folder().write("weigh.py", PROGRAM.formatted(starts));
+    Path gate = pool.folder().write("detached.gate", "");
+    Path night = pool.folder().write("detached.toml", NIGHT_WITH_A_PROGRAM.formatted(gate));
+    pool.carpool("run", "--detach", night).succeeds();
+    Meanwhile.await("the gate", () -> Files.exists(Path.of(gate + ".reached")));
+
+    deleteEveryCopyOf("weights");
+    Files.delete(gate);
+
+    Meanwhile.await("the night's end", () -> !lastNightsState().equals("running"));
+    assertThat(lastNightsState()).isEqualTo("complete");
+    pool.oracle().assertAnswers(pool.get("weights"), "SELECT 2::BIGINT AS n");
+    assertThat(Files.readAllLines(starts)).hasSize(2);
+    assertThat(pool.carpool("report").succeeds().out()).contains("lost output");
+    assertThat(lostOutputs()).doesNotContain("weights");
+  }
+
+  private String lastNightsState() {
+    return pool.carpool("history", "--json").json().at("/nights/0/state").asText();
+  }
+
+  private List<String> lostOutputs() {
+    return pool.carpool("status", "--json").json().required("lost_outputs").findValuesAsText("job");
   }
 
   private Outcome runLosingTheOutputOf(String name, String sql) throws IOException {
@@ -63,7 +113,13 @@ class LostOutputTest {
     var run = CompletableFuture.supplyAsync(() -> pool.carpool("run", night));
     Meanwhile.await("the gate", () -> Files.exists(Path.of(gate + ".reached")) || run.isDone());
 
-    List<Path> parts = pool.get("early").files();
+    deleteEveryCopyOf("early");
+    Files.delete(gate);
+    return run.join();
+  }
+
+  private void deleteEveryCopyOf(String job) throws IOException {
+    List<Path> parts = pool.get(job).files();
     List<Path> blobs =
         pool.nodes().stream()
             .flatMap(node -> node.folder().resolve("blobs").files().stream())
@@ -78,7 +134,5 @@ class LostOutputTest {
       }
     }
     assertThat(deleted).isGreaterThanOrEqualTo(2);
-    Files.delete(gate);
-    return run.join();
   }
 }

@@ -121,6 +121,7 @@ public final class NightWatch {
       pool.witnesses().confirm();
     }
     recheck(records);
+    outputs.announceRecomputations(records.values());
     List<String> running = new ArrayList<>();
     for (Job job : List.copyOf(unfinished)) {
       Optional<JobRecord> record = Optional.ofNullable(records.get(job.name()));

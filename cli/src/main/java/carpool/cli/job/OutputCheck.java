@@ -7,19 +7,15 @@ import carpool.metadata.common.UserError;
 import carpool.metadata.jobs.JobRecord;
 import carpool.metadata.jobs.Night;
 import carpool.metadata.journal.Recomputation;
-import carpool.metadata.spec.StoredFile;
+import carpool.node.client.OutputAudit;
 import carpool.node.store.StoreClient;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
-import java.util.List;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeUnit;
 
 /**
  * Confirms that the outputs of a night's complete jobs can still be fetched, before the night is
@@ -30,13 +26,15 @@ final class OutputCheck {
   /** Long enough for a node to restart. */
   private static final Duration WAIT_FOR_HOLDERS = Duration.ofMinutes(1);
 
-  private static final long ANSWER_SECONDS = 10;
+  private static final Duration WAIT_FOR_AN_ANSWER = Duration.ofSeconds(10);
   private static final int MAX_RECOMPUTATIONS = 3;
 
   private final Pool pool;
   private final Night night;
   private final Progress progress;
   private final Map<String, Integer> recomputations = new HashMap<>();
+
+  private final Set<String> announced = new HashSet<>();
 
   /** When to give up on each output that is missing and is not being made again. */
   private final Map<String, Deadline> deadlines = new HashMap<>();
@@ -53,80 +51,57 @@ final class OutputCheck {
    * @throws UserError if an output has stayed out of reach and cannot be made again
    */
   boolean confirm(Collection<JobRecord> complete) throws InterruptedException {
-    Set<Integer> live = pool.membership().live();
-    Answers answers =
-        askHolders(complete.stream().flatMap(it -> blobsOf(it).stream()).toList(), live);
-    boolean areAllThere = true;
+    Map<String, OutputAudit.Loss> losses;
+    try (var calls = pool.newCalls(null)) {
+      losses =
+          OutputAudit.findLosses(
+              new StoreClient(calls), complete, pool.membership().live(), WAIT_FOR_AN_ANSWER);
+    }
     for (JobRecord record : complete) {
-      Optional<StoredFile> missing =
-          blobsOf(record).stream().filter(file -> answers.unconfirmed.contains(file)).findFirst();
-      areAllThere &= missing.isEmpty();
-      if (missing.isEmpty() || record.recomputation().isUnderWay()) {
+      OutputAudit.Loss loss = losses.get(record.job().name());
+      if (loss == null && record.missingOutput() != null) {
+        pool.journal().noteMissingOutput(record, null);
+      }
+      if (loss == null || record.recomputation().isUnderWay()) {
         deadlines.remove(record.job().name());
       } else {
-        recover(record, missing.get(), answers);
+        recover(record, loss);
       }
     }
-    return areAllThere;
+    return losses.isEmpty();
   }
 
-  /**
-   * @param silent the live nodes that gave no answer. This client may be the one that is cut off.
-   */
-  private record Answers(Set<StoredFile> unconfirmed, Set<Integer> silent) {}
-
-  /** Returns as soon as every file is confirmed, so that one paused node does not delay a night. */
-  private Answers askHolders(List<StoredFile> files, Set<Integer> live)
-      throws InterruptedException {
-    Map<Integer, List<StoredFile>> byHolder = new HashMap<>();
-    Set<StoredFile> unconfirmed = ConcurrentHashMap.newKeySet();
-    for (StoredFile file : files) {
-      unconfirmed.add(file);
-      file.holders().stream()
-          .filter(live::contains)
-          .forEach(node -> byHolder.computeIfAbsent(node, it -> new ArrayList<>()).add(file));
-    }
-    Set<Integer> silent = ConcurrentHashMap.newKeySet();
-    silent.addAll(byHolder.keySet());
-    var ended = new Semaphore(0);
-    try (var calls = pool.newCalls(null)) {
-      var store = new StoreClient(calls);
-      byHolder.forEach(
-          (node, held) ->
-              store
-                  .lacking(node, held.stream().map(StoredFile::digest).toList())
-                  .thenAccept(
-                      lacking -> {
-                        held.stream()
-                            .filter(it -> !lacking.contains(it.digest()))
-                            .forEach(unconfirmed::remove);
-                        silent.remove(node);
-                      })
-                  .whenComplete((answer, failure) -> ended.release()));
-      int pending = byHolder.size();
-      while (pending > 0
-          && !unconfirmed.isEmpty()
-          && ended.tryAcquire(ANSWER_SECONDS, TimeUnit.SECONDS)) {
-        pending--;
+  /** Tells of each output that is being made again, once, whoever has found it lost. */
+  void announceRecomputations(Collection<JobRecord> records) {
+    for (JobRecord record : records) {
+      if (record.recomputation().isUnderWay()) {
+        announce(record.job().name(), record.missingOutput());
       }
     }
-    return new Answers(unconfirmed, silent);
   }
 
-  private void recover(JobRecord record, StoredFile file, Answers answers) {
+  private void announce(String job, String lossOrNull) {
+    if (announced.add(job)) {
+      String why = lossOrNull == null ? "" : ": " + lossOrNull;
+      progress.print("The output of %s is being made again%s.".formatted(job, why));
+    }
+  }
+
+  private void recover(JobRecord record, OutputAudit.Loss found) {
     String name = record.job().name();
     Optional<String> obstacle =
-        file.holders().stream().anyMatch(answers.silent::contains)
+        found.cause() == OutputAudit.Cause.NO_ANSWER
             ? Optional.of("they may still have it, but do not answer this machine")
             : recomputations.getOrDefault(name, 0) >= MAX_RECOMPUTATIONS
                 ? Optional.of("making it again has failed: see `carpool logs " + name + "`")
                 : Recomputation.obstacle(pool, record);
-    String loss = Recomputation.describeLoss(pool.spec(), file);
+    String loss = Recomputation.describeLoss(pool.spec(), found.file());
     if (obstacle.isEmpty()) {
-      recomputations.merge(name, 1, Integer::sum);
-      progress.print("The output of %s is being made again: %s.".formatted(name, loss));
-      pool.journal().recompute(record);
-      pool.journal().logs().append(name, "its output is being made again: " + loss);
+      announce(name, loss);
+      if (pool.journal().recompute(record)) {
+        recomputations.merge(name, 1, Integer::sum);
+        pool.journal().logs().append(name, "its output is being made again: " + loss);
+      }
     } else if (deadlines
         .computeIfAbsent(name, it -> Deadline.after(WAIT_FOR_HOLDERS))
         .hasPassed()) {
@@ -136,9 +111,5 @@ final class OutputCheck {
           "every job has completed, but the output of %s is lost: %s. Bring a node back with `carpool up` if you can, and retry the night with --run-id %s."
               .formatted(name, reason, night.effectiveRunId()));
     }
-  }
-
-  private static List<StoredFile> blobsOf(JobRecord record) {
-    return record.output().files().stream().filter(file -> file.bytes() > 0).toList();
   }
 }

@@ -55,7 +55,8 @@ public record NightReport(List<JobRecord> jobs) {
                 total.nodesUsed(),
                 Units.bytes(total.outputCopyBytes()))
         + countedOnce(total)
-        + remarks;
+        + remarks
+        + new FaultReport(jobs).toText();
   }
 
   private static String countedOnce(CostMetrics total) {
@@ -103,6 +104,7 @@ public record NightReport(List<JobRecord> jobs) {
     put(json, job.figures()).put("output_bytes", outputBytes(job)).put("error", job.error());
     json.put("pod", job.posting().hasPod() ? job.posting().pod() : null);
     job.notes().forEach(json.putArray("notes")::add);
+    FaultReport.put(json.putArray("faults"), job);
     ArrayNode writes = json.putArray("writes");
     for (WriteLog.Entry entry : job.program().writes().entries()) {
       writes

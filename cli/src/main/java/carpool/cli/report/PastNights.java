@@ -7,6 +7,7 @@ import carpool.metadata.jobs.JobRecord;
 import carpool.metadata.jobs.JobRecord.State;
 import carpool.metadata.jobs.Night;
 import carpool.metadata.journal.History;
+import carpool.metadata.journal.Recomputation;
 import carpool.metadata.metrics.CostMetrics;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -48,8 +49,11 @@ public record PastNights(List<Entry> nights) {
       if (count(State.CANCELLED) > 0) {
         return "cancelled";
       }
-      if (!jobs.stream().allMatch(JobRecord::hasSucceeded)) {
+      if (jobs.stream().anyMatch(job -> job.recomputation() == Recomputation.LOST)) {
         return "failed";
+      }
+      if (!jobs.stream().allMatch(JobRecord::hasSucceeded)) {
+        return "running"; // An output is missing, and may yet come back or be made again.
       }
       return !hasEveryJob() ? "unknown" : secondsLate() > 0 ? "late" : "complete";
     }

@@ -36,6 +36,7 @@ import java.util.stream.Stream;
  * @param dashboard its address, or null if the pool is down
  * @param rackWarning null unless the pool names racks and could not work without one of them
  * @param keeperWarning null unless ZooKeeper depends on one of the pool's several nodes or hosts
+ * @param lostOutputs null if there is no quorum to ask
  */
 @JsonNaming(SnakeCaseStrategy.class)
 public record PoolStatus(
@@ -47,6 +48,7 @@ public record PoolStatus(
     URI dashboard,
     @JsonInclude(JsonInclude.Include.NON_NULL) String rackWarning,
     @JsonInclude(JsonInclude.Include.NON_NULL) String keeperWarning,
+    List<LostOutput> lostOutputs,
     List<Node> nodes,
     List<SharedProcesses> crews) {
 
@@ -132,6 +134,12 @@ public record PoolStatus(
                         drivers.stream().anyMatch(at -> at.node() == node.id()),
                         disks.get(node)))
             .toList();
+    Set<Integer> up =
+        spec.nodes().stream()
+            .filter(node -> state(node, host, roll).equals("up"))
+            .map(NodeSpec::id)
+            .collect(Collectors.toSet());
+    List<LostOutput> lost = roll.isEmpty() ? null : LostOutput.findAll(local.dir(), up, PATIENCE);
     return new PoolStatus(
         roll.isPresent(),
         drivers.stream()
@@ -145,6 +153,7 @@ public record PoolStatus(
         local.isDown() ? null : local.dashboards().stream().findFirst().orElse(null),
         RackLoss.warning(spec).orElse(null),
         KeeperLoss.of(spec).map(KeeperLoss::toText).orElse(null),
+        lost,
         nodes,
         local.crews().stream()
             .map(
@@ -245,6 +254,7 @@ public record PoolStatus(
         + "\n"
         + verdict()
         + "\n"
+        + lossWarnings()
         + diskWarnings()
         + (rackWarning == null ? "" : rackWarning + "\n")
         + (keeperWarning == null ? "" : keeperWarning + "\n")
@@ -262,6 +272,13 @@ public record PoolStatus(
     return Stream.ofNullable(node.disks())
         .flatMap(List::stream)
         .filter(disk -> disk.state() != DiskStatus.State.OK);
+  }
+
+  private String lossWarnings() {
+    return Stream.ofNullable(lostOutputs)
+        .flatMap(List::stream)
+        .map(lost -> lost.toText() + "\n")
+        .collect(Collectors.joining());
   }
 
   private String diskWarnings() {

@@ -26,6 +26,11 @@ public final class CatalogWrites {
     return savedTables(log).anyMatch(table::equalsIgnoreCase);
   }
 
+  /** Whether a program has added to a table or a path, so that another run would add again. */
+  public static boolean hasAppended(WriteLog log) {
+    return log.entries().stream().anyMatch(it -> it.write().operation().startsWith("append"));
+  }
+
   public static Stream<String> savedTables(WriteLog log) {
     return targets(log, CREATE, APPEND, OVERWRITE);
   }

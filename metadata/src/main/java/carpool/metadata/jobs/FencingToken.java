@@ -17,7 +17,7 @@ public record FencingToken(int pod, int epochVersion, String job, String tryId)
 
   /** Whether the record allows this try to write. The {@link #fence} must hold too. */
   boolean isAllowedBy(JobRecord record) {
-    return !record.state().finished()
+    return !record.runState().finished()
         && record.posting().pod() == pod
         && tryId.equals(record.program().tryId());
   }

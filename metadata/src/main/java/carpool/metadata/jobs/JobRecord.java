@@ -4,6 +4,7 @@ import carpool.metadata.common.UserError;
 import carpool.metadata.journal.History;
 import carpool.metadata.journal.Recomputation;
 import carpool.metadata.metrics.CostMetrics;
+import carpool.metadata.metrics.FaultCost;
 import carpool.metadata.metrics.StageReport;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import java.util.List;
@@ -35,6 +36,9 @@ import java.util.function.Consumer;
  * @param restarts how often this run has started afresh because lost rows could not be reproduced
  * @param takenOver whether a later night took the job over unfinished. Only {@link History} sets
  *     it.
+ * @param missingOutput null, unless the job is complete and its output went out of reach before its
+ *     night had succeeded. Then it says which file did, until that is back or is given up.
+ * @param faults what faults have cost this run
  */
 public record JobRecord(
     Job job,
@@ -57,7 +61,9 @@ public record JobRecord(
     ProgramState program,
     RunIdentity identity,
     int restarts,
-    boolean takenOver) {
+    boolean takenOver,
+    String missingOutput,
+    List<FaultCost> faults) {
 
   /**
    * These are all the transitions within one night. {@link JobStore} refuses any other.
@@ -114,6 +120,10 @@ public record JobRecord(
     snapshotNight = Objects.requireNonNullElse(snapshotNight, night);
     neededRuns = neededRuns == null ? Map.of() : Map.copyOf(neededRuns);
     recomputation = Objects.requireNonNullElse(recomputation, Recomputation.NONE);
+    faults = faults == null ? List.of() : List.copyOf(faults);
+    if (state != State.COMPLETE || recomputation == Recomputation.LOST) {
+      missingOutput = null;
+    }
     if (identity == null) {
       identity = RunIdentity.ofNights(firstNight, night);
     }
@@ -146,12 +156,14 @@ public record JobRecord(
         ProgramState.NONE,
         null,
         0,
-        false);
+        false,
+        null,
+        List.of());
   }
 
-  /** Whether it is complete, and its night has not found its output lost. */
+  /** Whether it is complete, and its night has not found its output lost or missing. */
   public boolean hasSucceeded() {
-    return state == State.COMPLETE && recomputation != Recomputation.LOST;
+    return state == State.COMPLETE && recomputation != Recomputation.LOST && missingOutput == null;
   }
 
   /** Whether it is complete, or is a program whose complete run a retry may still keep. */
@@ -314,6 +326,20 @@ public record JobRecord(
     return edited(draft -> draft.restarts = restarts + 1);
   }
 
+  public JobRecord withMissingOutput(String missingOutput) {
+    return edited(draft -> draft.missingOutput = missingOutput);
+  }
+
+  public JobRecord withMoreFaults(List<FaultCost> more) {
+    Redactor redactor = Redactor.of(job);
+    List<FaultCost> told = more.stream().map(it -> it.withReason(redactor::redact)).toList();
+    return edited(draft -> draft.faults = FaultCost.joined(faults, told));
+  }
+
+  public JobRecord withoutFaults() {
+    return edited(draft -> draft.faults = List.of());
+  }
+
   public JobRecord asTakenOver() {
     return edited(draft -> draft.takenOver = true);
   }
@@ -346,6 +372,8 @@ public record JobRecord(
     RunIdentity identity = identity();
     int restarts = restarts();
     boolean takenOver = takenOver();
+    String missingOutput = missingOutput();
+    List<FaultCost> faults = faults();
 
     JobRecord toRecord() {
       return new JobRecord(
@@ -369,7 +397,9 @@ public record JobRecord(
           program,
           identity,
           restarts,
-          takenOver);
+          takenOver,
+          missingOutput,
+          faults);
     }
   }
 }

@@ -180,7 +180,11 @@ public final class History {
   private static JobRecord summary(JobRecord record) {
     JobRecord brief = record.withJob(record.job().abridged()).withDecisions(null).withOutput(null);
     return switch (record.state()) {
-      case COMPLETE -> brief.withOutput(summary(record.output()));
+      case COMPLETE ->
+          (record.missingOutput() == null
+                  ? brief
+                  : Recomputation.lost(brief, record.missingOutput()))
+              .withOutput(summary(record.output()));
       case FAILED, CANCELLED -> brief;
       case QUEUED, RUNNING -> brief.withProgress("").withNotes(List.of(TAKEN_OVER));
     };

@@ -152,11 +152,11 @@ public final class Journal {
   }
 
   /**
-   * Begins a {@link Recomputation}, in any pod. Does nothing if the job has changed since it was
-   * read.
+   * Begins a {@link Recomputation}, in any pod. Returns false, and does nothing, if the job has
+   * changed since it was read.
    */
-  public void recompute(JobRecord seen) {
-    replaceIfUnchanged(seen, Recomputation.begin(seen));
+  public boolean recompute(JobRecord seen) {
+    return replaceIfUnchanged(seen, Recomputation.begin(seen));
   }
 
   /** Records that a night has failed for want of this output, unless the job has changed since. */
@@ -164,15 +164,21 @@ public final class Journal {
     replaceIfUnchanged(seen, Recomputation.lost(seen, reason));
   }
 
-  private void replaceIfUnchanged(JobRecord seen, JobRecord next) {
-    documents.transact(
+  /** Sets or clears {@link JobRecord#missingOutput}, unless the job has changed since. */
+  public void noteMissingOutput(JobRecord seen, String lossOrNull) {
+    replaceIfUnchanged(seen, seen.withMissingOutput(lossOrNull));
+  }
+
+  private boolean replaceIfUnchanged(JobRecord seen, JobRecord next) {
+    return documents.transact(
         null,
         transaction -> {
           JobStore.Entry entry = store.read(seen.job().name());
-          if (seen.equals(entry.record())) {
+          boolean isUnchanged = seen.equals(entry.record());
+          if (isUnchanged) {
             store.put(transaction, entry, next);
           }
-          return null;
+          return isUnchanged;
         });
   }
 

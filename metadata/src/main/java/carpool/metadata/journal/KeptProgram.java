@@ -78,6 +78,7 @@ public final class KeptProgram {
         .withRecomputation(Recomputation.NONE)
         .withFigures(CostMetrics.NONE)
         .withStages(List.of())
+        .withoutFaults()
         .withNotes(List.of())
         .withSeconds(0);
   }

@@ -1,16 +1,19 @@
 package carpool.metadata.journal;
 
-import carpool.link.Digest;
 import carpool.metadata.Pool;
+import carpool.metadata.catalog.CatalogWrites;
 import carpool.metadata.catalog.Table;
+import carpool.metadata.jobs.ApplicationSpec;
 import carpool.metadata.jobs.JobRecord;
-import carpool.metadata.jobs.Output;
 import carpool.metadata.metrics.CostMetrics;
 import carpool.metadata.spec.PoolSpec;
 import carpool.metadata.spec.StoredFile;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 
@@ -38,7 +41,10 @@ public enum Recomputation {
   /** Blocks. Says why a complete job's output cannot be made again, if it cannot. */
   public static Optional<String> obstacle(Pool pool, JobRecord complete) {
     if (complete.job().isProgram()) {
-      return Optional.of("a program is not run twice unasked");
+      Optional<String> obstacle = obstacleOfProgram(pool, complete);
+      if (obstacle.isPresent()) {
+        return obstacle;
+      }
     }
     if (complete.output().varies()) {
       return Optional.of("another run would differ");
@@ -56,6 +62,34 @@ public enum Recomputation {
             : Optional.of("its input has changed since");
       }
     };
+  }
+
+  /**
+   * Another run repeats the program's writes, which could undo those of a program that needs it.
+   */
+  private static Optional<String> obstacleOfProgram(Pool pool, JobRecord program) {
+    if (!program.program().restartable() || ApplicationSpec.isServer(program.job())) {
+      return Optional.of("a program is not run twice unasked");
+    } else if (!program.neededRuns().isEmpty()) {
+      return Optional.of("the jobs that it needs have been run again since it started");
+    } else if (program.program().writes().isEmpty()) {
+      return Optional.empty();
+    } else if (CatalogWrites.hasAppended(program.program().writes())) {
+      return Optional.of("another run would append its rows a second time");
+    }
+    List<JobRecord> all = pool.journal().jobs();
+    Set<String> affected = new HashSet<>(Set.of(program.job().name()));
+    for (int known = 0; known < affected.size(); ) {
+      known = affected.size();
+      all.stream()
+          .filter(it -> !Collections.disjoint(it.job().needs().values(), affected))
+          .forEach(it -> affected.add(it.job().name()));
+    }
+    affected.remove(program.job().name());
+    return all.stream()
+        .filter(it -> affected.contains(it.job().name()) && it.hasStartedAsProgram())
+        .findFirst()
+        .map(it -> "repeating its writes could undo those of " + it.job().name());
   }
 
   public static String describeLoss(PoolSpec spec, StoredFile file) {
@@ -82,10 +116,14 @@ public enum Recomputation {
     if (!record.recomputation().isUnderWay()) {
       return change.apply(record);
     }
-    JobRecord run = change.apply(record.withState(record.runState()).withFigures(CostMetrics.NONE));
+    JobRecord run =
+        change.apply(
+            record.withState(record.runState()).withFigures(CostMetrics.NONE).withoutFaults());
     JobRecord next =
         record
             .withPosting(run.posting())
+            .withProgram(run.program().withInterrupted(false))
+            .withMoreFaults(run.faults())
             .withFigures(record.figures().plus(run.figures().wasted()));
     return switch (run.state()) {
       case QUEUED -> next.withRecomputation(QUEUED);
@@ -93,8 +131,11 @@ public enum Recomputation {
       case FAILED -> ended(next, NONE, "its output could not be made again: " + run.error());
       case CANCELLED -> ended(next, CANCELLED, "its output was not made again: " + run.error());
       case COMPLETE ->
-          digestsOf(run.output()).equals(digestsOf(record.output()))
-              ? ended(next.withOutput(run.output()), NONE, "its output was made again")
+          run.output().idOfParts().equals(record.output().idOfParts())
+              ? ended(
+                  next.withOutput(run.output()).withMissingOutput(null),
+                  NONE,
+                  "its output was made again")
               : ended(next, DIFFERED, "another run gave other bytes, so the first output stands");
     };
   }
@@ -105,9 +146,5 @@ public enum Recomputation {
       notes.add(note);
     }
     return record.withRecomputation(outcome).withNotes(notes);
-  }
-
-  private static List<Digest> digestsOf(Output output) {
-    return output.files().stream().map(StoredFile::digest).toList();
   }
 }

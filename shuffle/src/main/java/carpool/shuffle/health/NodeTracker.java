@@ -56,6 +56,7 @@ public final class NodeTracker {
   private final ExecutorHeaps heaps = new ExecutorHeaps();
   private final IsolatedNodes isolatedNodes = new IsolatedNodes();
   private final CoreUse cores = new CoreUse(this);
+  private final FaultLog faultLog = new FaultLog(this);
   private final PassQueue passQueue = new PassQueue();
   private final TransferLimiter transferLimiter = new TransferLimiter(() -> loop().nowMillis());
   private final PendingTransfers transfers = new PendingTransfers();
@@ -101,6 +102,7 @@ public final class NodeTracker {
     excludedMembers = members().stream().map(Member::node).filter(this::isExcluded).toList();
     transfers.abandon(this::isExcluded, this::name);
     slowNodes.tick();
+    faultLog.tick();
     if (2 * reachableMembers().size() >= members().size()) {
       mostSilentSinceMillis = null;
     } else if (mostSilentSinceMillis == null) {
@@ -393,6 +395,10 @@ public final class NodeTracker {
 
   public CoreUse cores() {
     return cores;
+  }
+
+  public FaultLog faultLog() {
+    return faultLog;
   }
 
   public StageSweeper sweeper() {

@@ -92,6 +92,9 @@ final class Reachability {
     }
     trafficBytes = totalBytes;
     pod.setPieceBudgetBytes(node, pong.getPieceBudgetBytes());
+    if (pong.getFormerDriverSilentMillis() > 0) {
+      pod.faultLog().recordFormerDriver(pong.getFormerDriverSilentMillis());
+    }
     return pong.getKnewDriver();
   }
 

@@ -2,6 +2,7 @@ package carpool.shuffle.tasks;
 
 import carpool.coding.Member;
 import carpool.shuffle.health.NodeTracker;
+import carpool.shuffle.health.Setback;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -19,6 +20,12 @@ final class InputState<R> {
 
   /** Its tasks that ended without a result, whoever was to blame. */
   int failedTasks;
+
+  /** Whether a task has been launched for it since its {@link #setback}. */
+  boolean isRepeated;
+
+  /** What last cost it a task or a result, until it has a result. */
+  Setback setback;
 
   Long strandedSinceMillis;
 
@@ -48,6 +55,14 @@ final class InputState<R> {
   long nextCopyAtMillis = Long.MIN_VALUE;
 
   long disappointedAtMillis;
+
+  void recordResult(long nowMillis) {
+    hasResult = true;
+    if (setback != null) {
+      setback.recordRecovery(nowMillis);
+      setback = null;
+    }
+  }
 
   void disappointedBy(int node, long nowMillis) {
     disappointments.add(node);

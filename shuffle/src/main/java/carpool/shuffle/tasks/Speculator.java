@@ -79,6 +79,7 @@ final class Speculator<R> {
     SpeculationPolicy.Action action =
         SpeculationPolicy.decide(running, stragglers, tasks.running().size());
     if (action == SpeculationPolicy.Action.STOP_WAITING || placement.isBetterElsewhere(task)) {
+      tasks.recordSetback(task, "its tasks were late");
       tasks.stopAwaiting(task);
     } else if (action == SpeculationPolicy.Action.COPY_ON_FREE_CORES) {
       copyOnFreeCores(task);

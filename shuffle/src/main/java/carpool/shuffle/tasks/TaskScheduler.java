@@ -162,6 +162,9 @@ public final class TaskScheduler<R> {
           tasks.input(input).hasResult = false;
           tasks.input(input).settled = false;
           nodes.forEach(node -> tasks.input(input).disappointedBy(node, pod.loop().nowMillis()));
+          if (!nodes.isEmpty()) {
+            tasks.recordSetback(nodes.get(0), "it lost a task's result", 0, List.of(input));
+          }
           tasks.changed.add(input);
         });
     advance();
@@ -173,7 +176,7 @@ public final class TaskScheduler<R> {
    */
   public void acceptResult(int index, int node) {
     InputState<R> input = tasks.input(index);
-    input.hasResult = true;
+    input.recordResult(pod.loop().nowMillis());
     tasks.changed.add(index);
     for (Task<R> task : List.copyOf(input.running)) {
       if (task.node() == node && tasks.allInputsOf(task, it -> it.hasResult)) {
@@ -304,12 +307,18 @@ public final class TaskScheduler<R> {
     if (task.hasStarted()) {
       recordRunning(task);
     }
+    if (failure != null) {
+      StageFailure known = StageFailure.of(failure, FailureKind.NODE);
+      if (known.blame() != FailureKind.JOB && !RetryPolicy.isFatal(known.blame())) {
+        tasks.recordSetback(task, known.getMessage());
+      }
+    }
     tasks.withdraw(task);
     if (failure == null) {
       pod.succeeded(task.node());
       failures.recordProgress();
       for (int i = 0; i < results.size() && !tasks.isStopped(); i++) {
-        tasks.input(task.inputs().get(i)).hasResult = true;
+        tasks.input(task.inputs().get(i)).recordResult(pod.loop().nowMillis());
         listener.onResult(task.inputs().get(i), task.node(), results.get(i));
       }
       task.forgetResults();
@@ -368,6 +377,7 @@ public final class TaskScheduler<R> {
     long seenAtMillis = tasks.attemptOf(task).nodeSeenAtMillis;
     if (!task.hasStarted()
         || !RetryPolicy.waitsForSilentNode(work.reruns(), seenAtMillis, pod.loop().nowMillis())) {
+      tasks.recordSetback(task, "it was lost");
       tasks.withdraw(task);
       failures.requireRepeatable(task, "the node was lost");
     }

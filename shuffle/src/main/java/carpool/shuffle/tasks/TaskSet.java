@@ -1,6 +1,7 @@
 package carpool.shuffle.tasks;
 
 import carpool.shuffle.health.NodeTracker;
+import carpool.shuffle.health.Setback;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -137,6 +138,10 @@ final class TaskSet<R> {
       inputs.get(input).awaited++;
       inputs.get(input).running.add(task);
       task.noteFailures(input, inputs.get(input).failedTasks);
+      if (inputs.get(input).setback != null && !inputs.get(input).isRepeated) {
+        inputs.get(input).isRepeated = true;
+        inputs.get(input).setback.recordRepeat();
+      }
     }
 
     if (work.reruns() == Reruns.FREELY && allInputsOf(task, RetryPolicy::mayBePreempted)) {
@@ -150,6 +155,29 @@ final class TaskSet<R> {
   void run(List<Task<R>> tasks) {
     if (!stopped && !tasks.isEmpty()) {
       work.run(tasks);
+    }
+  }
+
+  /** The task's node is to blame for its work being lost, if it had begun any and is awaited. */
+  void recordSetback(Task<R> task, String reason) {
+    if (task.hasStarted() && attempts.get(task).awaited) {
+      recordSetback(task.node(), reason, task.runningMillis(), task.inputs());
+    }
+  }
+
+  void recordSetback(int node, String reason, long lostTaskMillis, List<Integer> indexes) {
+    long nowMillis = pod.loop().nowMillis();
+    Setback setback = new Setback(node, reason, nowMillis, nowMillis, lostTaskMillis);
+    work.record(setback);
+    for (int index : indexes) {
+      InputState<R> input = inputs.get(index);
+      if (!input.hasResult) {
+        if (input.setback != null) {
+          input.setback.recordRecovery(nowMillis);
+        }
+        input.setback = setback;
+        input.isRepeated = false;
+      }
     }
   }
 

@@ -1,5 +1,6 @@
 package carpool.shuffle.tasks;
 
+import carpool.shuffle.health.Setback;
 import java.util.List;
 
 /** A stage's inputs, and the engine that runs tasks on them. {@code R} is what one input gives. */
@@ -31,6 +32,9 @@ public interface Work<R> {
   default Reruns reruns() {
     return Reruns.FREELY;
   }
+
+  /** For the report. The setback is brought up to date until its inputs have results again. */
+  default void record(Setback setback) {}
 
   /** Starts the tasks and returns. Each must in the end finish or fail, unless its node hangs. */
   void run(List<Task<R>> tasks);

@@ -109,6 +109,7 @@ public final class ShuffleWorker implements CallHandler, FrameHandler, Closeable
   private final Rounds rounds = new Rounds();
   private final StageCache stages;
   private final AtomicLong latestEpoch = new AtomicLong();
+  private final AtomicLong pingedAtMillis = new AtomicLong();
   private volatile List<Integer> excluded = List.of();
 
   /** For a node with one folder. */
@@ -426,16 +427,21 @@ public final class ShuffleWorker implements CallHandler, FrameHandler, Closeable
 
   private Pong ping(Ping ping) {
     long before = latestEpoch.getAndAccumulate(ping.getEpoch(), Math::max);
+    long formerDriverSilentMillis = 0;
     if (ping.getEpoch() > 0) {
       pulls.limitSources(ping.getMaxSources());
       if (ping.getEpoch() >= before) {
         boolean isSuccessor = before > 0 && ping.getEpoch() > before;
+        long nowMillis = clockMillis.getAsLong();
+        long silentMillis = nowMillis - pingedAtMillis.getAndSet(nowMillis);
+        formerDriverSilentMillis = isSuccessor ? silentMillis : 0;
         excluded = ping.getExcludedList();
         pulls.abandon(source -> isSuccessor || ping.getExcludedList().contains(source));
       }
     }
     return Pong.newBuilder()
         .setPieceBudgetBytes(pieceBudget.limitBytes())
+        .setFormerDriverSilentMillis(formerDriverSilentMillis)
         .setKnewDriver(before >= ping.getEpoch())
         .setWireBytes(traffic.frames.bytes() + traffic.twinFrames.bytes() + traffic.pulls.bytes())
         .build();

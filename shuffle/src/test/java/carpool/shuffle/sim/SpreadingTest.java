@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import carpool.coding.Member;
 import carpool.shuffle.health.NodeTracker;
+import carpool.shuffle.health.Setback;
 import carpool.shuffle.health.StageFailure;
 import carpool.shuffle.tasks.Task;
 import carpool.shuffle.tasks.TaskScheduler;
@@ -64,6 +65,11 @@ class SpreadingTest {
           assertThat(stage.awaitEnd()).isLessThan(EVEN_MILLIS * 115 / 100);
           assertThat(lost).hasSize(1);
           assertThat(stage.starts).hasSize(INPUTS + lost.get(0).inputs().size());
+          assertThat(stage.setbacks).extracting(it -> it.node).containsExactly(stage.victim);
+          assertThat(stage.setbacks.get(0).repeatedInputs()).isEqualTo(lost.get(0).inputs().size());
+          assertThat(stage.pod.faultLog().since(stage.startMillis))
+              .extracting(it -> it.node)
+              .containsExactly(stage.victim);
         });
   }
 
@@ -90,6 +96,7 @@ class SpreadingTest {
           stage.start();
           stage.awaitEnd();
 
+          assertThat(stage.setbacks).isEmpty();
           assertThat(stage.ranOn)
               .allSatisfy((input, node) -> assertThat(node).isEqualTo(input % NODES));
         });
@@ -150,6 +157,7 @@ class SpreadingTest {
     final int victim;
     final List<Integer> starts = new ArrayList<>();
     final Map<Integer, Integer> ranOn = new HashMap<>();
+    final List<Setback> setbacks = new ArrayList<>();
     int pairs = NODES / 2;
     int victimsSlowness = 1;
     long fetchedBytes;
@@ -226,6 +234,11 @@ class SpreadingTest {
     @Override
     public String describe(int input) {
       return "partition " + input;
+    }
+
+    @Override
+    public void record(Setback setback) {
+      setbacks.add(setback);
     }
 
     @Override

@@ -5,7 +5,7 @@ import scala.concurrent.{Future, Promise}
 import carpool.link.Digest
 import carpool.metadata.jobs.{Decisions, Output}
 import carpool.metadata.metrics.StageReport
-import carpool.shuffle.health.StageFailure
+import carpool.shuffle.health.{Setback, StageFailure}
 import carpool.shuffle.health.StageFailure.FailureKind
 import carpool.spark.stage.{Run, StageOptions, StageRuns}
 
@@ -49,6 +49,10 @@ private[spark] abstract class HostedRun(
   override def isRepeatable: Boolean = host.isRepeatable
 
   override def evictionNotes: Seq[String] = host.evictionNotes
+
+  override def takeSetbacks(): Seq[Setback] = host.takeSetbacks()
+
+  override def partsAdopted: Int = host.partsAdopted
 
   override def close(keepData: Boolean): Seq[StageReport] = {
     val (reports, released) = host.close(keepData)

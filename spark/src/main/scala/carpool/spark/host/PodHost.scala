@@ -15,7 +15,7 @@ import carpool.metadata.jobs.{Decisions, Output}
 import carpool.metadata.metrics.StageReport
 import carpool.metadata.spec.StoredFile
 import carpool.node.client.Uploader
-import carpool.shuffle.health.StageFailure
+import carpool.shuffle.health.{Setback, StageFailure}
 import carpool.shuffle.health.StageFailure.FailureKind
 import carpool.shuffle.tasks.Reruns
 import carpool.spark.plan.{JobPlan, Stage}
@@ -54,6 +54,8 @@ private[spark] final class PodHost(
   private var reports = Vector.empty[StageReport]
   private val released = mutable.LinkedHashSet.empty[Digest]
   private var earlierEvictionNotes = Seq.empty[String]
+  private var earlierSetbacks = Vector.empty[Setback]
+  private var earlierPartsAdopted = 0
   private var stagesEnded = 0
   private var wasRepeatable = true
   private var isClosed = false
@@ -164,6 +166,16 @@ private[spark] final class PodHost(
 
   def evictionNotes: Seq[String] = withEvictionNotesOf(claimed.toSeq)
 
+  def takeSetbacks(): Seq[Setback] =
+    try earlierSetbacks ++ claimed.toSeq.flatMap(takeSetbacksOf)
+    finally earlierSetbacks = Vector.empty
+
+  private def takeSetbacksOf(stage: Stage) =
+    runs.started(stage).toSeq.flatMap(_.takeSetbacks()) ++
+      publishing.get(stage).toSeq.flatMap(_.takeSetbacks())
+
+  def partsAdopted: Int = earlierPartsAdopted + publishing.values.map(_.partsAdopted).sum
+
   private def withEvictionNotesOf(stages: Seq[Stage]): Seq[String] =
     (earlierEvictionNotes ++ stages.flatMap(runs.started).flatMap(_.evictionNotes)).distinct
       .take(PodHost.MaxEvictionNotes)
@@ -182,6 +194,8 @@ private[spark] final class PodHost(
   private def letGo(stage: Stage, keepData: Boolean): Seq[Digest] = {
     wasRepeatable &&= isRepeatable(stage)
     earlierEvictionNotes = withEvictionNotesOf(Seq(stage))
+    earlierSetbacks ++= takeSetbacksOf(stage)
+    earlierPartsAdopted += publishing.get(stage).fold(0)(_.partsAdopted)
     claimed -= stage
     val written = publishing.remove(stage).toSeq.flatMap { run =>
       run.cancel()

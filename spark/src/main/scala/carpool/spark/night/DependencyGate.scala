@@ -29,7 +29,7 @@ private[spark] final class DependencyGate(journal: Journal) {
     }
     val isReady = obstacles.isEmpty && needed.forall(_.runState == State.COMPLETE)
     // If a complete program must run anew, the change to its record brings another look.
-    if (isReady && record.job.isProgram && record.hasCompleted) {
+    if (isReady && record.job.isProgram && record.state == State.QUEUED && record.hasCompleted) {
       journal.resolvePendingKeep(record.job.name)
       false
     } else isReady

@@ -17,7 +17,11 @@ import org.slf4j.LoggerFactory
  * with the lowest pod acts. It knows of jobs and pods only, and keeps nothing that its successor
  * would miss. See journal/pods.md.
  */
-private[spark] final class Leader(podContext: NightContext, ownPods: Set[Int]) {
+private[spark] final class Leader(
+    podContext: NightContext,
+    ownPods: Set[Int],
+    outputLimits: OutputWatch.Limits = OutputWatch.Limits()
+) {
   import Leader._
   import podContext.{onLoop, pool}
 
@@ -38,10 +42,14 @@ private[spark] final class Leader(podContext: NightContext, ownPods: Set[Int]) {
     }
     pool.journal.watch(() => reading.request())
     podContext.every(LookMillis)(reading.request())
+    val outputs = new OutputWatch(podContext, outputLimits)
+    podContext.every(LookMillis)(if (leads) outputs.look())
   }
 
+  private def leads: Boolean = driven.minOption.exists(ownPods)
+
   private def look(): Future[Unit] =
-    if (!driven.minOption.exists(ownPods)) rest()
+    if (!leads) rest()
     else
       podContext
         .background(gate.openJobs())

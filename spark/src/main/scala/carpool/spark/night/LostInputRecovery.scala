@@ -73,10 +73,9 @@ private[spark] final class LostInputRecovery(podContext: NightContext) {
     Future.traverse(blobs)(isShown).map(blobs.zip(_).collectFirst { case (file, false) => file })
   }
 
-  private def makeAgain(other: JobRecord, reason: String): Unit = {
-    pool.journal.recompute(other)
-    pool.journal.logs.append(other.job.name, s"its output is being made again: $reason")
-  }
+  private def makeAgain(other: JobRecord, reason: String): Unit =
+    if (pool.journal.recompute(other))
+      pool.journal.logs.append(other.job.name, s"its output is being made again: $reason")
 
   private def whereIs(file: StoredFile) = Recomputation.describeLoss(pool.spec, file)
 }

@@ -8,7 +8,7 @@ import scala.util.chaining._
 
 import carpool.metadata.jobs.{ApplicationSpec, Decisions, JobRecord, Night, Output, Redactor}
 import carpool.metadata.jobs.JobRecord.State
-import carpool.metadata.metrics.StageReport
+import carpool.metadata.metrics.{FaultCost, StageReport}
 import carpool.shuffle.health.StageFailure
 import carpool.shuffle.health.StageFailure.FailureKind
 import carpool.spark.common.Failures
@@ -34,6 +34,9 @@ private[spark] final class Submission(
   private var cancelled = false
   private var isRepeatable = true
   private var evictionNotes = Seq.empty[String]
+  private var costs = Option.empty[FaultCosts]
+  private var faults = Seq.empty[FaultCost]
+  private val isResumed = record.runState == State.RUNNING && !ApplicationSpec.isServer(record.job)
 
   def name: String = record.job.name
 
@@ -84,6 +87,10 @@ private[spark] final class Submission(
       log(started.takePrinted())
       isRepeatable = started.isRepeatable
       evictionNotes = started.evictionNotes
+      faults = costs.toSeq.flatMap { it =>
+        Option.when(isResumed)(it.ofLostDriver(started.partsAdopted.toLong)) ++
+          it.ofNodes(started.takeSetbacks())
+      }
       val reports = started.close(isWorthKeeping)
       finish(outcome, reports, started.decisions).andThen(_ => started.deleteData())
     }
@@ -91,7 +98,10 @@ private[spark] final class Submission(
 
   def start(): Unit = run.foreach { started =>
     if (record.state == State.RUNNING) log(Seq(Events.restarted(podContext.podId)))
-    write { now =>
+    costs = Some(new FaultCosts(podContext.pod))
+    val lostDriver = costs.filter(_ => isResumed).map(_.ofLostDriver(keptParts = 0)).toSeq
+    write { found =>
+      val now = found.withMoreFaults(lostDriver.asJava)
       val since = if (now.startedAtMillis > 0) now.startedAtMillis else clock.nowMillis(night)
       // A later night may just have taken it back, to wait for the jobs that it needs.
       if (!now.posting.hasPod) now
@@ -115,11 +125,21 @@ private[spark] final class Submission(
 
   private def finish(outcome: Try[Output], reports: Seq[StageReport], decisions: Decisions) = {
     if (!cancelled) outcome.failed.foreach(podContext.endIfItsDiskMayExplain)
+    val ofRecomputation =
+      for (it <- costs if record.recomputation.isUnderWay; output <- outcome.toOption) yield {
+        val loss = Option(record.missingOutput).getOrElse("no intact copy could be had")
+        it.ofWholeTry(FaultCost.Kind.OUTPUT, loss, reports, output.files.size)
+      }
+    val ofRestart =
+      for (it <- costs.toSeq; failure <- outcome.failed.toOption)
+        yield it.ofWholeTry(FaultCost.Kind.RESTART, explain(failure), reports, parts = 0)
+    val ownFaults = faults ++ ofRecomputation
     def charged(now: JobRecord) = now
       .withFigures(reports.map(_.figures).foldLeft(now.figures)(_.plus(_)))
       .withStages(reports.asJava)
+      .withMoreFaults(ownFaults.asJava)
     def queuedAgain(now: JobRecord) = {
-      val spent = charged(now)
+      val spent = charged(now).withMoreFaults(ofRestart.asJava)
       spent.withFigures(spent.figures.wasted).withState(State.QUEUED)
     }
     val isFault =
@@ -187,7 +207,7 @@ private[spark] final class Submission(
    */
   private def commit(decisions: Decisions, charged: JobRecord => JobRecord)(
       withResult: JobRecord => JobRecord
-  ): Future[Unit] = write { now =>
+  ): Future[Unit] = writeAfter(OutputWatch.checkIfLast(podContext, name, night.id)) { now =>
     val isTakenOver = now.night != night.id
     val mayBeStale = isTakenOver || !now.job.needs.isEmpty
     // It may have been planned while a program that it needs was running again and still writing.
@@ -227,6 +247,11 @@ private[spark] final class Submission(
     var events = Seq.empty[String]
     def told(now: JobRecord) = change(now).tap(next => events = Events.between(now, next))
     if (podContext.attempt.update(record, told(_)) && events.nonEmpty) append(events)
+  }
+
+  private def writeAfter(check: => Unit)(change: JobRecord => JobRecord): Future[Unit] = {
+    inOrder(check)
+    write(change)
   }
 
   private def log(lines: Seq[String]): Unit =

@@ -12,7 +12,7 @@ import carpool.metadata.jobs.{Decisions, Output}
 import carpool.metadata.metrics.{StageReport, StageSize}
 import carpool.metadata.spec.StoredFile
 import carpool.shuffle.coordinator.{OutputCommitter, Part, PartitionAssignment, ReplicaWriterInput}
-import carpool.shuffle.health.StageFailure
+import carpool.shuffle.health.{Setback, StageFailure}
 import carpool.shuffle.health.StageFailure.FailureKind
 import carpool.spark.plan.{Choices, JobPlan, Stage}
 import carpool.spark.task.{PartWriter, Written}
@@ -87,6 +87,12 @@ private[spark] final class JobRun(
   def writersDiffered: Boolean = publication.exists(_.writersDiffered)
 
   override def evictionNotes: Seq[String] = earlier.flatMap(runs.started).flatMap(_.evictionNotes)
+
+  override def takeSetbacks(): Seq[Setback] =
+    earlier.flatMap(runs.started).flatMap(_.takeSetbacks()) ++
+      writing.toSeq.flatMap(_.takeSetbacks())
+
+  override def partsAdopted: Int = publication.fold(0)(_.partsAdopted)
 
   override def cancel(): Unit =
     result.tryFailure(new StageFailure(FailureKind.FINAL, "the job was replaced"))

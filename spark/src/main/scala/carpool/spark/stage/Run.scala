@@ -5,6 +5,7 @@ import scala.concurrent.Future
 import carpool.metadata.jobs.{Decisions, Output}
 import carpool.metadata.metrics.StageReport
 import carpool.metadata.spec.StoredFile
+import carpool.shuffle.health.Setback
 
 /** One try at a job of any kind, as its [[Submission]] sees it. */
 private[spark] trait Run {
@@ -34,6 +35,12 @@ private[spark] trait Run {
 
   /** When and why nodes had given up maps that it could have reused. Not after [[close]]. */
   def evictionNotes: Seq[String]
+
+  /** The work that its tasks have lost since the last call. Not after [[close]]. */
+  def takeSetbacks(): Seq[Setback]
+
+  /** How many of its output's parts an earlier driver had written. Not after [[close]]. */
+  def partsAdopted: Int
 
   /** Call once, when the output is done. */
   def close(keepData: Boolean): Seq[StageReport]

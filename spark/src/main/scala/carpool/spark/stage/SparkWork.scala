@@ -10,7 +10,7 @@ import scala.util.Failure
 
 import carpool.link.Meter
 import carpool.metadata.metrics.StageSize
-import carpool.shuffle.health.StageFailure
+import carpool.shuffle.health.{Setback, StageFailure}
 import carpool.shuffle.health.StageFailure.FailureKind
 import carpool.shuffle.tasks.{Reruns, Task, Work}
 import carpool.spark.columnar.BlockSizeSample
@@ -51,6 +51,15 @@ private[spark] final class SparkWork[W, R](
 
   /** From the tasks that have finished. */
   def blockSizes: BlockSizeSample = sampledBlocks
+
+  private val setbacks = mutable.Buffer.empty[Setback]
+
+  override def record(setback: Setback): Unit = setbacks += setback
+
+  /** Each is given once, so that the jobs that share a stage add up. */
+  def takeSetbacks(): Seq[Setback] =
+    try setbacks.toVector
+    finally setbacks.clear()
 
   def inputTraffic: InputTraffic = stage.traffic
 

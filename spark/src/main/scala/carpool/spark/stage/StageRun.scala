@@ -9,7 +9,7 @@ import carpool.link.Digest
 import carpool.metadata.metrics.{CostMetrics, StageReport, StageSize}
 import carpool.planner.BlockSizes
 import carpool.shuffle.coordinator.{AcceptedChecksums, Audience, Shuffle, ShuffleMetrics}
-import carpool.shuffle.health.StageFailure
+import carpool.shuffle.health.{Setback, StageFailure}
 import carpool.shuffle.health.StageFailure.FailureKind
 import carpool.shuffle.protocol.MapReport
 import carpool.spark.columnar.codebook.Codebook
@@ -133,6 +133,8 @@ private[spark] final class StageRun(
   def printout: Option[Printout] = prepared.value.flatMap(_.toOption).map(_._2.printout)
 
   def bound: Option[Stage.Bound] = prepared.value.flatMap(_.toOption).map(_._2.bound)
+
+  def takeSetbacks(): Seq[Setback] = mapping.toSeq.flatMap(_.takeSetbacks())
 
   def replicasDiffered: Boolean = shuffle.exists(_.replicasDiffered)
 

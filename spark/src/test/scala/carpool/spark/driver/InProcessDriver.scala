@@ -15,7 +15,14 @@ import carpool.node.TwoNodes
 import carpool.node.store.StoreClient
 import carpool.shuffle.health.{Loop, NodeTracker}
 import carpool.spark.host.ProgramPlaces
-import carpool.spark.night.{CrashLoopGuard, CrashSuspectQueue, Leader, NightContext, NightRunner}
+import carpool.spark.night.{
+  CrashLoopGuard,
+  CrashSuspectQueue,
+  Leader,
+  NightContext,
+  NightRunner,
+  OutputWatch
+}
 import carpool.spark.stage.{StageFiles, StageJournal, TaskLauncher}
 import org.apache.spark.sql.SparkSession
 
@@ -75,9 +82,9 @@ private[spark] final class InProcessDriver(
   TwoNodes.await(() => ask(pod.availableMembers.size) == nodes.size)
 
   /** Runs the pod's unfinished jobs, and those that are submitted later. */
-  def serve(): Unit = {
+  def serve(outputLimits: OutputWatch.Limits = OutputWatch.Limits()): Unit = {
     new NightRunner(this).serve()
-    new Leader(this, Set(podId)).serve()
+    new Leader(this, Set(podId), outputLimits).serve()
     pool.membership.drive(podId, attempt.epoch)
   }
 

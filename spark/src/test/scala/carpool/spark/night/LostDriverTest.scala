@@ -7,6 +7,7 @@ import scala.util.Using
 
 import carpool.metadata.jobs.JobRecord
 import carpool.metadata.jobs.JobRecord.State
+import carpool.metadata.metrics.FaultCost
 import carpool.node.TwoNodes
 import carpool.spark.driver.{InProcessPool, LocalTaskLauncher}
 import org.junit.jupiter.api.{AfterAll, BeforeAll, Test, TestInstance}
@@ -30,6 +31,9 @@ class LostDriverTest {
 
     assertEquals((0 until Parts).diff(written), rewritten)
     assertEquals(0L, done.figures.mapsRun)
+    val costs = done.faults.asScala.filter(_.kind == FaultCost.Kind.DRIVER)
+    assertEquals(Seq(written.size.toLong), costs.map(_.keptParts))
+    assertTrue(costs.head.seconds > 0)
   }
 
   @Test def aPartThatBothNodesHaveLostIsWrittenAgain(): Unit = {

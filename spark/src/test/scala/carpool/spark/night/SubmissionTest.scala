@@ -9,7 +9,7 @@ import scala.util.{Failure, Success, Try}
 import carpool.metadata.jobs.{Decisions, JobAssignment, JobRecord, Output}
 import carpool.metadata.jobs.JobRecord.State
 import carpool.metadata.metrics.StageReport
-import carpool.shuffle.health.StageFailure
+import carpool.shuffle.health.{Setback, StageFailure}
 import carpool.shuffle.health.StageFailure.FailureKind
 import carpool.spark.driver.InProcessPool
 import carpool.spark.stage.Run
@@ -90,6 +90,8 @@ class SubmissionTest {
     override def takePrinted(): Seq[String] = Nil
     override def isRepeatable: Boolean = true
     override def evictionNotes: Seq[String] = Nil
+    override def takeSetbacks(): Seq[Setback] = Nil
+    override def partsAdopted: Int = 0
     override def deleteData(): Unit = recordAtDeletion = local.record(job)
 
     override def close(keepData: Boolean): Seq[StageReport] = {

@@ -12,7 +12,7 @@ import picocli.CommandLine.Option;
 
 @Command(
     name = "status",
-    description = "Show each node, and which of them run a driver and ZooKeeper.",
+    description = "Show each node, which of them run a driver and ZooKeeper, and lost outputs.",
     footerHeading = "%nExamples:%n",
     footer = {"  carpool status", "  carpool status --json | jq .nodes"},
     exitCodeListHeading = "%nExit status:%n",
