@@ -5,7 +5,7 @@ import java.nio.file.Path
 import carpool.link.PoolSecret
 import carpool.metadata.spec.{PoolSpec, SharedExecutor, SparkSite}
 import carpool.spark.common.Settings
-import carpool.spark.process.Supervised
+import carpool.spark.process.{GcWatchdog, Supervised}
 import carpool.spark.program.compat.PortableEnums
 import carpool.spark.security.PrivateSockets
 import carpool.spark.task.LocalNode
@@ -27,7 +27,7 @@ object ExecutorMain {
     sys.props ++= Settings.executorAddresses(site) ++ PrivateSockets.ForPython
     CodegenCache.initialize()
     LocalNode.serve(specOf)
-    Tasks.serve(args(2), node, site.address, site.cores) {
+    Tasks.serve(args(2), node, site.address, site.cores, GcWatchdog.awaitThrashing _) {
       // Spark has read it by now, and no task should find it among the system properties.
       sys.props -= Settings.SecretKey
     }

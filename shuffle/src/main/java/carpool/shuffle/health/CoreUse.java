@@ -53,17 +53,17 @@ public final class CoreUse {
   public void recordRunning(int node, long startedAtMillis) {
     State state = of(node);
     state.lastStartMillis = Math.max(state.lastStartMillis, startedAtMillis);
-    state.ranAtMillis = pod.loop().nowMillis();
+    state.ranAtMillis = pod.clock().nowMillis();
   }
 
   /** For how long the node has been running tasks without starting another. 0 if it runs none. */
   public long heldMillis(int node) {
-    return isFresh(of(node).ranAtMillis) ? pod.loop().nowMillis() - of(node).lastStartMillis : 0;
+    return isFresh(of(node).ranAtMillis) ? pod.clock().nowMillis() - of(node).lastStartMillis : 0;
   }
 
   /** A task has waited too long for one of the node's cores, and has nowhere else to go. */
   public void recordWanted(int node) {
-    of(node).wantedAtMillis = pod.loop().nowMillis();
+    of(node).wantedAtMillis = pod.clock().nowMillis();
   }
 
   public boolean isWanted(int node) {
@@ -71,6 +71,6 @@ public final class CoreUse {
   }
 
   private boolean isFresh(long atMillis) {
-    return atMillis > pod.loop().nowMillis() - FRESH_MILLIS;
+    return atMillis > pod.clock().nowMillis() - FRESH_MILLIS;
   }
 }

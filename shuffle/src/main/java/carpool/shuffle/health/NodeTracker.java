@@ -45,6 +45,7 @@ public final class NodeTracker {
   }
 
   private final Loop loop;
+  private final AwakeClock clock;
   private final Calls calls;
   private final RandomGenerator random;
   private final long epoch;
@@ -87,6 +88,7 @@ public final class NodeTracker {
       Calls calls,
       RandomGenerator random) {
     this.loop = loop;
+    this.clock = new AwakeClock(loop);
     this.calls = calls;
     this.random = random;
     this.epoch = epoch;
@@ -99,6 +101,7 @@ public final class NodeTracker {
 
   private void tick() {
     loop.schedule(TICK_MILLIS, this::tick);
+    clock.tick();
     excludedMembers = members().stream().map(Member::node).filter(this::isExcluded).toList();
     transfers.abandon(this::isExcluded, this::name);
     slowNodes.tick();
@@ -173,6 +176,10 @@ public final class NodeTracker {
     return loop;
   }
 
+  public AwakeClock clock() {
+    return clock;
+  }
+
   public long epoch() {
     return epoch;
   }
@@ -193,7 +200,7 @@ public final class NodeTracker {
 
   /** Completes on the loop as the transfer does, or fails once one of its nodes is excluded. */
   public <T> CompletableFuture<T> await(List<Integer> nodes, CompletableFuture<T> transfer) {
-    return transfers.add(nodes, onLoop(transfer).copy(), loop.nowMillis());
+    return transfers.add(nodes, onLoop(transfer).copy(), clock.nowMillis());
   }
 
   public <T> CompletableFuture<T> onLoop(CompletableFuture<T> future) {
@@ -438,7 +445,7 @@ public final class NodeTracker {
     return canWork(node)
         && !states.get(node).isExecutorSilent
         && !slowNodes.isTolerated(node)
-        && !exclusions.isExcluded(node, loop.nowMillis());
+        && !exclusions.isExcluded(node, clock.nowMillis());
   }
 
   /** What is wrong with each unhealthy member, for the operator. Draining is no fault. */
@@ -478,7 +485,7 @@ public final class NodeTracker {
   }
 
   public void recordRunningTask(int node) {
-    exclusions.recordRunningTask(node, loop.nowMillis());
+    exclusions.recordRunningTask(node, clock.nowMillis());
   }
 
   /**
@@ -487,7 +494,7 @@ public final class NodeTracker {
    */
   public void recordQueuedTask(int node, long queuedAtMillis) {
     if (!sharesAnExecutor) {
-      exclusions.recordQueuedTask(node, queuedAtMillis, loop.nowMillis());
+      exclusions.recordQueuedTask(node, queuedAtMillis, clock.nowMillis());
     }
   }
 
@@ -498,18 +505,18 @@ public final class NodeTracker {
   /** Takes note of a task's failure. A node that looks well but finishes nothing is benched. */
   public void failed(int node, String reason) {
     if (canWork(node)) {
-      exclusions.recordFailure(node, reason, loop.nowMillis());
+      exclusions.recordFailure(node, reason, clock.nowMillis());
     }
   }
 
   /** Takes note that a task ran this much longer than it was allowed, or shorter if negative. */
   public void lagged(int node, long millis) {
-    exclusions.recordLag(node, millis, loop.nowMillis());
+    exclusions.recordLag(node, millis, clock.nowMillis());
   }
 
   /** Gives a node no work for a while that others can do, and for longer each time. */
   public void bench(int node, String reason) {
-    exclusions.exclude(node, reason, loop.nowMillis());
+    exclusions.exclude(node, reason, clock.nowMillis());
   }
 
   /** Forgets how the nodes have done so far: a slow start says nothing of them. */

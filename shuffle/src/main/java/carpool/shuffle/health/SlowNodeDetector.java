@@ -146,7 +146,7 @@ final class SlowNodeDetector {
       }
     }
     if (now >= screenAtMillis
-        && transfers.oldestAgeMillis(now) >= OVERDUE_MILLIS
+        && transfers.oldestAgeMillis(pod.clock().nowMillis()) >= OVERDUE_MILLIS
         && linkHasRoom()) {
       begin(screen());
     }

@@ -50,7 +50,7 @@ final class CrashIsolation {
     if (pod.sharesAnExecutor()) {
       return;
     }
-    long now = pod.loop().nowMillis();
+    long now = pod.clock().nowMillis();
     nodes.recordLoss(stage, task.node(), now);
     stage.hasSharedACrash |= task.wasPreempted();
     for (int input : task.inputs()) {

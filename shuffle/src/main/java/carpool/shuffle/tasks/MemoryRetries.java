@@ -197,6 +197,6 @@ final class MemoryRetries {
   }
 
   private long now() {
-    return pod.loop().nowMillis();
+    return pod.clock().nowMillis();
   }
 }

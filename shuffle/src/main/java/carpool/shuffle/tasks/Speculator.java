@@ -64,7 +64,7 @@ final class Speculator<R> {
     if (attempt.isSpeculative && mustYield(task)) {
       tasks.withdraw(task);
       for (int index : task.inputs()) {
-        SpeculationPolicy.recordYield(tasks.input(index), pod.loop().nowMillis());
+        SpeculationPolicy.recordYield(tasks.input(index), pod.clock().nowMillis());
       }
       return;
     }
@@ -105,7 +105,7 @@ final class Speculator<R> {
                 index, SpeculationPolicy.maxFetchedBytes(task.runningMillis()));
         if (node.isPresent()) {
           inputsByNode.computeIfAbsent(node.get(), key -> new ArrayList<>()).add(index);
-          SpeculationPolicy.recordCopy(input, task.runningMillis(), pod.loop().nowMillis());
+          SpeculationPolicy.recordCopy(input, task.runningMillis(), pod.clock().nowMillis());
         }
       }
     }

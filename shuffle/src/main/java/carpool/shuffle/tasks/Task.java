@@ -1,32 +1,37 @@
 package carpool.shuffle.tasks;
 
-import carpool.shuffle.health.Loop;
+import carpool.shuffle.health.NodeTracker;
 import carpool.shuffle.health.StageFailure;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 
-/** Some inputs to be run on one node. The engine reports on it, from any thread. */
+/**
+ * Some inputs to be run on one node. The engine reports on it, from any thread. Its times leave out
+ * the pauses of the driver.
+ */
 public final class Task<R> {
   static final long NOT_STARTED = Long.MIN_VALUE;
 
   private final int node;
   private final List<Integer> inputs;
-  private final Loop loop;
+  private final NodeTracker pod;
   private final CompletableFuture<List<R>> outcome = new CompletableFuture<>();
   private final Map<Integer, Integer> failures = new ConcurrentHashMap<>(0);
   private volatile long queuedAtMillis = NOT_STARTED;
   private volatile long startedAtMillis = NOT_STARTED;
   private volatile long finishedAtMillis = Long.MAX_VALUE;
+  private volatile long startedByLoopMillis;
+  private volatile long elapsedMillis;
   private boolean mayStart = true;
   private volatile boolean isPreemptible;
   private volatile boolean wasPreempted;
 
-  Task(int node, List<Integer> inputs, Loop loop) {
+  Task(int node, List<Integer> inputs, NodeTracker pod) {
     this.node = node;
     this.inputs = List.copyOf(inputs);
-    this.loop = loop;
+    this.pod = pod;
   }
 
   public int node() {
@@ -55,7 +60,7 @@ public final class Task<R> {
 
   /** The node has the task's input, so the task now waits only for a free core. */
   public void queued() {
-    queuedAtMillis = loop.nowMillis();
+    queuedAtMillis = pod.clock().nowMillis();
   }
 
   /**
@@ -66,7 +71,8 @@ public final class Task<R> {
     if (!mayStart || outcome.isDone()) {
       return false;
     }
-    startedAtMillis = loop.nowMillis();
+    startedByLoopMillis = pod.loop().nowMillis();
+    startedAtMillis = pod.clock().nowMillis();
     return true;
   }
 
@@ -101,7 +107,8 @@ public final class Task<R> {
 
   /** With a result for each input, in order. */
   public void finished(List<R> results) {
-    finishedAtMillis = loop.nowMillis();
+    finishedAtMillis = pod.clock().nowMillis();
+    elapsedMillis = pod.loop().nowMillis() - startedByLoopMillis;
     outcome.complete(results);
   }
 
@@ -122,7 +129,15 @@ public final class Task<R> {
 
   /** Once it has started. The time for which its result waits in the driver does not count. */
   long runningMillis() {
-    return Math.min(finishedAtMillis, loop.nowMillis()) - startedAtMillis;
+    return Math.min(finishedAtMillis, pod.clock().nowMillis()) - startedAtMillis;
+  }
+
+  /**
+   * Once it has finished. This includes the driver's pauses, in which it may have been working: too
+   * short a time would make other tasks look late.
+   */
+  long elapsedMillis() {
+    return elapsedMillis;
   }
 
   long startedAtMillis() {

@@ -81,7 +81,7 @@ final class TaskCutter<R> {
                   shares(usual, taskCount(node, usual, maxRounds)),
                   shares(excess, Math.max(maxFineTasks, taskCount(node, excess, maxRounds))))
               .flatMap(Collection::stream)
-              .forEach(share -> tasks.add(new Task<>(node, share, pod.loop())));
+              .forEach(share -> tasks.add(new Task<>(node, share, pod)));
         });
     return tasks;
   }

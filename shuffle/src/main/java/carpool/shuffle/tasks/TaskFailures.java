@@ -4,6 +4,7 @@ import carpool.shuffle.health.NodeTracker;
 import carpool.shuffle.health.StageFailure;
 import carpool.shuffle.health.StageFailure.FailureKind;
 import java.util.Optional;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /**
@@ -21,6 +22,7 @@ final class TaskFailures<R> {
   private final MemoryRetries memory;
   private final CrashIsolation crashes;
   private final Consumer<StageFailure> failStage;
+  private final BiConsumer<Integer, StageFailure> failForMemory;
   private final RetryPolicy retries = new RetryPolicy();
 
   TaskFailures(
@@ -29,13 +31,15 @@ final class TaskFailures<R> {
       TaskSet<R> tasks,
       MemoryRetries memory,
       CrashIsolation crashes,
-      Consumer<StageFailure> failStage) {
+      Consumer<StageFailure> failStage,
+      BiConsumer<Integer, StageFailure> failForMemory) {
     this.pod = pod;
     this.work = work;
     this.tasks = tasks;
     this.memory = memory;
     this.crashes = crashes;
     this.failStage = failStage;
+    this.failForMemory = failForMemory;
   }
 
   /** See {@link RetryPolicy#recordProgress}. */
@@ -83,7 +87,7 @@ final class TaskFailures<R> {
       recordCause(index, task, failure);
       if (!input.hasResult) {
         tasks.retryAtNextTick(index);
-        reasonToGiveUp(index, task.node(), failure, isShortage).ifPresent(failStage);
+        giveUpIfHopeless(index, task.node(), failure, isShortage);
       }
     }
   }
@@ -101,24 +105,25 @@ final class TaskFailures<R> {
       }
     }
     if (RetryPolicy.avoidsNodeAfter(input, failure.blame())) {
-      input.disappointedBy(task.node(), pod.loop().nowMillis());
+      input.disappointedBy(task.node(), pod.clock().nowMillis());
     }
   }
 
-  private Optional<StageFailure> reasonToGiveUp(
-      int index, int node, StageFailure failure, boolean isShortage) {
+  private void giveUpIfHopeless(int index, int node, StageFailure failure, boolean isShortage) {
     boolean isInDoubt = failure.blame() == FailureKind.EXECUTOR && crashes.hasSharedACrash();
     Optional<StageFailure> tooLarge =
         isShortage
             ? memory.verdict(index, node, failure.getMessage(), isInDoubt)
             : Optional.empty();
-    return tooLarge.or(() -> outOfTries(index, node, failure));
+    tooLarge.ifPresentOrElse(
+        verdict -> failForMemory.accept(index, verdict),
+        () -> outOfTries(index, node, failure).ifPresent(failStage));
   }
 
   private Optional<StageFailure> outOfTries(int index, int node, StageFailure failure) {
     InputState<R> input = tasks.input(index);
     String reason = failure.getMessage();
-    return switch (retries.afterFailure(input, failure.blame(), node, pod.loop().nowMillis())) {
+    return switch (retries.afterFailure(input, failure.blame(), node, pod.clock().nowMillis())) {
       case RETRY -> Optional.empty();
       case JOB_ERROR -> Optional.of(new StageFailure(FailureKind.FINAL, reason, failure.thrown()));
       case INPUT_GONE ->

@@ -50,7 +50,7 @@ final class TaskPlacement<R> {
       return freeCoreForCopy(index, Long.MAX_VALUE);
     }
     Optional<Integer> best = input.bestOf(candidates(index), pod);
-    long now = pod.loop().nowMillis();
+    long now = pod.clock().nowMillis();
     if (best.isPresent() || !input.running.isEmpty()) {
       input.strandedSinceMillis = null;
     } else {
@@ -138,7 +138,7 @@ final class TaskPlacement<R> {
   Optional<Integer> freeCoreForCopy(int index, long maxFetchedBytes) {
     InputState<R> input = tasks.input(index);
     if (input.running.size() >= MAX_AT_ONCE_FOR_AN_INPUT
-        || !SpeculationPolicy.mayCopy(input, pod.loop().nowMillis())) {
+        || !SpeculationPolicy.mayCopy(input, pod.clock().nowMillis())) {
       return Optional.empty();
     }
     return candidates(index).stream()

@@ -9,7 +9,9 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
@@ -29,6 +31,7 @@ import org.slf4j.LoggerFactory;
 public final class TaskScheduler<R> {
   private static final Logger LOG = LoggerFactory.getLogger(TaskScheduler.class);
   private static final long TICK_MILLIS = 250;
+  private static final long MAX_KEY_SEARCH_MILLIS = 60_000;
 
   public interface Listener<R> {
     void onResult(int input, int node, R result);
@@ -76,7 +79,8 @@ public final class TaskScheduler<R> {
     this.memory = new MemoryRetries(pod, work);
     this.crashes = new CrashIsolation(pod);
     this.placement = new TaskPlacement<>(pod, work, tasks, memory, crashes, this::fail);
-    this.failures = new TaskFailures<>(pod, work, tasks, memory, crashes, this::fail);
+    this.failures =
+        new TaskFailures<>(pod, work, tasks, memory, crashes, this::fail, this::failNamingKey);
     this.speculator = new Speculator<>(pod, tasks, placement, stragglers);
     this.mover = new QueuedTaskMover<>(pod, tasks, placement, stragglers);
     this.stealer = new TaskStealer<>(pod, work, tasks, placement, stragglers);
@@ -161,7 +165,7 @@ public final class TaskScheduler<R> {
         (input, nodes) -> {
           tasks.input(input).hasResult = false;
           tasks.input(input).settled = false;
-          nodes.forEach(node -> tasks.input(input).disappointedBy(node, pod.loop().nowMillis()));
+          nodes.forEach(node -> tasks.input(input).disappointedBy(node, pod.clock().nowMillis()));
           if (!nodes.isEmpty()) {
             tasks.recordSetback(nodes.get(0), "it lost a task's result", 0, List.of(input));
           }
@@ -301,7 +305,7 @@ public final class TaskScheduler<R> {
     if (failure == null && task.hasStarted()) {
       speculator.chargeLag(task, true);
       long millis = task.runningMillis();
-      stragglers.record(attempt.bytes, millis);
+      stragglers.record(attempt.bytes, task.elapsedMillis());
       listener.onTimed(task.node(), millis);
     }
     if (task.hasStarted()) {
@@ -347,8 +351,8 @@ public final class TaskScheduler<R> {
       }
       check(task);
     }
-    mover.leaveHeldNodes(pod.loop().nowMillis());
-    stealer.feedIdleNodes(pod.loop().nowMillis());
+    mover.leaveHeldNodes(pod.clock().nowMillis());
+    stealer.feedIdleNodes(pod.clock().nowMillis());
     advance();
   }
 
@@ -357,7 +361,7 @@ public final class TaskScheduler<R> {
       checkOnLostNode(task);
       return;
     }
-    tasks.attemptOf(task).nodeSeenAtMillis = pod.loop().nowMillis();
+    tasks.attemptOf(task).nodeSeenAtMillis = pod.clock().nowMillis();
     if (task.hasStarted()) {
       recordRunning(task);
       speculator.chargeLag(task, false);
@@ -376,7 +380,7 @@ public final class TaskScheduler<R> {
   private void checkOnLostNode(Task<R> task) {
     long seenAtMillis = tasks.attemptOf(task).nodeSeenAtMillis;
     if (!task.hasStarted()
-        || !RetryPolicy.waitsForSilentNode(work.reruns(), seenAtMillis, pod.loop().nowMillis())) {
+        || !RetryPolicy.waitsForSilentNode(work.reruns(), seenAtMillis, pod.clock().nowMillis())) {
       tasks.recordSetback(task, "it was lost");
       tasks.withdraw(task);
       failures.requireRepeatable(task, "the node was lost");
@@ -386,6 +390,18 @@ public final class TaskScheduler<R> {
   private void recordRunning(Task<R> task) {
     pod.recordRunningTask(task.node());
     pod.cores().recordRunning(task.node(), task.startedAtMillis());
+  }
+
+  /** The stage stops at once, and fails when the key is known or cannot be found. */
+  private void failNamingKey(int input, StageFailure failure) {
+    if (!tasks.isStopped()) {
+      stop();
+      CompletableFuture<Optional<String>> found = work.describeLargestKey(input).copy();
+      pod.loop().schedule(MAX_KEY_SEARCH_MILLIS, () -> found.complete(Optional.empty()));
+      pod.onLoop(found.exceptionally(unknown -> Optional.empty()))
+          .thenApply(key -> failure.getMessage() + key.map(". "::concat).orElse(""))
+          .thenAccept(message -> listener.onFailure(new StageFailure(failure.blame(), message)));
+    }
   }
 
   private void fail(StageFailure failure) {

@@ -132,7 +132,7 @@ final class TaskSet<R> {
       return;
     }
     Attempt attempt = new Attempt();
-    attempt.nodeSeenAtMillis = pod.loop().nowMillis();
+    attempt.nodeSeenAtMillis = pod.clock().nowMillis();
     for (int input : task.inputs()) {
       attempt.bytes += work.bytes(input);
       inputs.get(input).awaited++;

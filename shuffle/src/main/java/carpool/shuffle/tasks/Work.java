@@ -2,6 +2,8 @@ package carpool.shuffle.tasks;
 
 import carpool.shuffle.health.Setback;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 
 /** A stage's inputs, and the engine that runs tasks on them. {@code R} is what one input gives. */
 public interface Work<R> {
@@ -28,6 +30,11 @@ public interface Work<R> {
 
   /** For messages, such as "chunk 7 of table scans". */
   String describe(int input);
+
+  /** A sentence on the key that has most of the input's rows, if it has keys. It may run a task. */
+  default CompletableFuture<Optional<String>> describeLargestKey(int input) {
+    return CompletableFuture.completedFuture(Optional.empty());
+  }
 
   default Reruns reruns() {
     return Reruns.FREELY;

@@ -6,6 +6,7 @@ import scala.collection.mutable
 import scala.concurrent.Future
 import scala.jdk.CollectionConverters._
 import scala.jdk.FutureConverters._
+import scala.jdk.OptionConverters._
 import scala.util.Failure
 
 import carpool.link.Meter
@@ -15,7 +16,7 @@ import carpool.shuffle.health.StageFailure.FailureKind
 import carpool.shuffle.tasks.{Reruns, Task, Work}
 import carpool.spark.columnar.BlockSizeSample
 import carpool.spark.common.Failures
-import carpool.spark.task.{InputWriter, Outcome, TaskRDD}
+import carpool.spark.task.{InputWriter, LargestKeyWriter, Outcome, TaskRDD}
 import org.apache.spark.scheduler.carpool.Pins
 import org.slf4j.LoggerFactory
 
@@ -86,6 +87,13 @@ private[spark] final class SparkWork[W, R](
     .map { case (from, partitions) => from.bytesToDeliver(node, partitions.toSeq) }
     .sum
   override def describe(input: Int): String = stage.describe(input)
+  override def describeLargestKey(input: Int): CompletableFuture[java.util.Optional[String]] =
+    writer match {
+      case _: LargestKeyWriter => super.describeLargestKey(input)
+      case _ =>
+        val found = Future.delegate(new LargestKeys(podContext, title).describe(stage, input))
+        found.map(_.toJava).asJava.toCompletableFuture
+    }
   override def reruns(): Reruns = stage.reruns
   override def candidates(input: Int): java.util.List[Integer] =
     stage.candidates(input).map(Int.box).asJava
@@ -217,6 +225,9 @@ private[spark] final class SparkWork[W, R](
         else new StageFailure(FailureKind.FINAL, s"$message. The task may have written its rows")
       )
     }
+    override def ranOutOfMemory(task: Int): Unit = tasks(task).failed(
+      new StageFailure(FailureKind.MEMORY, "its executor did little but collect garbage")
+    )
     override def lost(task: Int, reason: String): Unit =
       tasks(task).failed(new StageFailure(FailureKind.NODE, reason))
     override def lostWithExecutor(task: Int, reason: String): Unit =

@@ -128,6 +128,8 @@ private[spark] final class StageInputs(
 
   def shufflesRead: Seq[Shuffled] = stage.inputs.distinctBy(_.id).map(earlier)
 
+  def stageOf(shuffled: Shuffled): Option[Stage] = stage.inputs.find(earlier(_).id == shuffled.id)
+
   def codebooksRead: Seq[Codebook] = shufflesRead.flatMap(_.codebook).toList
 
   def tables: Seq[String] = stage.scans.map(_.snapshot.table.name).distinct

@@ -20,6 +20,7 @@ import carpool.planner.Prices
 import carpool.spark.common.Settings
 import carpool.spark.plan.JobPlan
 import carpool.spark.stage.{StageOptions, StageRuns}
+import com.sun.management.GarbageCollectorMXBean
 import org.apache.hadoop.util.ShutdownHookManager
 import org.apache.spark.scheduler.carpool.PinnedCluster
 import org.apache.spark.sql.SparkSession
@@ -28,7 +29,7 @@ import org.junit.jupiter.api.Assertions.{assertEquals, assertFalse}
 import org.junit.jupiter.api.Test
 
 /**
- * A real driver, with Spark's scheduler and a real ZooKeeper, plans and shuffles one stage in a
+ * A real driver, with Spark's scheduler and a real ZooKeeper, plans and shuffles one stage, or `carpool.scale.stages` at once, in a
  * [[SimulatedPod]]. One large node dies during the maps, and another while frames are sent. With
  * `-Dcarpool.scale=larkspur` it is Larkspur's largest stage, and the figures that it prints are
  * those of `benchmarks/bin/larkspur-stage`. A driver cannot be stopped, so it ends with the test's process.
@@ -37,12 +38,13 @@ class WideSchedulerTest {
   private val isLarkspur = System.getProperty("carpool.scale") == "larkspur"
   private val counts = if (isLarkspur) Seq(80, 400, 120) else Seq(8, 40, 12)
   private val chunks: Int = Integer.getInteger("carpool.scale.chunks", 5000)
+  private val stageCount: Int = Integer.getInteger("carpool.scale.stages", 1)
   private val r: Int = Integer.getInteger("carpool.scale.r", 4)
 
   /** At Larkspur's size a task has 33 chunks, and would really take ten times as long. */
-  private val taskMillis = if (isLarkspur) 30000L else 400L
+  private val taskMillis = if (isLarkspur) 30000L / stageCount else 400L
 
-  private val patience = if (isLarkspur) 5.minutes else 2.minutes
+  private val patience = if (isLarkspur) (4 + stageCount).minutes else 2.minutes
 
   @Test def aWideStageIsShuffledAlthoughNodesDie(): Unit = {
     val spec = specIn(Files.createTempDirectory(Path.of("target"), "wide-pool").toAbsolutePath)
@@ -53,31 +55,33 @@ class WideSchedulerTest {
       import podContext.onLoop
       val job =
         new Job("j", Job.SQL, "SELECT *, lag(at) OVER (PARTITION BY id ORDER BY at) FROM t")
-      val plan = JobPlan(
-        podContext.session,
-        job,
-        podContext.pool.catalog.tables.asScala.toSeq,
-        read => new Decisions(cores, "", JobPlan.segmentsOf(read))
-      )
-      val stage = plan.stages.inputs.head
+      val stages = (0 until stageCount).map { salt =>
+        val plan = JobPlan(
+          podContext.session,
+          job,
+          podContext.pool.catalog.tables.asScala.toSeq,
+          read => new Decisions(cores, s"$salt", JobPlan.segmentsOf(read))
+        )
+        plan.stages.inputs.head
+      }
       val (first, second) = (nodes.size - 1, nodes.size - 4)
 
       val probe = new LoopProbe(podContext)
       val ready = Future.delegate {
         val runs = new StageRuns(podContext)
-        runs.claim(
-          Seq(stage),
-          _ => StageOptions(0, 0, false, r, new Prices(12.5e9, cores), Seq("j"))
-        )
-        runs.run(stage).ready
+        val prices = new Prices(12.5e9, cores)
+        runs.claim(stages, it => StageOptions(stages.indexOf(it), 0, false, r, prices, Seq("j")))
+        Future.traverse(stages)(runs.run(_).ready)
       }
       await(simulated.tasksRun.get >= cores / 4)
       kill(first, simulated, podContext)
       await(simulated.sending.isDone)
       kill(second, simulated, podContext)
-      val shuffled = Await.result(ready, patience).exchange
+      val shuffled = Await.result(ready, patience).head.exchange
 
-      println(s"${simulated.tasksRun} tasks mapped $chunks inputs on ${nodes.size} nodes at r=$r.")
+      println(
+        s"${simulated.tasksRun} tasks mapped $stageCount x $chunks inputs on ${nodes.size} nodes at r=$r."
+      )
       println(probe.report())
       val holders = Future((0 until cores / 16).flatMap(shuffled.holders(_).asScala).toSet)
       assertFalse(Await.result(holders, 1.minute).exists(Set(first, second).contains(_)))
@@ -179,6 +183,9 @@ private[spark] final class LoopProbe(podContext: PodContext) {
   @volatile private var longestCpuNanos = 0L
   @volatile private var heapBytes = 0L
 
+  @volatile private var longSilences = 0
+  @volatile private var longestPauseMillis = 0L
+
   private def cpuNanos = threads.getThreadCpuTime(loop.getId)
 
   podContext.every(5) {
@@ -186,7 +193,11 @@ private[spark] final class LoopProbe(podContext: PodContext) {
     CompletableFuture.runAsync(() => (), podContext.loop).join()
     val nowNanos = System.nanoTime
     longestNanos = longestNanos.max(nowNanos - answeredNanos)
+    if (nowNanos - answeredNanos > 1.second.toNanos) longSilences += 1
     answeredNanos = nowNanos
+    val pauses = ManagementFactory.getPlatformMXBeans(classOf[GarbageCollectorMXBean]).asScala
+    for (collector <- pauses; last <- Option(collector.getLastGcInfo))
+      longestPauseMillis = longestPauseMillis.max(last.getDuration)
     longestCpuNanos = longestCpuNanos.max(cpuNanos - cpuBefore)
     val pools = ManagementFactory.getMemoryPoolMXBeans.asScala.filter(_.getName.contains("Old"))
     heapBytes = heapBytes.max(pools.map(_.getUsage.getUsed).sum)
@@ -195,5 +206,6 @@ private[spark] final class LoopProbe(podContext: PodContext) {
   def report(): String =
     s"In ${(System.nanoTime - startNanos) / 1000000000} s the loop worked for ${cpuNanos / 1000000} ms. " +
       s"It was deaf for at most ${longestNanos / 1000000} ms, and for ${longestCpuNanos / 1000000} ms " +
-      s"by its own work. The old generation held at most ${heapBytes >> 20} MB, garbage included."
+      s"by its own work. It was deaf for over a second $longSilences times. The longest pause for " +
+      s"garbage took $longestPauseMillis ms. The old generation held at most ${heapBytes >> 20} MB, garbage included."
 }

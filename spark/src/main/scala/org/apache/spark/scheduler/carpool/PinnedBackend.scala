@@ -38,9 +38,13 @@ private class PinnedBackend(scheduler: TaskSchedulerImpl, env: RpcEnv)
     }
 
     override def receiveAndReply(context: RpcCallContext): PartialFunction[Any, Unit] = {
-      val exits: PartialFunction[Any, Unit] = { case exiting: ExitingTasks =>
-        scheduler.asInstanceOf[PinnedScheduler].recordExit(exiting)
-        context.reply(true)
+      val exits: PartialFunction[Any, Unit] = {
+        case exiting: ExitingTasks =>
+          scheduler.asInstanceOf[PinnedScheduler].recordExit(exiting)
+          context.reply(true)
+        case FullHeap(executorId) =>
+          scheduler.asInstanceOf[PinnedScheduler].recordFullHeap(executorId)
+          context.reply(true)
       }
       val usual = exits.orElse(super.receiveAndReply(context))
       usual.compose[Any] { case message =>

@@ -36,6 +36,9 @@ trait Pins {
   /** The task's own code has called `System.exit`. Comes before [[lost]]. */
   def exited(task: Int): Unit = ()
 
+  /** Its executor ends because its heap is full. Comes before [[lost]]. */
+  def ranOutOfMemory(task: Int): Unit = ()
+
   /** Its executor ends because of another task. Comes before [[lost]]. */
   def preempted(task: Int): Unit = ()
 }

@@ -42,6 +42,11 @@ private class PinnedScheduler(context: SparkContext) extends TaskSchedulerImpl(c
     }
   }
 
+  def recordFullHeap(executorId: String): Unit = synchronized {
+    closed += executorId
+    for ((pins, task) <- wantedOn(executorId)) pins.ranOutOfMemory(task.index)
+  }
+
   /** The tasks that are running there and have not been killed. */
   private def wantedOn(executorId: String): Seq[(Pins, TaskInfo)] = for {
     (id, tasks: PinnedTasks) <- taskIdToTaskSetManager.asScala.toSeq

@@ -11,8 +11,15 @@ object Tasks {
    * Registers with the driver and runs tasks until it goes away. A crew's has no node.
    *
    * @param beforeTasks runs once Spark has read its settings
+   * @param awaitThrashing blocks until the executor should end, because its heap is full
    */
-  def serve(driverUrl: String, node: Option[Int], address: String, cores: Int)(
+  def serve(
+      driverUrl: String,
+      node: Option[Int],
+      address: String,
+      cores: Int,
+      awaitThrashing: () => Unit
+  )(
       beforeTasks: => Unit
   ): Unit = {
     val id = PinnedCluster.executorId(node)
@@ -40,6 +47,7 @@ object Tasks {
           profile
         )
         ExitingTasks.reportAtShutdown(backend, id)
+        FullHeap.endExecutorAfter(backend, id)(awaitThrashing)
         backend
       }
     )
