@@ -80,6 +80,7 @@ record FaultReport(List<JobRecord> jobs) {
           .put("reason", cost.reason())
           .put("seconds", cost.seconds())
           .put("repeated", cost.repeated())
+          .put("repeated_maps", cost.repeatedMaps())
           .put("lost_task_seconds", cost.lostTaskSeconds())
           .put("kept_parts", cost.keptParts());
     }

@@ -40,11 +40,11 @@ class FaultReportTest {
   }
 
   private static FaultCost lostNode(String name, double seconds, int repeated) {
-    return new FaultCost(Kind.NODE, name, "it was lost", seconds, repeated, 10, 0);
+    return new FaultCost(Kind.NODE, name, "it was lost", seconds, repeated, 0, 10, 0);
   }
 
   private static FaultCost lostDriver(int keptParts) {
-    return new FaultCost(Kind.DRIVER, null, "driver 2 took over", 14, 0, 0, keptParts);
+    return new FaultCost(Kind.DRIVER, null, "driver 2 took over", 14, 0, 0, 0, keptParts);
   }
 
   private static JobRecord job(String name, FaultCost... faults) {

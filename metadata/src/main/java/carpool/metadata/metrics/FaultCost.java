@@ -13,6 +13,7 @@ import java.util.function.UnaryOperator;
  * @param seconds from the fault until the job had made up for it. Other work may have gone on
  *     meanwhile, so the job ended at most this much later for it.
  * @param repeated how many inputs of tasks, which are chunks or partitions, were run again
+ * @param repeatedMaps those of them that were mapped again, not counting speculative copies
  * @param lostTaskSeconds for how long tasks had run whose work was lost, together
  * @param keptParts the output files of a lost driver's tasks that were not written again
  */
@@ -22,6 +23,7 @@ public record FaultCost(
     String reason,
     double seconds,
     long repeated,
+    long repeatedMaps,
     double lostTaskSeconds,
     long keptParts) {
   /** A record must stay small, even if a rack of 150 nodes is lost. */
@@ -59,7 +61,8 @@ public record FaultCost(
 
   public FaultCost withReason(UnaryOperator<String> change) {
     String changed = reason == null ? null : change.apply(reason);
-    return new FaultCost(kind, node, changed, seconds, repeated, lostTaskSeconds, keptParts);
+    return new FaultCost(
+        kind, node, changed, seconds, repeated, repeatedMaps, lostTaskSeconds, keptParts);
   }
 
   /** For faults that may have overlapped, so the longer time stands for both. */
@@ -70,6 +73,7 @@ public record FaultCost(
         Objects.equals(node, other.node) && reason != null ? reason : other.reason,
         Math.max(seconds, other.seconds),
         repeated + other.repeated,
+        repeatedMaps + other.repeatedMaps,
         lostTaskSeconds + other.lostTaskSeconds,
         keptParts + other.keptParts);
   }

@@ -9,6 +9,8 @@ public final class Setback {
   /** For how long the task had run whose work was lost, if there was one. */
   public final long lostTaskMillis;
 
+  private boolean isLateness;
+  private boolean isOfMaps;
   private long endedAtMillis;
   private int repeatedInputs;
 
@@ -18,6 +20,21 @@ public final class Setback {
     this.beganAtMillis = beganAtMillis;
     this.endedAtMillis = nowMillis;
     this.lostTaskMillis = lostTaskMillis;
+  }
+
+  /** Nothing has failed: a task was late, and its inputs get speculative copies. */
+  public void markAsLateness() {
+    isLateness = true;
+  }
+
+  /** It struck a stage that shuffles, and not one that writes files. */
+  public void markAsOfMaps() {
+    isOfMaps = true;
+  }
+
+  /** Those of the repeated inputs that were mapped again because work on them was lost. */
+  public int repeatedMaps() {
+    return isOfMaps && !isLateness ? repeatedInputs : 0;
   }
 
   /** One of the inputs that it set back has been given to another task. */

@@ -1,6 +1,7 @@
 package carpool.shuffle.tasks;
 
 import carpool.shuffle.health.NodeTracker;
+import carpool.shuffle.health.Setback;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -79,7 +80,7 @@ final class Speculator<R> {
     SpeculationPolicy.Action action =
         SpeculationPolicy.decide(running, stragglers, tasks.running().size());
     if (action == SpeculationPolicy.Action.STOP_WAITING || placement.isBetterElsewhere(task)) {
-      tasks.recordSetback(task, "its tasks were late");
+      tasks.recordSetback(task, "its tasks were late").ifPresent(Setback::markAsLateness);
       tasks.stopAwaiting(task);
     } else if (action == SpeculationPolicy.Action.COPY_ON_FREE_CORES) {
       copyOnFreeCores(task);

@@ -7,6 +7,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
@@ -159,13 +160,13 @@ final class TaskSet<R> {
   }
 
   /** The task's node is to blame for its work being lost, if it had begun any and is awaited. */
-  void recordSetback(Task<R> task, String reason) {
-    if (task.hasStarted() && attempts.get(task).awaited) {
-      recordSetback(task.node(), reason, task.runningMillis(), task.inputs());
-    }
+  Optional<Setback> recordSetback(Task<R> task, String reason) {
+    return task.hasStarted() && attempts.get(task).awaited
+        ? Optional.of(recordSetback(task.node(), reason, task.runningMillis(), task.inputs()))
+        : Optional.empty();
   }
 
-  void recordSetback(int node, String reason, long lostTaskMillis, List<Integer> indexes) {
+  Setback recordSetback(int node, String reason, long lostTaskMillis, List<Integer> indexes) {
     long nowMillis = pod.loop().nowMillis();
     Setback setback = new Setback(node, reason, nowMillis, nowMillis, lostTaskMillis);
     work.record(setback);
@@ -179,6 +180,7 @@ final class TaskSet<R> {
         input.isRepeated = false;
       }
     }
+    return setback;
   }
 
   /** The task runs on and may still win, but its inputs go ahead without it. */

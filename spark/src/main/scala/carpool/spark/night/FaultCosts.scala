@@ -15,7 +15,7 @@ private[spark] final class FaultCosts(pod: NodeTracker) {
   def ofLostDriver(keptParts: Long): FaultCost = {
     val heardAtMillis = pod.faultLog.formerDriverHeardAtMillis.toScala.getOrElse(startMillis)
     val seconds = math.max(0, startMillis - heardAtMillis) / 1000.0
-    new FaultCost(Kind.DRIVER, null, s"driver ${pod.epoch} took over", seconds, 0, 0, keptParts)
+    new FaultCost(Kind.DRIVER, null, s"driver ${pod.epoch} took over", seconds, 0, 0, 0, keptParts)
   }
 
   /** One for each node that has failed since the start, or has set the job's tasks back. */
@@ -28,6 +28,7 @@ private[spark] final class FaultCosts(pod: NodeTracker) {
         its.head.reason.linesIterator.nextOption().getOrElse("").take(FaultCosts.MaxReasonChars),
         FaultCosts.coveredMillis(its) / 1000.0,
         its.map(_.repeatedInputs.toLong).sum,
+        its.map(_.repeatedMaps.toLong).sum,
         its.map(_.lostTaskMillis).sum / 1000.0,
         0
       )
@@ -37,8 +38,17 @@ private[spark] final class FaultCosts(pod: NodeTracker) {
   /** For a try that must be repeated, or that was itself a repetition. */
   def ofWholeTry(kind: Kind, reason: String, reports: Seq[StageReport], parts: Int): FaultCost = {
     val seconds = (pod.loop.nowMillis - startMillis) / 1000.0
-    val repeated = reports.map(_.figures.mapsRun).sum + parts
-    new FaultCost(kind, null, reason.take(FaultCosts.MaxReasonChars), seconds, repeated, 0, 0)
+    val maps = reports.map(_.figures.mapsRun).sum
+    new FaultCost(
+      kind,
+      null,
+      reason.take(FaultCosts.MaxReasonChars),
+      seconds,
+      maps + parts,
+      maps,
+      0,
+      0
+    )
   }
 }
 

@@ -16,7 +16,7 @@ import carpool.shuffle.health.StageFailure.FailureKind
 import carpool.shuffle.tasks.{Reruns, Task, Work}
 import carpool.spark.columnar.BlockSizeSample
 import carpool.spark.common.Failures
-import carpool.spark.task.{InputWriter, LargestKeyWriter, Outcome, TaskRDD}
+import carpool.spark.task.{InputWriter, LargestKeyWriter, Outcome, PartWriter, TaskRDD}
 import org.apache.spark.scheduler.carpool.Pins
 import org.slf4j.LoggerFactory
 
@@ -55,7 +55,10 @@ private[spark] final class SparkWork[W, R](
 
   private val setbacks = mutable.Buffer.empty[Setback]
 
-  override def record(setback: Setback): Unit = setbacks += setback
+  override def record(setback: Setback): Unit = {
+    if (!writer.isInstanceOf[PartWriter]) setback.markAsOfMaps()
+    setbacks += setback
+  }
 
   /** Each is given once, so that the jobs that share a stage add up. */
   def takeSetbacks(): Seq[Setback] =
