@@ -68,6 +68,10 @@ mostly taken once, on a busy machine; [BENCHMARKS.md](../BENCHMARKS.md) has the 
 - [Sharing a shuffle between jobs](sharing.md)
 - [Losing a node of a wide pod](wide-pod-faults.md)
 - [Sick nodes, and losing the driver](sick-nodes.md)
+- [A new driver adopts the parts that are already written](finished-parts.md)
+- [Idle nodes take queued tasks](task-stealing.md)
+- [An executor that only collects garbage](out-of-memory.md)
+- [What a fault cost](fault-costs.md)
 - [Simulating the exchange](simulation.md)
 - [Where the driver and the shuffle can be extended](driver-interfaces.md)
 - [Skew](skew.md)

@@ -15,4 +15,23 @@ records the loss, and fails. A holder that is a live member but does not answer 
 
 The loss is recorded so that `history` shows the night as failed, and so that the same command without an id is not taken for the run after a success.
 
-**What is left.** Nobody waits for a detached night, so nobody checks it. Its command can be given again with the same `--run-id` and without `--detach`.
+## The leader watches too
+
+The client's check left three gaps. Nobody checked a detached night. `status` named no lost output. And a job that needed one idled for 90 s before its driver even asked why.
+So the first two options above have now been built as well, and all four users share one question to the holders (`OutputAudit`).
+
+- **The leader looks every 2 s** (`OutputWatch`). Comparing the manifests with the live members costs no call, so holders are asked only about a suspect output, and about all of an open night's every 30 s.
+  If every holder denies having a file, the job runs again at once. If a holder is down, that waits 4 s more, and not in a driver's first 20 s, when the pool's nodes may still be starting.
+- **The last job's commit checks the others,** and does not fail for their loss. It only sets `missingOutput` in their records, which keeps the night `running`. Two pods may each commit a last job and skip this, so the leader asks once more when a night has ended.
+- **`status` asks the holders itself.** A list that the leader publishes would cost less, but would be stale just when the driver has gone with the lost nodes.
+
+`missingOutput` is a field, and not one more state of `Recomputation`, which we tried first on paper. As a state it would have replaced `DIFFERED` or `CANCELLED`, and the job would have run again and again.
+
+| Which outputs are made again unasked | |
+|---|---|
+| All that the journal lists | No. A pod that is away for a minute would put months of old jobs in front of tonight's. |
+| **Those of open nights, those that a job needs, and plain SQL of the last night** | Chosen. A night that has succeeded is never marked, since the next command without an id would then pass for its retry. |
+
+**Programs.** Nearly every output of a program is also a write to a table or a path, so allowing only those without writes would have allowed none. A restartable program may repeat its writes, but its user
+meant a restart before its end, when nothing has read them. So it is not run again once a program that needs it has started, whose rows it could overwrite, nor after an append that Carpool can tell from other writes.
+A save to a new path and an append to a path are recorded alike, so there `restartable` is taken at its word. What the program printed may differ, so only its parts are compared.
