@@ -2,6 +2,8 @@ package carpool.cli.night;
 
 import carpool.metadata.common.UserError;
 import carpool.metadata.jobs.RestartOptions;
+import carpool.metadata.jobs.ScriptProgress.Verdict;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -44,5 +46,19 @@ public record NightOrder(
         deadlineMillis,
         priorities,
         new RestartOptions(restartable, forgetWrites, restarts.parameters()).withKeep(keep));
+  }
+
+  /** Each map has the number of a script's interrupted statement, by the name of its job. */
+  public NightOrder withVerdicts(Map<String, Integer> repeat, Map<String, Integer> skip) {
+    Map<String, Verdict> verdicts = new HashMap<>();
+    repeat.forEach((job, statement) -> verdicts.put(job, new Verdict(statement, false)));
+    skip.forEach(
+        (job, statement) -> {
+          if (verdicts.put(job, new Verdict(statement, true)) != null) {
+            throw new UserError("--repeat and --skip both name %s. Give one.".formatted(job));
+          }
+        });
+    return new NightOrder(
+        name, jobs, deadlineMillis, priorities, restarts.withInterrupted(verdicts));
   }
 }

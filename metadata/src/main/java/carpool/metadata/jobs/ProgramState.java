@@ -1,5 +1,6 @@
 package carpool.metadata.jobs;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import carpool.metadata.journal.KeptProgram;
 import java.util.List;
 import java.util.Objects;
@@ -23,6 +24,7 @@ import java.util.function.UnaryOperator;
  * @param interrupted whether it failed through a fault, and not by its own doing
  * @param functionSalt part of the name of each stage that holds users' code, also in a streaming or
  *     SQL job. Such code may read anything, so only a retry or a rerun after a fault inherits it.
+ * @param script null unless it is an SQL script that a later try may resume
  */
 public record ProgramState(
     boolean restartable,
@@ -35,7 +37,8 @@ public record ProgramState(
     Boolean begun,
     boolean interrupted,
     String functionSalt,
-    PendingKeep pendingKeep) {
+    PendingKeep pendingKeep,
+    @JsonInclude(JsonInclude.Include.NON_NULL) ScriptProgress script) {
   public static final ProgramState NONE =
       new ProgramState(
           false,
@@ -48,7 +51,8 @@ public record ProgramState(
           false,
           false,
           "",
-          PendingKeep.NONE);
+          PendingKeep.NONE,
+          null);
 
   /** For a program that an older release began. That release did not record writes. */
   public static final ProgramState UNKNOWN =
@@ -80,12 +84,33 @@ public record ProgramState(
     stagingFolders = List.copyOf(stagingFolders);
   }
 
-  /** Whether the pool may start it unasked. Code that has begun may have made unseen writes. */
+  /**
+   * Whether the pool may start it unasked. Code that has begun may have made unseen writes. A
+   * script goes on from its {@link ScriptProgress}, or fails if that is not safe.
+   */
   public boolean mayStart() {
-    return restartable || !begun && writes.isEmpty();
+    return restartable || script != null || !begun && writes.isEmpty();
   }
 
-  /** The error of a job that ends without completing: the reason, and what it had written. */
+  /**
+   * The error of a job that ends without completing: the reason, and what it had written.
+   *
+   * @param run the run that a retry must name
+   */
+  public String explain(String reason, RunIdentity run) {
+    if (script != null && !writes.isEmpty() && pendingKeep == PendingKeep.NONE) {
+      return """
+          %s
+          The script had written:
+          %s
+          With --run-id %s it goes on at statement %d, if that is safe. With --forget-writes it \
+          starts from its first statement."""
+          .formatted(reason, writes.describe(), run.idForShell(), script.confirmed() + 1);
+    }
+    return explain(reason);
+  }
+
+  /** The same for a program that cannot be resumed. */
   public String explain(String reason) {
     if (pendingKeep != PendingKeep.NONE) {
       return reason + "\nIt had completed in an earlier attempt, which a retry can still keep.";
@@ -146,11 +171,21 @@ public record ProgramState(
         false,
         false,
         salt,
-        PendingKeep.NONE);
+        PendingKeep.NONE,
+        null);
   }
 
   public ProgramState withWrites(UnaryOperator<WriteLog> change) {
     return edited(draft -> draft.writes = change.apply(writes));
+  }
+
+  public ProgramState withScript(ScriptProgress progress) {
+    return edited(draft -> draft.script = progress);
+  }
+
+  /** It changes nothing in a program that has no {@link #script}. */
+  public ProgramState mapScript(UnaryOperator<ScriptProgress> change) {
+    return script == null ? this : withScript(change.apply(script));
   }
 
   public ProgramState withStagingFolders(List<String> folders) {
@@ -187,7 +222,8 @@ public record ProgramState(
         draft.begun,
         draft.interrupted,
         functionSalt,
-        draft.pendingKeep);
+        draft.pendingKeep,
+        draft.script);
   }
 
   private final class Draft {
@@ -200,5 +236,6 @@ public record ProgramState(
     boolean begun = begun();
     boolean interrupted = interrupted();
     PendingKeep pendingKeep = pendingKeep();
+    ScriptProgress script = script();
   }
 }

@@ -55,8 +55,13 @@ public final class ProgramTry {
   /** Whether a catalog that had only the earlier state could let something be repeated unawares. */
   private static boolean listsMore(ProgramState after, ProgramState before) {
     return after.begun() && !before.begun()
+        || hasLaterWrites(after) && !hasLaterWrites(before)
         || after.writes().truncated() && !before.writes().truncated()
         || after.writes().entries().size() > before.writes().entries().size();
+  }
+
+  private static boolean hasLaterWrites(ProgramState state) {
+    return state.script() != null && state.script().laterWrites() > 0;
   }
 
   /** False is final. True is only a hint, but it is cheap: nothing is written. */
@@ -116,6 +121,9 @@ public final class ProgramTry {
         state -> {
           for (WriteLog.Write write : writes) {
             state = state.withWrites(log -> log.begin(write).confirm(write));
+            // A resumed script's output would lack these rows, and it might not see them.
+            String obstacle = "it has changed the pool's table " + write.target();
+            state = state.mapScript(script -> script.withObstacle(obstacle));
           }
           return state;
         });

@@ -1,5 +1,6 @@
 package carpool.metadata.jobs;
 
+import java.util.Map;
 import java.util.Set;
 
 /**
@@ -10,18 +11,20 @@ import java.util.Set;
  *     that they start as if they were new
  * @param parameters a digest of the night's name and its parameters, or empty without a night file
  * @param keep the programs whose complete runs stand, whatever has become of their inputs
+ * @param interrupted what to do with the interrupted statement of each of these scripts
  */
 public record RestartOptions(
-    Set<String> restartable, boolean forgetWrites, String parameters, Set<String> keep) {
+    Set<String> restartable, boolean forgetWrites, String parameters, Set<String> keep, Map<String, ScriptProgress.Verdict> interrupted) {
   public static final RestartOptions NONE = new RestartOptions(Set.of(), false);
 
   public RestartOptions {
     restartable = Set.copyOf(restartable);
     keep = Set.copyOf(keep);
+    interrupted = Map.copyOf(interrupted);
   }
 
   public RestartOptions(Set<String> restartable, boolean forgetWrites, String parameters) {
-    this(restartable, forgetWrites, parameters, Set.of());
+    this(restartable, forgetWrites, parameters, Set.of(), Map.of());
   }
 
   public RestartOptions(Set<String> restartable, boolean forgetWrites) {
@@ -29,6 +32,10 @@ public record RestartOptions(
   }
 
   public RestartOptions withKeep(Set<String> programs) {
-    return new RestartOptions(restartable, forgetWrites, parameters, programs);
+    return new RestartOptions(restartable, forgetWrites, parameters, programs, interrupted);
+  }
+
+  public RestartOptions withInterrupted(Map<String, ScriptProgress.Verdict> verdicts) {
+    return new RestartOptions(restartable, forgetWrites, parameters, keep, verdicts);
   }
 }

@@ -69,6 +69,15 @@ public record RunIdentity(
     return new RunIdentity(runIds, nights, parameters, submitter, versions);
   }
 
+  /** The latest of its run ids, quoted if a shell needs that. */
+  public String idForShell() {
+    return forShell(runIds.get(runIds.size() - 1));
+  }
+
+  public static String forShell(String id) {
+    return id.matches("[\\w.:+/@=-]+") ? id : "'" + id.replace("'", "'\\''") + "'";
+  }
+
   /** Whether the run has these parameters, or has none recorded. */
   public boolean mayHaveParameters(String others) {
     return parameters.isEmpty() || parameters.equals(others);

@@ -5,7 +5,7 @@ import carpool.metadata.jobs.ApplicationSpec;
 import carpool.metadata.jobs.EarlierRun;
 import carpool.metadata.jobs.JobRecord;
 import carpool.metadata.jobs.Night;
-import carpool.metadata.jobs.ProgramState;
+import carpool.metadata.jobs.RunIdentity;
 import carpool.metadata.jobs.WriteLog;
 import java.util.List;
 import java.util.Map;
@@ -40,7 +40,7 @@ final class RetryMessages {
     if (ids.size() == 1 && ids.get(0) != null) {
       text.append(
               "To retry that night, and keep its complete programs, add its id to your command:\n")
-          .append("  carpool run --run-id %s ...\n".formatted(shellWord(ids.get(0))));
+          .append("  carpool run --run-id %s ...\n".formatted(RunIdentity.forShell(ids.get(0))));
     } else if (ids.stream().anyMatch(Objects::nonNull)) {
       text.append("To retry those nights, give each one's own command with its --run-id.\n");
     }
@@ -85,6 +85,12 @@ final class RetryMessages {
             .formatted(name));
   }
 
+  static UserError notInterrupted(String name, int statement) {
+    return new UserError(
+        "nothing was submitted, because %s is not an SQL script that stopped within statement %d under this --run-id. Leave out its --repeat or --skip."
+            .formatted(name, statement));
+  }
+
   static UserError wouldStop(String name, String refusal) {
     return new UserError(
         "nothing was submitted, because this would stop the running job %s, and then fail with this error: %s"
@@ -99,7 +105,7 @@ final class RetryMessages {
                 running.job().name(),
                 spec.folder(),
                 spec.python(),
-                shellWord(ProgramState.last(1, running.identity().runIds()).get(0))));
+                running.identity().idForShell()));
   }
 
   static UserError couldUndo(String name, JobRecord dependent) {
@@ -116,9 +122,5 @@ final class RetryMessages {
     return writes.isEmpty()
         ? "Carpool saw no write, but cannot see all that a program's own code does.\n"
         : "It had written:\n" + writes.describe() + "\n";
-  }
-
-  private static String shellWord(String text) {
-    return text.matches("[\\w.:+/@=-]+") ? text : "'" + text.replace("'", "'\\''") + "'";
   }
 }

@@ -10,6 +10,7 @@ import carpool.metadata.jobs.ProgramState;
 import carpool.metadata.jobs.ProgramState.PendingKeep;
 import carpool.metadata.jobs.RestartOptions;
 import carpool.metadata.jobs.RunIdentity;
+import carpool.metadata.jobs.ScriptProgress;
 import carpool.metadata.jobs.WriteLog;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -59,7 +60,21 @@ public final class RetryRules {
       throw RetryMessages.needsRunId(rules.ambiguous, night);
     }
     rules.protectDependentWrites();
+    options.interrupted().forEach(rules::applyVerdict);
     return new Outcome(rules.records, rules.remembered);
+  }
+
+  private void applyVerdict(String name, ScriptProgress.Verdict verdict) {
+    JobRecord record = records.get(name);
+    boolean isResumed =
+        record != null
+            && record.state() == State.QUEUED
+            && !record.hasStartedAsProgram()
+            && record.program().script() != null;
+    if (!isResumed || !record.program().script().wasInterruptedAt(verdict.statement())) {
+      throw RetryMessages.notInterrupted(name, verdict.statement());
+    }
+    records.put(name, record.withProgram(record.program().mapScript(it -> it.after(verdict))));
   }
 
   private JobRecord decide(SubmittedJob job) {
@@ -127,10 +142,28 @@ public final class RetryRules {
       return started(job, run, WriteLog.EMPTY);
     }
     JobRecord resumed = started(job, run, run.writes());
+    JobRecord withProgress = resumed.withProgram(resumed.program().withScript(progressOf(job, run)));
+    if (withProgress.program().script() != null && mayResume(job)) {
+      return withProgress;
+    }
     if (isRestartable(job)) {
       return resumed;
     }
-    return refused(job, resumed, resumed.program().explain(RetryMessages.WROTE_AND_FAILED));
+    String error =
+        withProgress.program().explain(RetryMessages.WROTE_AND_FAILED, job.earlier().identity());
+    return refused(job, withProgress, error);
+  }
+
+  /** Null if a later run has come between, since that may have changed the script's tables. */
+  private static ScriptProgress progressOf(SubmittedJob job, EarlierRun run) {
+    boolean isScript = ApplicationSpec.of(job.job()).form() == ApplicationSpec.Form.SQL;
+    boolean isLatest = job.earlier().identity().equals(run.identity());
+    return isScript && isLatest ? job.earlier().program().script() : null;
+  }
+
+  /** Without a run id, the next night's command could not be told from a retry. */
+  private boolean mayResume(SubmittedJob job) {
+    return night.runId() != null && !night.again() && job.earlier().state().finished();
   }
 
   /** For a program that completed with these arguments, in a night that has not succeeded. */

@@ -14,6 +14,7 @@ import carpool.metadata.jobs.JobRecord.State;
 import carpool.metadata.jobs.Night;
 import carpool.metadata.jobs.Output;
 import carpool.metadata.jobs.RestartOptions;
+import carpool.metadata.jobs.ScriptProgress;
 import carpool.metadata.jobs.WriteLog.Write;
 import java.util.List;
 import java.util.Map;
@@ -65,6 +66,7 @@ public final class SimulatedNights {
     private String parameters = "";
     private Set<String> restartable = Set.of();
     private Set<String> keep = Set.of();
+    private Map<String, ScriptProgress.Verdict> verdicts = Map.of();
 
     private Command(String runId) {
       this.runId = runId;
@@ -110,12 +112,17 @@ public final class SimulatedNights {
       return this;
     }
 
+    Command verdict(String job, int statement, boolean skip) {
+      verdicts = Map.of(job, new ScriptProgress.Verdict(statement, skip));
+      return this;
+    }
+
     /** Returns the state of each job, or no states if the night must wait for its turn. */
     public List<State> submit(Job... jobs) {
       String id = UUID.randomUUID().toString();
       var night =
           new Night(id, List.of(jobs), 0, true, again, 0, "", 0, Map.of(), detached, runId, user);
-      var options = new RestartOptions(restartable, forgetWrites, parameters, keep);
+      var options = new RestartOptions(restartable, forgetWrites, parameters, keep, verdicts);
       return journal.submit(journal.withOriginalFolders(night), null, replace, options)
           ? Stream.of(jobs).map(job -> record(job).state()).toList()
           : List.of();

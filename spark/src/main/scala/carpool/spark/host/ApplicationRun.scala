@@ -63,7 +63,8 @@ private[spark] final class ApplicationRun(
     DriverAddress.connectAddress(PinnedCluster.driverUrl(podContext.session.sparkContext)),
     pins = None,
     Some(mandate),
-    functionSalt = functionSalt
+    functionSalt = functionSalt,
+    neededOutputs = record.identity.neededOutputs.asScala.toSeq.sorted.mkString
   )
   private lazy val programService =
     new ProgramService(podContext.session, host, job, launch, s"${decided.salt} $name")
@@ -94,9 +95,11 @@ private[spark] final class ApplicationRun(
 
   override def progress: String = obstacle.getOrElse(host.progress)
 
-  override def notes: Seq[String] = programService.notes ++ Option.unless(found.writes.isEmpty) {
-    s"it was started again, as it is restartable, after it had written:\n${found.writes.describe}"
-  }
+  /** A script says for itself where it went on. */
+  override def notes: Seq[String] =
+    programService.notes ++ Option.when(!found.writes.isEmpty && found.script == null) {
+      s"it was started again, as it is restartable, after it had written:\n${found.writes.describe}"
+    }
 
   /** It is called once the journal has the outcome. Until then the driver must stay. */
   override def deleteData(): Unit = {

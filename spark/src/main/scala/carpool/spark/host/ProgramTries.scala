@@ -122,6 +122,6 @@ private[spark] object ProgramTries {
       isFault: Boolean
   ): JobRecord = {
     val program = record.program.withInterrupted(isFault)
-    record.withState(State.FAILED).withError(program.explain(reason)).withProgram(program)
+    record.withState(State.FAILED).withError(program.explain(reason, record.identity)).withProgram(program)
   }
 }

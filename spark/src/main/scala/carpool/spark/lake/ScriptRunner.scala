@@ -3,114 +3,135 @@ package carpool.spark.lake
 import scala.util.control.NonFatal
 
 import carpool.metadata.common.UserError
-import carpool.metadata.jobs.Redactor
-import carpool.spark.plan.SqlText
-import carpool.spark.plan.SqlText.Statement
+import carpool.metadata.jobs.ScriptProgress
+import carpool.metadata.jobs.WriteLog.Write
 import carpool.spark.program.compat.WriteRecorder
-import org.apache.commons.lang3.StringUtils
-import org.apache.commons.lang3.exception.ExceptionUtils
-import org.apache.spark.sql.AnalysisException
-import org.apache.spark.sql.catalyst.analysis.{PersistedView, UnresolvedExecuteImmediate}
-import org.apache.spark.sql.catalyst.plans.logical._
 import org.apache.spark.sql.classic.SparkSession
-import org.apache.spark.sql.execution.command.{CreateViewCommand, SetCommand}
-import org.apache.spark.sql.execution.{HiveResult, SQLExecution}
 
 /**
  * Runs the statements of an SQL script in order, and prints the rows of its queries, as
- * `spark-sql -f` does.
+ * `spark-sql -f` does. It records its progress around each statement that may write, and goes on
+ * from where an earlier try stopped. See journal/resuming-scripts.md.
  *
- * @param file how messages name the script
+ * @param tell adds a note to the job's report
  */
-final class ScriptRunner(session: SparkSession, file: String, text: String) {
+final class ScriptRunner(
+    script: Script,
+    job: String,
+    recorder: WriteRecorder,
+    print: String => Unit,
+    tell: String => Unit
+) {
   import ScriptRunner._
 
-  private val statements = SqlText.statementsOf(text).toIndexedSeq
+  /** Those of the finished statements. None once they are too large for the journal. */
+  private var memos = Option(Vector.empty[Memo])
 
-  def run(print: String => Unit): Unit = {
-    if (statements.isEmpty) throw new UserError(s"$file has no statement")
-    val plans = parseAll()
-    for ((statement, index) <- statements.zipWithIndex) {
-      // If the process is killed, its log says how far it had come.
-      System.err.println(s"running ${placeOf(index)}")
-      reportingFailure(index, finished = index) {
-        if (mayWrite(plans(index))) WriteRecorder.current.foreach(_.beginProgram())
-        val query = session.sql(statement.atItsLine).queryExecution
-        if (!isAssignment(plans(index))) {
-          SQLExecution
-            .withNewExecutionId(query)(HiveResult.hiveResultString(query.executedPlan))
-            .foreach(print)
+  def run(session: SparkSession): Unit = {
+    val found = recorder.state
+    val first = new ScriptSession(script, session, print)
+    Option(found.script).filterNot(_ => found.writes.isEmpty) match {
+      case None => runFrom(0, first)
+      case Some(progress) =>
+        objectionTo(progress, first) match {
+          case None => resume(progress, first)
+          case Some(objection) if found.restartable =>
+            tell(s"it started from its first statement, as it is restartable, since ${objection.reason}")
+            session.sharedState.globalTempViewManager.clear()
+            recorder.recordScript(_ => null)
+            runFrom(0, new ScriptSession(script, session.newSession(), print))
+          case Some(Objection(reason, advice)) =>
+            val effect = Script.effectOf(progress.confirmed)
+            throw new UserError(s"${script.file} cannot be resumed, since $reason\n$effect$advice")
         }
-      }
     }
   }
 
-  /** Finds bad syntax, bad settings and missing variables before the first statement runs. */
-  private def parseAll(): Seq[LogicalPlan] = {
-    val scratch = session.newSession()
-    for ((statement, index) <- statements.zipWithIndex)
-      yield reportingFailure(index, finished = 0)(scratch.withActive {
-        requireSupported(statement, name => scratch.conf.getOption(name).nonEmpty)
-        val plan = scratch.sessionState.sqlParser.parsePlan(statement.atItsLine)
-        if (isAssignment(plan)) scratch.sql(statement.text)
-        plan
-      })
+  private def resume(progress: ScriptProgress, session: ScriptSession): Unit = {
+    val earlier = Memo.decode(progress.memos)
+    earlier.filter(_.kind == Memo.Printed).flatMap(_.values).foreach(print)
+    memos = Some(earlier.toVector)
+    tell(s"it was resumed after statement ${progress.confirmed} of ${script.size}")
+    // An interrupted statement's writes stay on record until it has been repeated to its end.
+    runFrom(progress.confirmed, session, isFirstOnRecord = progress.laterWrites > 0)
   }
 
-  private def reportingFailure[T](index: Int, finished: Int)(body: => T): T =
-    try body
+  private def runFrom(first: Int, session: ScriptSession, isFirstOnRecord: Boolean = false): Unit = {
+    def mayWrite(index: Int) = Repeatability.mayWrite(script.parsed(index))
+    for (index <- first until script.size) {
+      // If the process is killed, its log says how far it had come.
+      System.err.println(s"running ${script.placeOf(index)}")
+      val isOnRecord = if (index == first) isFirstOnRecord else mayWrite(index - 1)
+      if (mayWrite(index) && !isOnRecord) confirm(index)
+      script.reportingFailure(index, finished = index)(runStatement(index, session))
+      if (mayWrite(index)) confirm(index + 1)
+    }
+  }
+
+  private def runStatement(index: Int, session: ScriptSession): Unit = {
+    val unseen = Option.when(Repeatability.writesUnseen(script.parsed(index))) {
+      recorder.begin(new Write("run statement", s"${index + 1}"))
+    }
+    val memo = session.run(index)
+    unseen.foreach(_.confirm())
+    memos = memos.map(_ ++ memo).filter(_.iterator.flatMap(_.values).map(_.length.toLong).sum < MaxMemoChars)
+  }
+
+  private def confirm(count: Int): Unit = {
+    val encoded = memos.map(Memo.encode).filter(_.length <= Memo.MaxEncodedChars)
+    val (digest, withNext) = (script.digestOfFirst(count), script.digestOfFirst(count + 1))
+    recorder.recordScript { before =>
+      val obstacle = Option(before).flatMap(it => Option(it.obstacle))
+        .orElse(Option.when(encoded.isEmpty)(TooMuchPrinted))
+      new ScriptProgress(count, digest, withNext, 0, encoded.getOrElse(""), obstacle.orNull)
+    }
+    recorder.requireFresh()
+  }
+
+  /** If there is none, the session is as the confirmed statements left it. */
+  private def objectionTo(progress: ScriptProgress, session: ScriptSession): Option[Objection] =
+    if (progress.obstacle != null) Some(Objection(s"${progress.obstacle}."))
+    else if (progress.digest != script.digestOfFirst(progress.confirmed)) Some(Objection(Changed))
+    else
+      Memo.decode(progress.memos).iterator.flatMap(replay(_, session)).nextOption().orElse {
+        if (progress.laterWrites == 0) None else objectionToRepeat(progress, session.session)
+      }
+
+  private def replay(memo: Memo, session: ScriptSession): Option[Objection] =
+    try { session.replay(memo); None }
     catch {
       case NonFatal(failure) =>
-        val effect = finished match {
-          case 0 => "No earlier statement has run."
-          case 1 => "Statement 1 took effect."
-          case _ => s"Statements 1 to $finished took effect."
-        }
-        throw new UserError(s"error in ${placeOf(index)}\n${reasonOf(failure)}\n$effect")
+        val place = script.placeOf(memo.statement)
+        Some(Objection(s"its session cannot be rebuilt at $place\n${Script.reasonOf(failure)}"))
     }
 
-  private def placeOf(index: Int): String = {
-    val Statement(sql, line) = statements(index)
-    val withoutPasswords = Redactor.ofCommand(sql, java.util.Map.of()).redact(sql)
-    val start = StringUtils.abbreviate(StringUtils.normalizeSpace(withoutPasswords), MaxShownChars)
-    s"$file, line $line, statement ${index + 1} of ${statements.size}: $start"
+  private def objectionToRepeat(progress: ScriptProgress, session: SparkSession) = {
+    val (index, number) = (progress.confirmed, progress.confirmed + 1)
+    val risk =
+      if (progress.digestWithNext != script.digestOfFirst(number)) Some("it has been edited since")
+      else if (index == script.size) None
+      else
+        try session.withActive(new Repeatability(session).objectionTo(script.parsed(index)))
+        catch { case NonFatal(failure) => Some(Script.reasonOf(failure)) }
+    risk.map { why =>
+      val place = if (index < script.size) script.placeOf(index) else s"statement $number"
+      Objection(
+        s"it was interrupted in $place\nThat is not safe to repeat: $why.",
+        s" Look at the target of statement $number. Add --skip $job=$number if it took effect, or " +
+          s"--repeat $job=$number if it had none or you have undone it."
+      )
+    }
   }
 }
 
 private object ScriptRunner {
-  private val MaxShownChars = 100
-  private val MaxReasonLines = 8
+  private final case class Objection(reason: String, advice: String = "")
 
-  private def requireSupported(statement: Statement, isSet: String => Boolean): Unit = {
-    val words = SqlText.wordTextsOf(statement.text)
-    if (words.head.equalsIgnoreCase("BEGIN"))
-      throw new UserError("Carpool does not run BEGIN ... END in a script. Use a program")
-    SqlText.Reference.findAllIn(words.mkString).foreach {
-      case SqlText.Variable(name) if isSet(name) =>
-      // Spark would put nothing there, or a value from a node's environment.
-      case other => throw new UserError(s"$other has no value. Give one with --set, or SET it")
-    }
-  }
+  /** More than this would not fit in the journal even when it is compressed. */
+  private val MaxMemoChars = 1 << 20
 
-  private def isAssignment(plan: LogicalPlan): Boolean = plan match {
-    case SetCommand(Some((_, Some(_)))) => true
-    case _ => false
-  }
+  private val TooMuchPrinted = "the rows that it has printed were too many to keep in the journal"
 
-  /** Until a script reaches such a statement, the pool may start it again after a fault. */
-  private def mayWrite(parsed: LogicalPlan): Boolean = parsed.exists {
-    case _: SetCommand | _: SetCatalogAndNamespace => false
-    case view: CreateViewCommand => view.viewType == PersistedView
-    case _: Command | _: ParsedStatement | _: Call | _: UnresolvedExecuteImmediate => true
-    case _ => false
-  }
-
-  private def reasonOf(failure: Throwable): String = {
-    val messages = Seq(failure, ExceptionUtils.getRootCause(failure)).map {
-      case analysis: AnalysisException => analysis.getSimpleMessage
-      case other => Option(other.getMessage).getOrElse(s"$other")
-    }
-    val shown = if (messages.head.contains(messages.last)) messages.take(1) else messages
-    shown.flatMap(_.strip.linesIterator.take(MaxReasonLines)).mkString("\n")
-  }
+  private val Changed =
+    "its confirmed statements, its metastore or an output that it needs have changed."
 }

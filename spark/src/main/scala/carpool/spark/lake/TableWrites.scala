@@ -15,8 +15,10 @@ import org.apache.spark.sql.internal.SQLConf
  * [[StagedCommitProtocol]] commits the files.
  */
 object TableWrites {
-  val Binding: PartialFunction[LogicalPlan, LogicalPlan] = {
-    case write: DataWritingCommand if Metastore.isInUse && !isSaveToPath(write) =>
+
+  /** @param isScript a script's output is only what it prints, so it writes to a path in this way too */
+  def binding(isScript: Boolean): PartialFunction[LogicalPlan, LogicalPlan] = {
+    case write: DataWritingCommand if Metastore.isInUse && (isScript || !isSaveToPath(write)) =>
       StagedCommitProtocol.putInForce(SQLConf.get)
       write match {
         case files: InsertIntoHadoopFsRelationCommand =>

@@ -212,12 +212,14 @@ private[spark] final class Submission(
     val mayBeStale = isTakenOver || !now.job.needs.isEmpty
     // It may have been planned while a program that it needs was running again and still writing.
     val loadedToo = isTakenOver || !now.recomputation.isUnderWay
+    // A script that has run to its end can only be run again whole.
+    val whole = now.withProgram(now.program.withScript(null))
     if (!mayBeStale || planner.inputsAreUnchanged(now, decisions, loadedToo)) {
-      withResult(ended(charged(now), decisions, State.COMPLETE))
-    } else if (!ProgramTries.mayStart(now))
-      failedWith(charged(now), decisions, InputChanged, isFault = false)
-    else if (now.job.needs.isEmpty) charged(now).withState(State.QUEUED)
-    else charged(now).awaitingItsNeeds
+      withResult(ended(charged(whole), decisions, State.COMPLETE))
+    } else if (!ProgramTries.mayStart(whole))
+      failedWith(charged(whole), decisions, InputChanged, isFault = false)
+    else if (now.job.needs.isEmpty) charged(whole).withState(State.QUEUED)
+    else charged(whole).awaitingItsNeeds
   }
 
   /** An output that is made again must have the same bytes, which a fresh start would not give. */

@@ -6,6 +6,7 @@ import scala.collection.mutable
 
 import carpool.metadata.common.UserError
 import carpool.spark.common.Settings
+import carpool.spark.program.compat.WriteRecorder
 import org.apache.spark.sql.classic.SparkSession
 import org.junit.jupiter.api.Assertions.{assertEquals, assertThrows, assertTrue}
 import org.junit.jupiter.api.Test
@@ -20,7 +21,11 @@ class ScriptRunnerTest {
     .newSession()
   private val printed = mutable.Buffer.empty[String]
 
-  private def run(text: String) = new ScriptRunner(session, "daily.sql", text).run(printed += _)
+  private def run(text: String) = {
+    val script = new Script(session, "daily.sql", text, basis = "")
+    new ScriptRunner(script, "daily", WriteRecorder.withoutJob("try"), printed += _, _ => ())
+      .run(session)
+  }
 
   private def assertFails(text: String, words: String*): Unit = {
     val message = assertThrows(classOf[UserError], () => run(text)).getMessage

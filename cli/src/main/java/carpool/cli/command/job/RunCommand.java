@@ -5,6 +5,8 @@ import carpool.cli.host.LocalPool;
 import carpool.metadata.common.UserError;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -90,6 +92,22 @@ public final class RunCommand extends PoolCommand {
               + " that they need have changed since. They are not run again.")
   private Set<String> keep = new HashSet<>();
 
+  @Option(
+      names = "--repeat",
+      paramLabel = "SCRIPT=N",
+      description =
+          "Resume an SQL script with its interrupted statement N, which you have found to have had"
+              + " no effect, or have undone.")
+  private Map<String, Integer> repeat = new HashMap<>();
+
+  @Option(
+      names = "--skip",
+      paramLabel = "SCRIPT=N",
+      description =
+          "Resume an SQL script after its interrupted statement N, which you have found to have"
+              + " taken effect.")
+  private Map<String, Integer> skip = new HashMap<>();
+
   @Parameters(
       arity = "1..*",
       paramLabel = "JOB",
@@ -108,6 +126,6 @@ public final class RunCommand extends PoolCommand {
     }
     var programs = options.programs(mainClass, arguments);
     var order = settings.applyTo(choice.read(paths, programs, settings.metastore(local)));
-    return submitting.run(local, order.withRestarts(restartable, forgetWrites, keep));
+    return submitting.run(local, order.withRestarts(restartable, forgetWrites, keep).withVerdicts(repeat, skip));
   }
 }

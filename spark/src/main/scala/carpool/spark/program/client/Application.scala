@@ -80,7 +80,7 @@ private final class Application {
   }
 
   /** In its log at once, and in its report when it is complete. */
-  private def tell(note: String): Unit = {
+  def tell(note: String): Unit = {
     System.err.println(note)
     host(Request.Note(note))
   }

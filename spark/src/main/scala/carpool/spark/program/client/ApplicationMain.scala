@@ -12,7 +12,7 @@ import carpool.metadata.jobs.ApplicationSpec.Form
 import carpool.metadata.jobs.Redactor
 import carpool.node.process.ExitStatus
 import carpool.spark.common.{Settings, ZstdLibrary}
-import carpool.spark.lake.{Metastore, MetastoreCalls, ScriptRunner}
+import carpool.spark.lake.{Metastore, MetastoreCalls, Script, ScriptRunner}
 import carpool.spark.program.compat.{
   DeltaOptimizedWrites,
   HadoopWrites,
@@ -82,15 +82,22 @@ object ApplicationMain {
       case Form.PYTHON => script.run(spec.main, arguments, lease)
       case Form.JAR => runClass(workspace.classLoader, spec.main, arguments)
       case Form.SQL =>
-        new ScriptRunner(SparkSession.builder().getOrCreate(), spec.main, spec.sql)
-          .run(System.out.println)
-        0
+        runScript(application); 0
       case Form.CONNECT => ConnectServer.serve(application); 0
     }
     Try(atExit.remove()) // It throws if another of the program's threads is exiting already.
     application.requireIntactFiles()
     if (status == 0) application.fileTables.dropUnused()
     status
+  }
+
+  private def runScript(application: Application): Unit = {
+    import application.{job, launch, spec}
+    val session = SparkSession.builder().getOrCreate()
+    val basis = Metastore.current.fold("")(_.address) + launch.neededOutputs
+    val script = new Script(session, spec.main, spec.sql, basis)
+    new ScriptRunner(script, job.name, WriteRecorder.current.get, System.out.println, application.tell)
+      .run(session)
   }
 
   private def haltIfDamaged(application: Application): Unit =

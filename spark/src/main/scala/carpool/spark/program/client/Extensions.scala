@@ -96,6 +96,8 @@ private object Extensions {
         "add each night's files to a table with `carpool load --append`"
     )
 
+  private def isScript = Application.current.spec.form == ApplicationSpec.Form.SQL
+
   private def isNeededOutput(name: String): Boolean =
     Application.current.job.needs
       .containsKey(name) && Application.current.tables.find(name).nonEmpty
@@ -113,7 +115,7 @@ private object Extensions {
   private def bindTablesAndWrites(plan: LogicalPlan): LogicalPlan =
     plan
       .resolveOperators(MultiInsert.Binding)
-      .resolveOperatorsUp(TableWrites.Binding.orElse(Commands.Replacement).orElse {
+      .resolveOperatorsUp(TableWrites.binding(isScript).orElse(Commands.Replacement).orElse {
         case relation: DataSourceV2Relation =>
           relation.table match {
             case PoolTable.Stored(snapshot, _) => StoredTable(snapshot, relation.output)

@@ -114,7 +114,7 @@ final class StagingFolder(
   ): Unit = {
     val plan =
       try {
-        recorder.requireCurrent()
+        pending.beginCommit()
         Option.unless(isPreempted)(putInPlace(hold.folder, expectedFiles))
       } catch {
         case failure: Exception =>

@@ -2,7 +2,7 @@ package carpool.spark.program.compat
 
 import scala.jdk.CollectionConverters._
 
-import carpool.metadata.jobs.{ProgramState, Redactor, WriteLog}
+import carpool.metadata.jobs.{ProgramState, Redactor, ScriptProgress, WriteLog}
 import carpool.metadata.jobs.WriteLog.Write
 import org.apache.hadoop.fs.{FileSystem, Path}
 
@@ -37,13 +37,20 @@ final class WriteRecorder(
   def isWithinAWrite: Boolean = isWriting.get
 
   /** It asks the journal, because a user may make a running program restartable. */
-  def isRestartable: Boolean = synchronized(journal(identity)).restartable
+  def isRestartable: Boolean = state.restartable
 
   /** Call it before any of the program's own code runs, for that may write unseen. */
   def beginProgram(): Unit = {
     update(_.withBegun(true))
     requireFresh()
   }
+
+  /** As it is in the journal now. */
+  def state: ProgramState = synchronized(journal(identity))
+
+  /** Returns once the change is durable. */
+  def recordScript(progress: ScriptProgress => ScriptProgress): Unit =
+    update(state => state.withBegun(true).withScript(progress(state.script)))
 
   /** Records `write` as begun, runs `body`, and confirms the write if that returns. */
   def record[T](write: Write)(body: => T): T = {
@@ -91,19 +98,33 @@ final class WriteRecorder(
     }
   }
 
-  /** A write that has begun. Call at most one of its methods. */
+  /** A write that has begun. Call at most one of `confirm` and `withdraw`. */
   final class PendingWrite private[WriteRecorder] (write: Option[Write], folder: Option[String]) {
-    private[WriteRecorder] def begin(): Unit = change(_.begin(_), _ ++ folder)
+    /** A write that is staged cannot change its target before [[beginCommit]]. */
+    private var mayHaveEffect = folder.isEmpty
+
+    private[WriteRecorder] def begin(): Unit =
+      change(_.begin(_), _ ++ folder, count = if (mayHaveEffect) 1 else 0)
+
+    /** Throws if this try has been deposed. Linearizable. */
+    def beginCommit(): Unit = {
+      update(_.mapScript(_.plusWrites(if (mayHaveEffect) 0 else write.size)))
+      mayHaveEffect = true
+    }
 
     /** The write has finished, and its staging folder is gone. */
-    def confirm(): Unit = change(_.confirm(_), _.diff(folder.toSeq))
+    def confirm(): Unit = change(_.confirm(_), _.diff(folder.toSeq), count = 0)
 
     /** The write has failed without changing its target, and its staging folder is gone. */
-    def withdraw(): Unit = change(_.withdraw(_), _.diff(folder.toSeq))
+    def withdraw(): Unit = change(_.withdraw(_), _.diff(folder.toSeq), count = if (mayHaveEffect) -1 else 0)
 
-    private def change(entry: (WriteLog, Write) => WriteLog, folders: Seq[String] => Seq[String]) =
+    private def change(entry: (WriteLog, Write) => WriteLog, folders: Seq[String] => Seq[String], count: Int) =
       if (write.nonEmpty || folder.nonEmpty) {
-        update(changeFolders(folders).andThen(_.withWrites(write.foldLeft(_)(entry))))
+        update(changeFolders(folders).andThen { state =>
+          state
+            .withWrites(write.foldLeft(_)(entry))
+            .mapScript(_.plusWrites(count * write.size))
+        })
       }
   }
 

@@ -74,6 +74,7 @@ final case class Update(ids: IndexedSeq[Long], values: Array[Byte])
  * @param mandate for all but the reference
  * @param replay for the reference alone
  * @param functionSalt is the same only for the tries that resume each other's work
+ * @param neededOutputs changes when a job that it needs has another result
  */
 final case class Launch(
     poolDir: String,
@@ -84,7 +85,8 @@ final case class Launch(
     pins: Option[Map[String, Seq[String]]],
     mandate: Option[FencingToken],
     replay: Option[ReplayInputs] = None,
-    functionSalt: String = ""
+    functionSalt: String = "",
+    neededOutputs: String = ""
 ) {
 
   /** Begins the id of each segment that this try saves. The reference knows them by it. */

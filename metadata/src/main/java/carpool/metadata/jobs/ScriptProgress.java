@@ -1,0 +1,50 @@
+package carpool.metadata.jobs;
+
+/**
+ * How far an SQL script has come, so that a later try can go on from there. The script's process
+ * writes it, and decides whether going on is safe. See journal/resuming-scripts.md.
+ *
+ * @param confirmed how many statements have finished
+ * @param digest of those statements, the metastore's address and the outputs that the job needs
+ * @param digestWithNext the same with the next statement
+ * @param laterWrites how many writes may have changed the lake since
+ * @param memos what a later try needs in order to rebuild the session and the printed rows. Only
+ *     the script's process can read it.
+ * @param obstacle why no later try can go on from here, or null
+ */
+public record ScriptProgress(
+    int confirmed,
+    String digest,
+    String digestWithNext,
+    int laterWrites,
+    String memos,
+    String obstacle) {
+
+  /**
+   * What a user says about the statement that was interrupted, having looked at its target.
+   *
+   * @param statement its number, from 1, so that the verdict cannot be applied to another one
+   * @param skip whether it took effect. Otherwise it is to be repeated.
+   */
+  public record Verdict(int statement, boolean skip) {}
+
+  public ScriptProgress plusWrites(int count) {
+    return new ScriptProgress(
+        confirmed, digest, digestWithNext, laterWrites + count, memos, obstacle);
+  }
+
+  public ScriptProgress withObstacle(String reason) {
+    return new ScriptProgress(confirmed, digest, digestWithNext, laterWrites, memos, reason);
+  }
+
+  /** Whether that statement had begun to write, and did not finish. */
+  public boolean wasInterruptedAt(int statement) {
+    return laterWrites > 0 && statement == confirmed + 1;
+  }
+
+  public ScriptProgress after(Verdict verdict) {
+    return verdict.skip()
+        ? new ScriptProgress(confirmed + 1, digestWithNext, "", 0, memos, obstacle)
+        : plusWrites(-laterWrites);
+  }
+}

@@ -1,0 +1,86 @@
+package carpool.metadata.journal;
+
+import static carpool.metadata.jobs.JobRecord.State.FAILED;
+import static carpool.metadata.jobs.JobRecord.State.QUEUED;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import carpool.metadata.OneKeeper;
+import carpool.metadata.jobs.ApplicationSpec;
+import carpool.metadata.jobs.Job;
+import carpool.metadata.jobs.ScriptProgress;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Which submissions inherit the progress of a script that stopped within its third statement. */
+class ScriptRetryTest extends OneKeeper {
+  private static final ScriptProgress PROGRESS = new ScriptProgress(2, "two", "three", 1, "", null);
+
+  private final Job daily = script("SELECT 1");
+  private SimulatedNights nights;
+
+  @BeforeEach
+  void interruptAScript() {
+    nights = new SimulatedNights(pool);
+    nights.run("monday").submit(daily);
+    nights.write(daily);
+    nights.update(daily, now -> now.withProgram(now.program().withScript(PROGRESS)));
+    nights.failThroughAFault(daily);
+  }
+
+  @Test
+  void theSameRunIdResumesItEvenIfItWasEdited() {
+    assertThat(nights.run("monday").submit(script("SELECT 2"))).containsExactly(QUEUED);
+    assertThat(progress()).isEqualTo(PROGRESS);
+  }
+
+  @Test
+  void aCommandWithoutTheIdIsRefusedAndLeavesItResumable() {
+    assertThat(nights.run().submit(daily)).containsExactly(FAILED);
+    assertThat(nights.record(daily).error()).contains("--run-id monday it goes on at statement 3");
+    assertThat(nights.run("monday").again().submit(daily)).containsExactly(FAILED);
+
+    assertThat(nights.run("monday").submit(daily)).containsExactly(QUEUED);
+    assertThat(progress()).isEqualTo(PROGRESS);
+  }
+
+  @Test
+  void forgettingItsWritesStartsItFromItsFirstStatement() {
+    nights.run("monday").forgetWrites().submit(daily);
+    assertThat(progress()).isNull();
+  }
+
+  @Test
+  void theNextNightStartsAnewAndTheEarlierCanNoLongerResume() {
+    nights.run("tuesday").submit(daily);
+    assertThat(progress()).isNull();
+    nights.write(daily);
+    nights.update(daily, now -> now.withProgram(now.program().withScript(PROGRESS)));
+    nights.fail(daily);
+
+    assertThat(nights.run("monday").submit(daily)).containsExactly(FAILED);
+    assertThat(progress()).isNull();
+  }
+
+  @Test
+  void aVerdictAppliesOnlyToTheInterruptedStatement() {
+    assertThatThrownBy(() -> nights.run("monday").verdict("daily", 2, true).submit(daily))
+        .hasMessageContaining("stopped within statement 2");
+    assertThatThrownBy(() -> nights.run("tuesday").verdict("daily", 3, true).submit(daily))
+        .hasMessageContaining("under this --run-id");
+
+    nights.run("monday").verdict("daily", 3, true).submit(daily);
+    assertThat(progress()).isEqualTo(new ScriptProgress(3, "three", "", 0, "", null));
+  }
+
+  private ScriptProgress progress() {
+    return nights.record(daily).program().script();
+  }
+
+  private static Job script(String sql) {
+    return new ApplicationSpec(ApplicationSpec.Form.SQL, "daily.sql", List.of(), "", "/", sql)
+        .toJob("daily", Map.of());
+  }
+}

@@ -1,0 +1,49 @@
+package carpool.spark.lake
+
+import java.io.{ByteArrayInputStream, ByteArrayOutputStream}
+import java.util.Base64
+import java.util.zip.{DeflaterOutputStream, InflaterInputStream}
+
+import scala.util.Using
+
+import carpool.metadata.common.Json
+
+/**
+ * What a finished statement has left outside the lake, which a resumed script must bring back.
+ *
+ * @param statement its index
+ */
+private final case class Memo(statement: Int, kind: String, values: Seq[String])
+
+private object Memo {
+
+  /** The values are its rows. */
+  val Printed = "printed"
+
+  /** It changed only the session. The values describe the temporary views that it made. */
+  val Session = "session"
+
+  /** The values are the names and new values of the variables, in turn. */
+  val Variables = "variables"
+
+  /** It changed the session in a way that cannot be repeated. */
+  val Lost = "lost"
+
+  /** The job's record is written with each change to it, so it must stay small. */
+  val MaxEncodedChars: Int = 32 << 10
+
+  def encode(memos: Seq[Memo]): String = {
+    val rows = memos.map(memo => (Seq(s"${memo.statement}", memo.kind) ++ memo.values).toArray)
+    val bytes = new ByteArrayOutputStream
+    Using.resource(new DeflaterOutputStream(bytes))(_.write(Json.toBytes(rows.toArray)))
+    Base64.getEncoder.encodeToString(bytes.toByteArray)
+  }
+
+  def decode(text: String): Seq[Memo] = {
+    val packed = new ByteArrayInputStream(Base64.getDecoder.decode(text))
+    val json = Using.resource(new InflaterInputStream(packed))(_.readAllBytes())
+    Json.fromBytes(json, classOf[Array[Array[String]]]).toSeq.map { row =>
+      Memo(row(0).toInt, row(1), row.toSeq.drop(2))
+    }
+  }
+}

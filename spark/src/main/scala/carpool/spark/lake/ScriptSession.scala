@@ -1,0 +1,127 @@
+package carpool.spark.lake
+
+import java.util.Base64
+
+import carpool.metadata.common.UserError
+import org.apache.spark.sql.catalyst.InternalRow
+import org.apache.spark.sql.catalyst.analysis.{ResolvedIdentifier, UnresolvedExecuteImmediate}
+import org.apache.spark.sql.catalyst.catalog.TemporaryViewRelation
+import org.apache.spark.sql.catalyst.expressions.{
+  Literal,
+  UnsafeProjection,
+  UnsafeRow,
+  VariableReference
+}
+import org.apache.spark.sql.catalyst.plans.logical._
+import org.apache.spark.sql.classic.SparkSession
+import org.apache.spark.sql.execution.command._
+import org.apache.spark.sql.execution.datasources.{HadoopFsRelation, LogicalRelation}
+import org.apache.spark.sql.execution.{HiveResult, QueryExecution, SQLExecution}
+
+/** Runs a script's statements in one session, or brings back what they left in an earlier try's. */
+private final class ScriptSession(
+    script: Script,
+    val session: SparkSession,
+    print: String => Unit
+) {
+  import ScriptSession._
+
+  private def catalog = session.sessionState.catalog
+
+  /** Runs a statement, and prints its rows as `spark-sql` does. */
+  def run(index: Int): Option[Memo] = {
+    val (query, changedViews) = execute(index)
+    val rows =
+      if (Script.isAssignment(script.parsed(index))) Nil
+      else SQLExecution.withNewExecutionId(query)(HiveResult.hiveResultString(query.executedPlan))
+    rows.foreach(print)
+    val variables = variablesSetBy(query.analyzed)
+    if (cannotBeReplayed(script.parsed(index))) Some(Memo(index, Memo.Lost, Nil))
+    else if (variables.nonEmpty)
+      Some(Memo(index, Memo.Variables, variables.flatMap(name => Seq(name, valueOf(name)))))
+    else if (changedViews.nonEmpty || changesTheSession(query.analyzed))
+      Some(Memo(index, Memo.Session, changedViews))
+    else Option.when(rows.nonEmpty)(Memo(index, Memo.Printed, rows))
+  }
+
+  /** Throws if the session cannot be made as it was. It prints nothing, and writes nothing. */
+  def replay(memo: Memo): Unit = memo.kind match {
+    case Memo.Printed =>
+    case Memo.Lost => throw new UserError("What it had left there was lost.")
+    case Memo.Session =>
+      if (execute(memo.statement)._2 != memo.values)
+        throw new UserError("Its view would now have other columns or files.")
+    case Memo.Variables =>
+      if (script.parsed(memo.statement).isInstanceOf[CreateVariable]) execute(memo.statement)
+      memo.values.grouped(2).foreach(pair => restore(pair.head, pair.last))
+  }
+
+  /** Also describes each temporary view that the statement has made, changed or dropped. */
+  private def execute(index: Int): (QueryExecution, Seq[String]) = {
+    val before = temporaryViews
+    val query = session.sql(script.sql(index)).queryExecution
+    val after = temporaryViews
+    val changed = (before.keySet ++ after.keySet).toSeq.sorted.collect {
+      case name if before.get(name).orNull ne after.get(name).orNull =>
+        Script.digestOf(name + after.get(name).map(shapeOf)).take(16)
+    }
+    query -> changed
+  }
+
+  private def temporaryViews: Map[String, TemporaryViewRelation] = {
+    val global = catalog.globalTempViewManager
+    (catalog.getTempViewNames().map(name => name -> catalog.getRawTempView(name).get) ++
+      global.listViewNames("*").map(name => s"global $name" -> global.get(name).get)).toMap
+  }
+
+  private def variables = session.sessionState.catalogManager.tempVariableManager
+
+  private def valueOf(variable: String): String = {
+    val value = variables.get(Seq(variable)).get.currentValue
+    val row = UnsafeProjection.create(Array(value.dataType))(InternalRow(value.value))
+    Base64.getEncoder.encodeToString(row.getBytes)
+  }
+
+  private def restore(variable: String, value: String): Unit = {
+    val (old, bytes) = (variables.get(Seq(variable)).get, Base64.getDecoder.decode(value))
+    val (row, dataType) = (new UnsafeRow(1), old.currentValue.dataType)
+    row.pointTo(bytes, bytes.length)
+    variables.set(Seq(variable), old.copy(currentValue = Literal(row.get(0, dataType), dataType)))
+  }
+}
+
+private object ScriptSession {
+
+  /** A cache holds rows that the lake may no longer have, and dynamic SQL may have done anything. */
+  private def cannotBeReplayed(parsed: LogicalPlan): Boolean = parsed match {
+    case _: CacheTable | _: CacheTableAsSelect | _: UnresolvedExecuteImmediate => true
+    case _ => false
+  }
+
+  /** Apart from its temporary views and its variables' values. */
+  private def changesTheSession(analysed: LogicalPlan): Boolean = analysed match {
+    case _: SetCommand => Script.isAssignment(analysed)
+    case _: ResetCommand | _: SetCatalogAndNamespace | _: DropVariable => true
+    case _: SetCatalogCommand | _: SetNamespaceCommand => true
+    case _: AddJarsCommand | _: AddFilesCommand | _: AddArchivesCommand => true
+    case create: CreateFunctionCommand => create.isTemp
+    case create: CreateSQLFunctionCommand => create.isTemp
+    case drop: DropFunctionCommand => drop.isTemp
+    case _ => false
+  }
+
+  private def variablesSetBy(analysed: LogicalPlan): Seq[String] = analysed match {
+    case declare: CreateVariable =>
+      declare.names.collect { case name: ResolvedIdentifier => name.identifier.name }
+    case set: SetVariable =>
+      set.targetVariables.collect { case variable: VariableReference => variable.identifier.name }
+    case _ => Nil
+  }
+
+  /** What a view fixes when it is made: the columns that `*` stands for, and a folder's files. */
+  private def shapeOf(view: TemporaryViewRelation): String = {
+    val files = view.plan.toSeq.flatMap(_.collect { case scan: LogicalRelation => scan.relation })
+    view.tableMeta.schema.json +
+      files.collect { case folder: HadoopFsRelation => folder.inputFiles.toSeq.sorted }
+  }
+}

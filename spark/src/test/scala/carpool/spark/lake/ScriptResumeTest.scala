@@ -1,0 +1,205 @@
+package carpool.spark.lake
+
+import java.nio.file.Files
+
+import scala.collection.mutable
+import scala.util.control.ControlThrowable
+
+import carpool.metadata.common.UserError
+import carpool.metadata.jobs.ScriptProgress.Verdict
+import carpool.metadata.jobs.WriteLog.Write
+import carpool.metadata.jobs.{ProgramState, Redactor}
+import carpool.spark.common.Settings
+import carpool.spark.program.compat.WriteRecorder
+import org.apache.spark.sql.classic.SparkSession
+import org.junit.jupiter.api.Assertions.{assertEquals, assertThrows, assertTrue}
+import org.junit.jupiter.api.{BeforeEach, Test}
+
+/** Each try has a new session, and the journal is a variable. `ResumedScriptTest` has real faults. */
+class ScriptResumeTest {
+  private val spark = SparkSession
+    .builder()
+    .master("local[1]")
+    .config(Settings.Local)
+    .config("spark.sql.shuffle.partitions", 1)
+    .config("spark.sql.warehouse.dir", s"${Files.createTempDirectory("warehouse")}")
+    .getOrCreate()
+    .newSession()
+
+  private var state = ProgramState.NONE
+  private object Killed extends ControlThrowable
+
+  @BeforeEach def startAfresh(): Unit = {
+    state = ProgramState.NONE
+    spark.sql("DROP DATABASE IF EXISTS dw CASCADE")
+    spark.sql("CREATE DATABASE dw")
+  }
+
+  /** Gives the printed rows. `journal` sees each change to the state, and may throw instead. */
+  private def run(text: String, basis: String = "")(
+      journal: ProgramState => ProgramState = identity
+  ): Seq[String] = {
+    val (session, printed) = (spark.newSession(), mutable.Buffer.empty[String])
+    session.sharedState.globalTempViewManager.clear()
+    val recorder = new WriteRecorder(
+      "try",
+      new Redactor(java.util.List.of()),
+      change => { state = journal(change(state)); state },
+      () => ()
+    )
+    val script = new Script(session, "daily.sql", text, basis)
+    new ScriptRunner(script, "daily", recorder, printed += _, _ => ()).run(session)
+    printed.toSeq
+  }
+
+  /** Kills a try when that statement has taken effect, just before or after it is confirmed. */
+  private def kill(text: String, statement: Int, isConfirmed: Boolean = false): Unit = {
+    def journal(next: ProgramState) =
+      if (next.script == null || next.script.confirmed < statement) next
+      else {
+        val wasCounted = !isConfirmed && next.script.confirmed == statement
+        state = if (wasCounted) state.mapScript(_.plusWrites(1)) else next
+        state = state.withWrites(_.begin(new Write("change", "the lake")))
+        throw Killed
+      }
+    try { run(text)(journal); throw new AssertionError(s"$statement was never confirmed") }
+    catch { case Killed => () }
+  }
+
+  private def assertRefused(text: String, words: String*): Unit = {
+    val message = assertThrows(classOf[UserError], () => run(text)()).getMessage
+    words.foreach(expected => assertTrue(message.contains(expected), message))
+  }
+
+  private val Ledger = "CREATE TABLE dw.ledger USING parquet AS SELECT 1 AS n;"
+
+  @Test def aScriptThatIsKilledAfterAnyStatementGivesTheSameRows(): Unit = {
+    val text = Ledger +
+      """USE dw;
+        |SET step=10;
+        |SET spark.sql.sources.partitionOverwriteMode=dynamic;
+        |DECLARE top INT DEFAULT 0;
+        |DECLARE labels ARRAY<STRING>;
+        |SET VAR (top, labels) = (SELECT max(n), array('it''s', NULL) FROM ledger);
+        |CREATE TEMPORARY FUNCTION twice(n INT) RETURNS INT RETURN 2 * n;
+        |CREATE TEMPORARY VIEW ledger_now AS SELECT sum(n) AS n FROM ledger;
+        |CREATE GLOBAL TEMPORARY VIEW shared AS SELECT 5 AS n;
+        |SELECT * FROM ledger_now;
+        |INSERT INTO ledger SELECT top + ${step};
+        |DROP TABLE IF EXISTS days;
+        |CREATE TABLE days (n BIGINT, day STRING) USING parquet PARTITIONED BY (day);
+        |INSERT INTO days VALUES (0, 'sun');
+        |ALTER VIEW ledger_now RENAME TO total;
+        |CREATE TEMPORARY VIEW ledger AS SELECT 0 AS n;
+        |DROP TABLE ledger;
+        |INSERT OVERWRITE days SELECT n + twice(top), 'mon' FROM total;
+        |SHOW PARTITIONS days;
+        |INSERT INTO ledger FROM global_temp.shared SELECT n;
+        |SELECT *, top, labels FROM days ORDER BY day;
+        |SELECT * FROM ledger ORDER BY n;
+        |""".stripMargin
+    val expected = Seq("1", "day=mon", "day=sun") ++
+      Seq("14\tmon", "0\tsun").map(_ + "\t1\t[\"it's\",null]") ++ Seq("1", "5", "11")
+    assertEquals(expected, run(text)())
+
+    for (statement <- 1 to 21) {
+      startAfresh()
+      kill(text, statement, isConfirmed = true)
+      assertEquals(expected, run(text)(), s"after statement $statement")
+    }
+  }
+
+  @Test def anInterruptedStatementIsRepeatedWhereThatIsSafe(): Unit = {
+    val folder = Files.createTempDirectory("export")
+    for (
+      statement <- Seq(
+        "INSERT OVERWRITE dw.days PARTITION (day = 'mon') SELECT n FROM dw.ledger WHERE now() > '2000'",
+        "WITH l AS (FROM dw.ledger) INSERT OVERWRITE dw.days SELECT (SELECT max(n) FROM l), 'mon'",
+        s"INSERT OVERWRITE DIRECTORY '$folder' USING csv FROM dw.ledger SELECT n",
+        "CREATE TABLE IF NOT EXISTS dw.other (n INT) USING parquet",
+        "ALTER TABLE dw.days ADD IF NOT EXISTS PARTITION (day = 'tue')",
+        "CREATE OR REPLACE VIEW dw.v AS FROM dw.ledger",
+        "DROP TABLE IF EXISTS dw.days"
+      )
+    ) {
+      startAfresh()
+      val text = s"$Ledger$Days$statement; FROM dw.ledger"
+      kill(text, 3)
+      assertEquals(Seq("1"), run(text)(), statement)
+    }
+  }
+
+  private def Days =
+    """CREATE TABLE dw.days (n INT, day STRING) USING parquet PARTITIONED BY (day)
+      |OPTIONS (partitionOverwriteMode 'dynamic');""".stripMargin
+
+  @Test def anyOtherInterruptedStatementIsNamed(): Unit = {
+    val days = s"${spark.conf.get("spark.sql.warehouse.dir")}/dw.db/days"
+    for (
+      (statement, reason) <- Seq(
+        "INSERT INTO dw.ledger VALUES (2)" -> "add its rows twice",
+        "INSERT OVERWRITE dw.days SELECT n + 1, day FROM dw.seen" -> "reads its own target",
+        "INSERT OVERWRITE dw.days SELECT (SELECT max(n) FROM dw.days), 'tue'" -> "its own target",
+        s"INSERT OVERWRITE dw.days SELECT n + 1, 'mon' FROM parquet.`$days/day=mon`" -> "own target",
+        "INSERT OVERWRITE dw.days SELECT 1, uuid()" -> "not deterministic",
+        "INSERT OVERWRITE dw.days SELECT 1, string(current_date())" -> "depend on the time",
+        "CREATE TABLE IF NOT EXISTS dw.copy USING parquet AS FROM dw.ledger" -> "not an overwrite",
+        "ALTER TABLE dw.ledger RENAME TO dw.old" -> "not an overwrite",
+        "EXECUTE IMMEDIATE 'INSERT INTO dw.ledger VALUES (2)'" -> "not an overwrite"
+      )
+    ) {
+      startAfresh()
+      val text = s"$Ledger$Days INSERT INTO dw.days VALUES (1, 'mon');" +
+        s"CREATE VIEW dw.seen AS FROM dw.days; $statement"
+      kill(text, 5)
+      assertRefused(text, "statement 5 of 5", reason, "Statements 1 to 4 took", "--skip daily=5")
+    }
+  }
+
+  @Test def theUserSaysWhatBecameOfAnInterruptedAppend(): Unit =
+    for ((skip, expected) <- Seq(true -> "3", false -> "5")) {
+      startAfresh()
+      val text = Ledger + "INSERT INTO dw.ledger VALUES (2); SELECT sum(n) FROM dw.ledger"
+      kill(text, 2)
+      state = state.mapScript(_.after(new Verdict(2, skip)))
+      assertEquals(Seq(expected), run(text)())
+    }
+
+  @Test def aSessionThatCannotBeRebuiltIsNotGuessed(): Unit =
+    for (
+      (statements, reason) <- Seq(
+        "CACHE TABLE dw.ledger; INSERT INTO dw.ledger VALUES (2)" -> "was lost",
+        "CREATE TEMP VIEW v AS FROM dw.ledger; DROP TABLE dw.ledger" -> "TABLE_OR_VIEW_NOT_FOUND",
+        "CREATE TEMP VIEW v AS SELECT * FROM dw.ledger; ALTER TABLE dw.ledger ADD COLUMN m INT" ->
+          "other columns"
+      )
+    ) {
+      startAfresh()
+      kill(s"$Ledger$statements; SELECT 1", 3, isConfirmed = true)
+      assertRefused(s"$Ledger$statements; SELECT 1", "cannot be rebuilt", "statement 2 of", reason)
+    }
+
+  @Test def printedRowsAreNeverLeftOut(): Unit = {
+    val many = "SELECT sha2(string(id), 256) FROM range(2000);"
+    kill(many + Ledger, 2, isConfirmed = true)
+    assertRefused(many + Ledger, "too many to keep")
+  }
+
+  @Test def onlyWhatHasNotRunMayBeEdited(): Unit = {
+    val text = s"SET n=2; $Ledger INSERT INTO dw.ledger VALUES ($${n}); SELECT misspelt"
+    kill(text, 3, isConfirmed = true)
+
+    assertRefused(text.replace("n=2", "n=3"), "have changed")
+    assertThrows(classOf[UserError], () => run(text, basis = "another metastore")())
+    assertEquals(Seq("3"), run("-- Mended.\n" + text.replace("misspelt", "sum(n) FROM dw.ledger"))())
+  }
+
+  @Test def aRestartableScriptStartsAgainRatherThanRepeatAnAppend(): Unit = {
+    val text = """CREATE TABLE IF NOT EXISTS dw.ledger (n INT) USING parquet;
+                 |CREATE TEMP VIEW one AS SELECT 1; TRUNCATE TABLE dw.ledger;
+                 |INSERT INTO dw.ledger FROM one SELECT *; FROM dw.ledger""".stripMargin
+    kill(text, 4)
+    state = state.withRestartable(true)
+    assertEquals(Seq("1"), run(text)())
+  }
+}
