@@ -1,7 +1,7 @@
 package carpool.metadata.jobs;
 
-import com.fasterxml.jackson.annotation.JsonInclude;
 import carpool.metadata.journal.KeptProgram;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;

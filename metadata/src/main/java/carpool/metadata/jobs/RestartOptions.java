@@ -14,7 +14,11 @@ import java.util.Set;
  * @param interrupted what to do with the interrupted statement of each of these scripts
  */
 public record RestartOptions(
-    Set<String> restartable, boolean forgetWrites, String parameters, Set<String> keep, Map<String, ScriptProgress.Verdict> interrupted) {
+    Set<String> restartable,
+    boolean forgetWrites,
+    String parameters,
+    Set<String> keep,
+    Map<String, ScriptProgress.Verdict> interrupted) {
   public static final RestartOptions NONE = new RestartOptions(Set.of(), false);
 
   public RestartOptions {

@@ -142,7 +142,8 @@ public final class RetryRules {
       return started(job, run, WriteLog.EMPTY);
     }
     JobRecord resumed = started(job, run, run.writes());
-    JobRecord withProgress = resumed.withProgram(resumed.program().withScript(progressOf(job, run)));
+    JobRecord withProgress =
+        resumed.withProgram(resumed.program().withScript(progressOf(job, run)));
     if (withProgress.program().script() != null && mayResume(job)) {
       return withProgress;
     }

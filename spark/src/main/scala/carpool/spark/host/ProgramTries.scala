@@ -122,6 +122,9 @@ private[spark] object ProgramTries {
       isFault: Boolean
   ): JobRecord = {
     val program = record.program.withInterrupted(isFault)
-    record.withState(State.FAILED).withError(program.explain(reason, record.identity)).withProgram(program)
+    record
+      .withState(State.FAILED)
+      .withError(program.explain(reason, record.identity))
+      .withProgram(program)
   }
 }

@@ -54,7 +54,8 @@ private final class Repeatability(session: SparkSession) {
     val operators = query.collectWithSubqueries { case operator => operator }
     val expressions = operators.flatMap(_.expressions)
     val sources = operators.collect { case leaf: LeafNode => sourcesOf(leaf) }
-    lazy val (read, written) = (sources.flatten.flatten.map(pathOf).toSet, targets.map(pathOf).toSet)
+    lazy val (read, written) =
+      (sources.flatten.flatten.map(pathOf).toSet, targets.map(pathOf).toSet)
     if (!expressions.forall(_.deterministic)) Some("its rows are not deterministic")
     else if (isDynamic && expressions.exists(_.containsPattern(CURRENT_LIKE)))
       Some("the partitions that it replaces may depend on the time")
@@ -91,7 +92,8 @@ private object Repeatability {
   def mayWrite(parsed: LogicalPlan): Boolean = parsed.exists {
     case _: SetCommand | _: SetCatalogAndNamespace => false
     case view: CreateViewCommand => view.viewType == PersistedView
-    case other => other.isInstanceOf[Command] || other.isInstanceOf[ParsedStatement] || writesUnseen(other)
+    case other =>
+      other.isInstanceOf[Command] || other.isInstanceOf[ParsedStatement] || isInsert(other) || writesUnseen(other)
   }
 
   /** Spark runs these while it analyses them, and a procedure may write in any way. */

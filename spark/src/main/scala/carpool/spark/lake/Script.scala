@@ -61,7 +61,9 @@ final class Script(session: SparkSession, val file: String, text: String, basis:
     try body
     catch {
       case NonFatal(failure) =>
-        throw new UserError(s"error in ${placeOf(index)}\n${reasonOf(failure)}\n${effectOf(finished)}")
+        throw new UserError(
+          s"error in ${placeOf(index)}\n${reasonOf(failure)}\n${effectOf(finished)}"
+        )
     }
 }
 

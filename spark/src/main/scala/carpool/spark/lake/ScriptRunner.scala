@@ -36,7 +36,9 @@ final class ScriptRunner(
         objectionTo(progress, first) match {
           case None => resume(progress, first)
           case Some(objection) if found.restartable =>
-            tell(s"it started from its first statement, as it is restartable, since ${objection.reason}")
+            tell(
+              s"it started from its first statement, as it is restartable, since ${objection.reason}"
+            )
             session.sharedState.globalTempViewManager.clear()
             recorder.recordScript(_ => null)
             runFrom(0, new ScriptSession(script, session.newSession(), print))
@@ -56,7 +58,11 @@ final class ScriptRunner(
     runFrom(progress.confirmed, session, isFirstOnRecord = progress.laterWrites > 0)
   }
 
-  private def runFrom(first: Int, session: ScriptSession, isFirstOnRecord: Boolean = false): Unit = {
+  private def runFrom(
+      first: Int,
+      session: ScriptSession,
+      isFirstOnRecord: Boolean = false
+  ): Unit = {
     def mayWrite(index: Int) = Repeatability.mayWrite(script.parsed(index))
     for (index <- first until script.size) {
       // If the process is killed, its log says how far it had come.
@@ -74,14 +80,17 @@ final class ScriptRunner(
     }
     val memo = session.run(index)
     unseen.foreach(_.confirm())
-    memos = memos.map(_ ++ memo).filter(_.iterator.flatMap(_.values).map(_.length.toLong).sum < MaxMemoChars)
+    memos = memos
+      .map(_ ++ memo)
+      .filter(_.iterator.flatMap(_.values).map(_.length.toLong).sum < MaxMemoChars)
   }
 
   private def confirm(count: Int): Unit = {
     val encoded = memos.map(Memo.encode).filter(_.length <= Memo.MaxEncodedChars)
     val (digest, withNext) = (script.digestOfFirst(count), script.digestOfFirst(count + 1))
     recorder.recordScript { before =>
-      val obstacle = Option(before).flatMap(it => Option(it.obstacle))
+      val obstacle = Option(before)
+        .flatMap(it => Option(it.obstacle))
         .orElse(Option.when(encoded.isEmpty)(TooMuchPrinted))
       new ScriptProgress(count, digest, withNext, 0, encoded.getOrElse(""), obstacle.orNull)
     }

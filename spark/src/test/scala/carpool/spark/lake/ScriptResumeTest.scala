@@ -191,7 +191,10 @@ class ScriptResumeTest {
 
     assertRefused(text.replace("n=2", "n=3"), "have changed")
     assertThrows(classOf[UserError], () => run(text, basis = "another metastore")())
-    assertEquals(Seq("3"), run("-- Mended.\n" + text.replace("misspelt", "sum(n) FROM dw.ledger"))())
+    assertEquals(
+      Seq("3"),
+      run("-- Mended.\n" + text.replace("misspelt", "sum(n) FROM dw.ledger"))()
+    )
   }
 
   @Test def aRestartableScriptStartsAgainRatherThanRepeatAnAppend(): Unit = {

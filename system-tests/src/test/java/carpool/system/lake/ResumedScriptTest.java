@@ -9,6 +9,8 @@ import carpool.system.harness.Meanwhile;
 import carpool.system.harness.Outcome;
 import carpool.system.harness.TestNode;
 import carpool.system.harness.TestPool;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -141,6 +143,14 @@ class ResumedScriptTest {
         .toList();
   }
 
+  private static String read(Path file) {
+    try {
+      return Files.readString(file);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
   private static <T> CompletableFuture<T> meanwhile(Supplier<T> work) {
     return CompletableFuture.supplyAsync(work, task -> new Thread(task).start());
   }
@@ -157,7 +167,7 @@ class ResumedScriptTest {
       this.point = point;
       name = fault.name().toLowerCase() + point.statement();
       String event = point.event().formatted(name);
-      script = pool.job(name, new FileTree(PROGRAMS).read("resumed.sql"));
+      script = pool.job(name, read(PROGRAMS.resolve("resumed.sql")));
       held = holds.resolve("held " + event);
       holds.write("hold " + event, "");
       first = meanwhile(this::run);
@@ -188,7 +198,7 @@ class ResumedScriptTest {
       } else {
         first.join().succeeds();
       }
-      return pool.get(name).read("_stdout");
+      return read(pool.get(name).root().resolve("_stdout"));
     }
 
     private Outcome run(Object... options) {

@@ -6,9 +6,9 @@ import carpool.metadata.common.UserError;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashMap;
-import java.util.Map;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -126,6 +126,7 @@ public final class RunCommand extends PoolCommand {
     }
     var programs = options.programs(mainClass, arguments);
     var order = settings.applyTo(choice.read(paths, programs, settings.metastore(local)));
-    return submitting.run(local, order.withRestarts(restartable, forgetWrites, keep).withVerdicts(repeat, skip));
+    return submitting.run(
+        local, order.withRestarts(restartable, forgetWrites, keep).withVerdicts(repeat, skip));
   }
 }

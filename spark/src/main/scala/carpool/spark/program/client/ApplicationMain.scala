@@ -96,7 +96,13 @@ object ApplicationMain {
     val session = SparkSession.builder().getOrCreate()
     val basis = Metastore.current.fold("")(_.address) + launch.neededOutputs
     val script = new Script(session, spec.main, spec.sql, basis)
-    new ScriptRunner(script, job.name, WriteRecorder.current.get, System.out.println, application.tell)
+    new ScriptRunner(
+      script,
+      job.name,
+      WriteRecorder.current.get,
+      System.out.println,
+      application.tell
+    )
       .run(session)
   }
 

@@ -81,9 +81,6 @@ final class WriteRecorder(
     pending
   }
 
-  /** Throws if this try has been deposed. Linearizable. */
-  def requireCurrent(): Unit = update(identity)
-
   /**
    * Makes sure that no earlier try can commit files to this file system. Call it before changing
    * anything there. It waits until then because only the program knows how to reach a file system.
@@ -100,6 +97,7 @@ final class WriteRecorder(
 
   /** A write that has begun. Call at most one of `confirm` and `withdraw`. */
   final class PendingWrite private[WriteRecorder] (write: Option[Write], folder: Option[String]) {
+
     /** A write that is staged cannot change its target before [[beginCommit]]. */
     private var mayHaveEffect = folder.isEmpty
 
@@ -116,9 +114,14 @@ final class WriteRecorder(
     def confirm(): Unit = change(_.confirm(_), _.diff(folder.toSeq), count = 0)
 
     /** The write has failed without changing its target, and its staging folder is gone. */
-    def withdraw(): Unit = change(_.withdraw(_), _.diff(folder.toSeq), count = if (mayHaveEffect) -1 else 0)
+    def withdraw(): Unit =
+      change(_.withdraw(_), _.diff(folder.toSeq), count = if (mayHaveEffect) -1 else 0)
 
-    private def change(entry: (WriteLog, Write) => WriteLog, folders: Seq[String] => Seq[String], count: Int) =
+    private def change(
+        entry: (WriteLog, Write) => WriteLog,
+        folders: Seq[String] => Seq[String],
+        count: Int
+    ) =
       if (write.nonEmpty || folder.nonEmpty) {
         update(changeFolders(folders).andThen { state =>
           state
