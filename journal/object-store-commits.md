@@ -43,7 +43,14 @@ The AWS bundle has 642 MB, and a shipped file is held in memory, stored twice an
 ## Waiting for the undo
 
 The driver first waited 30 s in all for the undo of a killed save. File by file, a large save can take longer, and its job would then end while the target was half restored.
-The driver now waits for as long as the undo makes calls, and gives up only after 30 s without one (`StallTimeout`). One copy that lasts longer still looks like a hang.
+The driver then waited for as long as the undo made calls, and gave up silently after 30 s without one. But S3 copies a large file within one call, which shows no progress.
+
+| Option | Outcome |
+|---|---|
+| A limit that grows with the file's size | It needs a guess at the store's speed, and a dead store would hold the job for as long. |
+| S3A's progress listeners | A copy below the multipart threshold has no events, and other stores have other hooks. |
+| Ask the store something else meanwhile | Chosen (`StallTimeout`). The driver waits while the store answers, for up to an hour for one call. After 30 s of silence it says so in the job's log. |
+
 `ObjectStoreTest` had meanwhile been reduced from 30 partitions to 12, and has 30 again.
 
 ## Testing

@@ -3,13 +3,12 @@ package carpool.spark.host
 import scala.concurrent.duration._
 import scala.jdk.CollectionConverters._
 import scala.util.Try
-import scala.util.control.NonFatal
 
 import carpool.metadata.common.UserError
-import carpool.metadata.jobs.{ApplicationSpec, Job, JobRecord, ProgramState}
+import carpool.metadata.jobs.{ApplicationSpec, Job, JobRecord, ProgramState, Redactor}
 import carpool.metadata.jobs.JobRecord.State
 import carpool.metadata.membership.DriverAddress
-import carpool.spark.program.compat.{StagingFolder, TryLease, WriteRecorder}
+import carpool.spark.program.compat.{TryLease, WriteRecorder}
 import carpool.spark.program.protocol.JobFileSystems
 import carpool.spark.stage.ReplicaLocator
 import org.apache.hadoop.fs.Path
@@ -81,14 +80,12 @@ private[spark] final class ProgramTries(podContext: HostContext) extends Logging
       podContext.session.sparkContext.hadoopConfiguration,
       (file, copy) => podContext.store.download(new ReplicaLocator(podContext).of(file), copy)
     )
-    def undo(onCall: () => Unit): Unit = for (folder <- folders) {
-      try fileSystems.using(folder)(StagingFolder.revoke(_, folder, onCall))
-      catch {
-        case e @ (NonFatal(_) | _: LinkageError) =>
-          logWarning(s"job=${job.name} could not clear $folder: $e")
-      }
+    def warn(text: String): Unit = {
+      val shown = Redactor.of(job).redact(text)
+      logWarning(s"job=${job.name} $shown")
+      Try(podContext.pool.journal.logs.append(job.name, shown))
     }
-    if (folders.nonEmpty) StallTimeout.await("undo-saves", ProgramTries.UndoStallLimit)(undo)
+    new SaveUndo(folder => fileSystems.using(folder), warn).run(folders)
   }
 
   /** The same for a try that an earlier driver ran. A driver that has itself been deposed throws. */
@@ -101,8 +98,6 @@ private[spark] final class ProgramTries(podContext: HostContext) extends Logging
 
 private[spark] object ProgramTries {
   val NotRestarted = "its driver or its node was lost, and it was not started again."
-
-  private val UndoStallLimit = 30.seconds
 
   /** The job was cancelled or submitted anew, so what became of this try no longer matters. */
   final class Superseded extends Exception

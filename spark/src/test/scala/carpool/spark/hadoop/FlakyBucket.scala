@@ -54,16 +54,25 @@ final class FlakyBucket(folder: LocalPath) extends AutoCloseable {
     wasCutOff
   }
 
+  /** Runs `hook` before each request that `body` makes, with its kind, such as "CopyObjectRequest". */
+  def beforeEachRequest(hook: String => Unit)(body: => Unit): Unit = {
+    FlakyBucket.hook = hook
+    try body
+    finally FlakyBucket.hook = _ => ()
+  }
+
   override def close(): Unit = server.close()
 }
 
 object FlakyBucket {
   private val changesLeft = new AtomicInteger(Int.MaxValue)
+  @volatile private var hook: String => Unit = _ => ()
   private val inFlight =
     java.util.Collections.synchronizedMap(new java.util.IdentityHashMap[ExecutionAttributes, Unit])
 
   final class Switch extends ExecutionInterceptor {
     override def beforeExecution(call: Context.BeforeExecution, id: ExecutionAttributes): Unit = {
+      hook(call.request.getClass.getSimpleName)
       val isChange = call.request.getClass.getSimpleName.matches("(Put|Copy|Delete).*")
       if (changesLeft.addAndGet(if (isChange) -1 else 0) < 0)
         throw new IllegalStateException("the client is cut off")

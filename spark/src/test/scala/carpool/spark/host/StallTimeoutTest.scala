@@ -12,11 +12,12 @@ class StallTimeoutTest {
   private val steps = new AtomicInteger
 
   @Test def workThatMakesProgressIsAwaitedBeyondTheLimit(): Unit = {
-    StallTimeout.await("slow", 5.seconds) { step =>
+    val timeout = new StallTimeout(5.seconds, 1.hour)
+    timeout.await("slow") {
       for (_ <- 1 to 60) {
         Thread.sleep(100)
         steps.incrementAndGet()
-        step()
+        timeout.step()
       }
     }
     assertEquals(60, steps.get)
@@ -24,11 +25,17 @@ class StallTimeoutTest {
 
   @Test def workThatHangsIsLeftBehind(): Unit = {
     val answer = new CountDownLatch(1)
-    StallTimeout.await("hung", 100.millis) { _ =>
+    new StallTimeout(100.millis, 1.hour).await("hung") {
       answer.await()
       steps.incrementAndGet()
     }
     assertEquals(0, steps.get)
+    answer.countDown()
+  }
+
+  @Test def workThatHangsIsLeftBehindEvenIfItsFileSystemAnswers(): Unit = {
+    val (answer, timeout) = (new CountDownLatch(1), new StallTimeout(100.millis, 1.second))
+    assertEquals(false, timeout.await("hung")(timeout.asking(() => ())(answer.await())))
     answer.countDown()
   }
 }

@@ -14,7 +14,7 @@ import carpool.node.store.{SharedFolders, StoreClient}
 import carpool.spark.lake.CatalogChoice
 import carpool.spark.plan.rules.TodaysDate
 import carpool.spark.program.compat.{LocalSaves, ProgramSettings}
-import carpool.spark.program.protocol.{Launch, NodeJars, Request, Workspace}
+import carpool.spark.program.protocol.{Launch, NodeJars, Request, ShippedFileCache, Workspace}
 import carpool.spark.stream.ShippedFiles
 import carpool.spark.task.BlockSource
 import org.apache.spark.carpool.AddedFiles
@@ -28,9 +28,11 @@ private final class Application {
   val pool: Pool = Pool.connect(Path.of(launch.poolDir))
   val store = new StoreClient(pool.newCalls(null))
 
+  private val cache = new ShippedFileCache(Path.of(launch.cacheFolder))
+
   val workspace =
     new Workspace(
-      ShippedFiles(job.files.asScala.toSeq, download),
+      ShippedFiles(job.files.asScala.toSeq, file => cache.source(file, download(file))),
       NodeJars.ofThisNode(),
       added = Map.empty,
       settings = Nil,

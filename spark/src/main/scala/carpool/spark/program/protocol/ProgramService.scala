@@ -165,7 +165,10 @@ final class ProgramService(
         case (_, Value.Enclosed(bytes)) => Seq(ProgramService.sourceOf(bytes))
         case (_, Value.Stowed(all)) => all.map(stowed)
       }
-      val files = ShippedFiles(job.files.asScala.toSeq, host.source)
+      val files = ShippedFiles(
+        job.files.asScala.toSeq,
+        file => if (isForReference) host.source(file) else ProgramService.cached(file, host.source(file))
+      )
       sc.broadcast(
         new Workspace(
           files,
@@ -230,6 +233,10 @@ private object ProgramService {
   private val MaxSeenBytes = 16 << 20
   private val MaxRecordedBytes = 256 << 10
   private val MaxHeldBytes = Runtime.getRuntime.maxMemory / 8
+
+  /** In the cache of the executor that opens it. */
+  private def cached(file: StoredFile, origin: BlockSource): BlockSource =
+    () => new ShippedFileCache(ShippedFileCache.ownFolder).source(file, origin).open()
 
   private def sourceOf(bytes: Array[Byte]): BlockSource = () => new ByteArrayInputStream(bytes)
 }
