@@ -66,7 +66,7 @@ public final class Limits {
   }
 
   /** What the executor's heap and the daemon's buffer leave of a node's memory. */
-  static long pageCacheBytes(long nodeMemoryBytes) {
+  public static long pageCacheBytes(long nodeMemoryBytes) {
     return nodeMemoryBytes / 4 - shuffleBufferBytes(nodeMemoryBytes);
   }
 

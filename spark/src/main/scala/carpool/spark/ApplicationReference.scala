@@ -19,6 +19,8 @@ import carpool.spark.output.ParquetPart
 import carpool.spark.plan.Stage
 import carpool.spark.program.protocol.{
   ApplicationProcess,
+  LocalChild,
+  ProgramChild,
   Host,
   Launch,
   ProgramService,
@@ -51,7 +53,6 @@ private[spark] final class ApplicationReference(
     val run = record.output.fingerprint
     val launch =
       Launch(
-        s"$poolDir",
         Json.toBytes(job),
         decisions.partitions,
         run,
@@ -63,7 +64,8 @@ private[spark] final class ApplicationReference(
     ProgramEnvironment.install()
     val programService = new ProgramService(session, this, job, launch, decisions.salt)
     Using.resource(programService.transcript) { transcript =>
-      try new ApplicationProcess(job, programService).await()
+      val child = new LocalChild(ProgramChild.Shape.of(job), poolDir, isWatched = false)
+      try new ApplicationProcess(job, programService, child).await()
       catch { case failure: UserError => throw reference.outage.getOrElse(failure) }
       transcript.standardOutput.foreach(_.copyTo(folder.resolve(ApplicationSpec.PRINTED)))
     }

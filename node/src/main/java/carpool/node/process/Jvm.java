@@ -213,7 +213,7 @@ public final class Jvm {
   }
 
   /** A user's own Spark program, which a driver or the reference starts. */
-  public List<String> application(long heapBytes, Path temp) {
+  public List<String> application(long heapBytes, Path temp, Map<String, String> properties) {
     List<String> flags = sparkFlags(heapBytes);
     Collections.addAll(
         flags,
@@ -222,6 +222,7 @@ public final class Jvm {
         "-XX:ParallelGCThreads=2",
         "-XX:TieredStopAtLevel=1",
         "-Djava.io.tmpdir=" + temp);
+    properties.forEach((key, value) -> flags.add("-D" + key + "=" + value));
     return command(
         flags,
         Variable.CARPOOL_APPLICATION_OPTS,

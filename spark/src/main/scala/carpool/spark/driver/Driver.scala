@@ -19,7 +19,7 @@ import carpool.node.client.MulticastCheck
 import carpool.node.process.ExitStatus
 import carpool.node.store.StoreClient
 import carpool.spark.common.Failures
-import carpool.spark.host.ProgramPlaces
+import carpool.spark.host.{ProgramChildren, ProgramPlaces}
 import carpool.spark.night.{CrashSuspectQueue, Leader, NightRunner}
 import org.apache.spark.carpool.BlockFolders
 import org.apache.spark.internal.Logging
@@ -45,6 +45,7 @@ final class Driver(
   val home: Option[NodeSpec] = Some(site).collect { case node: NodeSpec => node }
 
   private[spark] val programPlaces = new ProgramPlaces(pool, home, giveUpSeat)
+  private[spark] val programChildren = new ProgramChildren(poolDir)
 
   val multicast: MulticastCheck = home
     .map(MulticastCheck.inPodOf(_, () => pool.spec, pool.secret))

@@ -5,12 +5,12 @@ import java.util.UUID
 
 import scala.concurrent.Promise
 import scala.jdk.CollectionConverters._
-import scala.util.Using
+import scala.util.{Try, Using}
 
 import carpool.metadata.common.{Json, UserError}
 import carpool.metadata.jobs.{ApplicationSpec, Decisions, JobRecord, Output, ProgramState}
 import carpool.metadata.membership.DriverAddress
-import carpool.metadata.spec.StoredFile
+import carpool.metadata.spec.{NodeSpec, StoredFile}
 import carpool.node.client.Uploader
 import carpool.shuffle.health.StageFailure
 import carpool.shuffle.health.StageFailure.FailureKind
@@ -21,6 +21,7 @@ import carpool.spark.program.protocol.{
   Launch,
   NodeFault,
   OutputSpool,
+  ProgramChild,
   ProgramService
 }
 import carpool.spark.stage.{ReplicaLocator, StageOptions, StageRuns}
@@ -32,7 +33,8 @@ private[spark] final class ApplicationRun(
     runs: StageRuns,
     record: JobRecord,
     decided: Decisions,
-    stageOptions: StageOptions
+    stageOptions: StageOptions,
+    priority: Int
 ) extends HostedRun(
       podContext,
       runs,
@@ -49,6 +51,9 @@ private[spark] final class ApplicationRun(
   private val mandate = podContext.attempt.mandate(name, tryId)
   private val ended = Promise[Unit]()
 
+  private lazy val ticket =
+    podContext.programPlaces.enqueue(record, priority)(() => podContext.nodesWithExecutors)
+
   /** As this try found it. Until it has begun, nothing may ask for [[desk]] or [[launch]]. */
   @volatile private var found = ProgramState.NONE
 
@@ -56,7 +61,6 @@ private[spark] final class ApplicationRun(
   private lazy val job =
     record.job.withFiles(record.job.files.asScala.map(new ReplicaLocator(podContext).of).asJava)
   private lazy val launch = Launch(
-    podContext.poolDir.toString,
     Json.toBytes(job),
     decided.partitions,
     tryId,
@@ -107,22 +111,35 @@ private[spark] final class ApplicationRun(
     super.deleteData()
   }
 
+  /** Programs are started by priority, so each joins the queue for a place before the next starts. */
+  override def start(): Unit = {
+    Try(ticket) // If that fails, it does so again in `work`.
+    super.start()
+  }
+
   override protected def work(): Output = {
+    if (record.program.runningAt != null) ticket.release() // It must hold up no other meanwhile.
     tries.awaitEarlierTry(record)(requireWanted())
     def waiting(reason: String): Unit = {
       requireWanted()
       obstacle = Some(reason)
     }
-    var files = Seq.empty[StoredFile]
-    try {
-      podContext.programPlaces.run(record, ended.future, waiting) {
+    def runInItsPlace(): Option[Seq[StoredFile]] =
+      podContext.programPlaces.run(record, ticket, ended.future, waiting) { remote =>
         requireWanted() // It may have been cancelled while it waited.
         obstacle = None
-        Using.Manager { closeLater =>
-          val repair = runProcess(closeLater)
-          files = confirm(repair, programService.transcript.standardOutput.map(store))
-        }.get
+        val children = podContext.programChildren
+        val shape = ProgramChild.Shape.of(record.job)
+        remote.fold[Option[ProgramChild]](Some(children.here(shape)))(children.on(_, shape, podContext)).map { child =>
+          Using.Manager { closeLater =>
+            val repair = runProcess(child, remote, closeLater)
+            confirm(repair, programService.transcript.standardOutput.map(store))
+          }.get
+        }
       }
+    val files = try runInItsPlace().getOrElse {
+      ticket.mayLeave = false
+      runInItsPlace().get
     } catch {
       case fault @ (_: NodeFault | _: IOException) if !output.isCompleted =>
         throw new StageFailure(
@@ -133,14 +150,16 @@ private[spark] final class ApplicationRun(
     programService.output.withFiles(files.asJava)
   }
 
-  private def runProcess(closeLater: Using.Manager): OutputRepair = {
-    found = tries.begin(record, tryId)
+  private def runProcess(child: ProgramChild, remote: Option[NodeSpec], closeLater: Using.Manager): OutputRepair = {
+    closeLater.acquire[AutoCloseable](() => child.close())
+    found = tries.begin(record, tryId, remote.nonEmpty)
     try {
+      remote.foreach(node => host.log(s"its process runs on ${node.name}"))
       closeLater.acquire(programService.transcript)
       val repair = closeLater(
         new OutputRepair(podContext, () => programService.output.files.asScala.toSeq)
       )
-      val process = new ApplicationProcess(job, programService)
+      val process = new ApplicationProcess(job, programService, child)
       output.failed.foreach(_ => podContext.background(process.kill()))
       process.await()
       repair

@@ -1,5 +1,6 @@
 package carpool.spark.host
 
+import java.io.IOException
 import java.util.concurrent.TimeoutException
 
 import scala.concurrent.{Await, Promise}
@@ -7,38 +8,50 @@ import scala.concurrent.duration._
 
 import org.apache.spark.scheduler.carpool.{PinnedCluster, Pins}
 
-/** Puts one question to the executors of all the pod's nodes. */
+/** Puts one question to the executors of the pod's nodes. */
 private[spark] final class ExecutorPoll(podContext: HostContext) {
   import podContext.onLoop
 
   /** Blocks. True as soon as one says yes, and also if any fails to answer. */
-  def mayAny(question: () => Boolean): Boolean = {
-    val nodes = podContext.nodesWithExecutors.toIndexedSeq
+  def mayAny(question: () => Boolean): Boolean =
+    ask(podContext.nodesWithExecutors.toIndexedSeq, question, 1.minute).getOrElse(true)
+
+  /** Blocks. Throws unless that node's executor has run `work` in time. */
+  def runOn(node: Int, limit: FiniteDuration)(work: () => Unit): Unit =
+    if (!ask(IndexedSeq(node), ExecutorPoll.saysYesAfter(work), limit).contains(true))
+      throw new IOException("its executor did not take the task")
+
+  /** Whether one says yes. None if there is no such answer, and one has failed to answer. */
+  private def ask(nodes: IndexedSeq[Int], question: () => Boolean, limit: FiniteDuration): Option[Boolean] = {
     val sc = podContext.session.sparkContext
-    val verdict = Promise[Boolean]()
+    val verdict = Promise[Option[Boolean]]()
     val pins = new Pins {
       override def priority: Int = -1
       override def node(task: Int): Int = nodes(task)
       override def cores(node: Int): Int = podContext.pool.spec.node(node).cores
       override def mayLaunch(task: Int): Boolean = true
-      override def lost(task: Int, reason: String): Unit = verdict.trySuccess(true)
+      override def lost(task: Int, reason: String): Unit = verdict.trySuccess(None)
     }
-    nodes.isEmpty || {
+    if (nodes.isEmpty) None else {
       val pinned = PinnedCluster.pin(sc, pins)
       val job = sc.submitJob(
         sc.parallelize(nodes, nodes.size),
         (_: Iterator[Int]) => question(),
         nodes.indices,
-        (_, isYes: Boolean) => if (isYes) verdict.trySuccess(true),
+        (_, isYes: Boolean) => if (isYes) verdict.trySuccess(Some(true)),
         ()
       )
-      job.onComplete(outcome => verdict.trySuccess(outcome.isFailure))
-      try Await.result(verdict.future, 1.minute)
-      catch { case _: TimeoutException => true }
+      job.onComplete(outcome => verdict.trySuccess(Option.when(outcome.isSuccess)(false)))
+      try Await.result(verdict.future, limit)
+      catch { case _: TimeoutException => None }
       finally {
         job.cancel()
         pinned.close()
       }
     }
   }
+}
+
+private object ExecutorPoll {
+  private def saysYesAfter(work: () => Unit): () => Boolean = () => { work(); true }
 }

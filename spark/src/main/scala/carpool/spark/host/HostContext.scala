@@ -22,6 +22,7 @@ trait HostContext extends StageContext {
   def nodesWithExecutors: Set[Int]
 
   private[spark] def programPlaces: ProgramPlaces
+  private[spark] def programChildren: ProgramChildren
 
   final override def spec: PoolSpec = pool.spec
 }

@@ -1,16 +1,15 @@
 package carpool.spark.host
 
-import java.util.concurrent.Semaphore
-
 import scala.concurrent.Future
 import scala.jdk.CollectionConverters._
 
 import carpool.metadata.Pool
 import carpool.metadata.jobs.{ApplicationSpec, JobRecord}
 import carpool.metadata.spec.NodeSpec
+import carpool.spark.program.protocol.ProgramChild
 
 /**
- * Decides when a program's process may start beside this driver. A program ends with the driver's
+ * Decides when and where a program's process may start. A program ends with the driver's
  * node, so none starts on a node that is draining. It waits until those that are running have ended,
  * and the driver then leaves the pod to another node. A program that needs another node waits in the
  * same way, but holds up no other. Thread-safe.
@@ -22,7 +21,7 @@ private[spark] final class ProgramPlaces(
     home: Option[NodeSpec],
     giveUpSeat: String => Unit
 ) {
-  private val places = new Semaphore(ProgramPlaces.Count, true)
+  private val slots = new ProgramSlots(home.map(_.host))
 
   // Each completes when the journal has the outcome of one that was let in.
   private var programs = List.empty[Future[Unit]]
@@ -31,24 +30,51 @@ private[spark] final class ProgramPlaces(
   /** The jobs whose programs could not run on this node, with the reasons. */
   private var misfits = Map.empty[String, String]
 
-  /** If that job is posted here again, the driver moves to another node before it starts. */
-  def recordMisfit(job: String, reason: String): Unit =
-    if (home.nonEmpty) synchronized { misfits += job -> reason }
+  /** The jobs whose latest tries were given another machine than this one. */
+  private var away = Set.empty[String]
 
   /**
-   * Blocks, and runs `body` once it has a place.
+   * If that job is posted here again, the driver moves to another node before it starts. If it failed
+   * on another machine, it runs on this one instead.
+   */
+  def recordMisfit(job: String, reason: String): Unit =
+    synchronized(if (home.nonEmpty && !away(job)) misfits += job -> reason)
+
+  /**
+   * It does not block. Only a program that can be started again may run on another machine, where it
+   * also ends if that node's executor does.
+   *
+   * @param nodes gives the nodes of its pod that have an executor
+   */
+  def enqueue(record: JobRecord, priority: Int)(nodes: () => Set[Int]): ProgramSlots#Ticket = {
+    val canRestart = record.program.restartable ||
+      ApplicationSpec.of(record.job).form == ApplicationSpec.Form.SQL
+    val mayLeave = canRestart && !ApplicationSpec.isServer(record.job) &&
+      record.posting.formerPods.isEmpty
+    slots.enqueue(priority, ProgramChild.Shape.of(record.job).heapBytes, mayLeave) { () =>
+      val (spec, cordoned) = (pool.spec, pool.membership.cordoned)
+      (nodes() -- home.map(_.id)).toSeq.sorted
+        .filter(id => spec.has(id) && spec.takesWork(id) && !cordoned.contains(id))
+        .map(spec.node(_))
+    }
+  }
+
+  /**
+   * Blocks, and runs `body` once it has a place. That is given the node, if it is on another machine.
    *
    * @param waiting is told what the program waits for, and throws if that is no longer wanted
    */
-  def run(record: JobRecord, ended: Future[Unit], waiting: String => Unit)(body: => Unit): Unit = {
-    waiting("behind other applications")
-    admit(record, ended, waiting)
-    try body
-    finally places.release()
-  }
+  def run[T](record: JobRecord, ticket: ProgramSlots#Ticket, ended: Future[Unit], waiting: String => Unit)(
+      body: Option[NodeSpec] => T
+  ): T =
+    try {
+      val remote = admit(record, ticket, ended, waiting).filterNot(slots.isOnDriversMachine)
+      synchronized(if (remote.isEmpty) away -= record.job.name else away += record.job.name)
+      body(remote)
+    } finally ticket.release()
 
   /** Returns with a place. It holds none while it waits for the driver to move. */
-  private def admit(record: JobRecord, ended: Future[Unit], waiting: String => Unit): Unit = {
+  private def admit(record: JobRecord, ticket: ProgramSlots#Ticket, ended: Future[Unit], waiting: String => Unit): Option[NodeSpec] = {
     val isServer = ApplicationSpec.isServer(record.job)
     val misfit = synchronized {
       // A new run of the job starts afresh, since its code may have been mended.
@@ -68,20 +94,25 @@ private[spark] final class ProgramPlaces(
         giveUpSeat(misfit.getOrElse("it is draining"))
       mayStart
     }
-    def tryToTakeAPlace() = {
-      places.acquire()
-      var isAdmitted = false
-      try isAdmitted = tryToAdmit()
-      finally if (!isAdmitted) places.release()
-      isAdmitted
+    def takeASlot() = {
+      var slot = ticket.tryTake(millis = 1)
+      while (slot.isEmpty) {
+        waiting("behind other applications")
+        slot = ticket.tryTake(ProgramPlaces.PollMillis)
+      }
+      slot.get
     }
-    while (!tryToTakeAPlace()) {
+    var place = takeASlot()
+    while (!tryToAdmit()) {
+      ticket.release()
       waiting(
         if (misfit.isEmpty) "once the driver has left its node, which is draining"
         else "on another node, once the programs on this one have ended"
       )
       Thread.sleep(ProgramPlaces.PollMillis)
+      place = takeASlot()
     }
+    place
   }
 
   private def takesPrograms(node: NodeSpec) =
@@ -93,8 +124,5 @@ private[spark] final class ProgramPlaces(
 }
 
 private[spark] object ProgramPlaces {
-
-  /** Each is a JVM and perhaps a Python process, beside the driver. */
-  private val Count = 4
   private val PollMillis = 500L
 }

@@ -42,9 +42,11 @@ private[spark] final class ProgramTries(podContext: HostContext) extends Logging
    * start. So no write can slip in between. If a later night has joined the job, and runs the jobs
    * that it needs again, it goes back to wait for those.
    *
+   * @param isRemote whether its process is on another machine than this driver
    * @return the state that it found
    */
-  def begin(run: JobRecord, tryId: String): ProgramState = {
+  def begin(run: JobRecord, tryId: String, isRemote: Boolean): ProgramState = {
+    val site = if (isRemote) new ProgramState.Site(here.pod, ProgramTries.AnotherMachine) else here
     var found = ProgramState.NONE
     var mustWait = false
     val isOurs = podContext.attempt.update(
@@ -55,7 +57,7 @@ private[spark] final class ProgramTries(podContext: HostContext) extends Logging
         if (!ProgramTries.mayStart(now)) throw new UserError(ProgramTries.NotRestarted)
         mustWait = !now.neededRuns.isEmpty
         if (mustWait) now.awaitingItsNeeds.withProgram(found.beginTry(null, found.runningAt))
-        else now.withProgram(found.beginTry(tryId, here))
+        else now.withProgram(found.beginTry(tryId, site))
       }
     )
     if (!isOurs || mustWait) throw new ProgramTries.Superseded
@@ -98,6 +100,9 @@ private[spark] final class ProgramTries(podContext: HostContext) extends Logging
 
 private[spark] object ProgramTries {
   val NotRestarted = "its driver or its node was lost, and it was not started again."
+
+  /** No driver has this for its node, so every later driver waits until such a try has stopped. */
+  private val AnotherMachine = -2
 
   /** The job was cancelled or submitted anew, so what became of this try no longer matters. */
   final class Superseded extends Exception

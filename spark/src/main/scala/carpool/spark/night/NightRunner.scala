@@ -113,11 +113,10 @@ final class NightRunner(podContext: NightContext) {
           val (programs, planned) = fresh
             .map(new Submission(podContext, planner, _, night))
             .partition(_.record.job.isProgram)
-          programs.foreach { job =>
-            inCare(job.name) = job
-            if (ProgramTries.mayStart(job.record)) beginApplication(night, job)
-            else until(job, job.failUnrestarted())
-          }
+          programs.foreach(job => inCare(job.name) = job)
+          val (startable, stopped) = programs.partition(job => ProgramTries.mayStart(job.record))
+          stopped.foreach(job => until(job, job.failUnrestarted()))
+          if (startable.nonEmpty) beginApplications(night, startable)
           if (planned.nonEmpty) begin(night, all, planned)
         }
     }
@@ -163,30 +162,36 @@ final class NightRunner(podContext: NightContext) {
     started.failed.foreach(failure => fresh.foreach(job => until(job, job.fail(failure))))
   }
 
-  /** It plans itself, as it runs. */
-  private def beginApplication(night: Night, job: Submission): Unit = {
+  /** Each plans itself, as it runs. They join the queue together, so that their priorities hold. */
+  private def beginApplications(night: Night, jobs: Seq[Submission]): Unit = {
     val started = for {
-      decisions <- podContext.background(planner.decideForApplication(night, job.record))
-      prices <- pricesFor(Seq(job), bytesToRead = 0)
+      tries <- Future.traverse(jobs) { job =>
+        podContext.background(planner.decideForApplication(night, job.record)).transform(Success(_))
+      }
+      prices <- pricesFor(jobs, bytesToRead = 0)
       suspicion <- crashLoopGuard.suspicions(Phase.RUNNING)
     } yield {
-      val priority = NightPlan.firstOfBand(job.priority)
-      val stageOptions = StageOptions(
-        priority,
-        priority,
-        seatsBySize = false,
-        night.coding,
-        prices,
-        Seq(job.name),
-        night.isNeeded(job.name),
-        run = Some(RunName.of(job.record))
-      )
-      enqueue(job, suspicion(job.record))(
-        new ApplicationRun(podContext, runs, job.record, decisions, stageOptions)
-      )
+      jobs.zip(tries).foreach {
+        case (job, Failure(failure)) => until(job, job.fail(failure))
+        case (job, Success(decisions)) =>
+          val priority = NightPlan.firstOfBand(job.priority)
+          val stageOptions = StageOptions(
+            priority,
+            priority,
+            seatsBySize = false,
+            night.coding,
+            prices,
+            Seq(job.name),
+            night.isNeeded(job.name),
+            run = Some(RunName.of(job.record))
+          )
+          enqueue(job, suspicion(job.record))(
+            new ApplicationRun(podContext, runs, job.record, decisions, stageOptions, job.priority)
+          )
+      }
       startMore()
     }
-    started.failed.foreach(failure => until(job, job.fail(failure)))
+    started.failed.foreach(failure => jobs.foreach(job => until(job, job.fail(failure))))
   }
 
   /** By the share of the link that the leader gave the pod, unless it has the link to itself. */

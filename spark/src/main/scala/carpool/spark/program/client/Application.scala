@@ -14,7 +14,7 @@ import carpool.node.store.{SharedFolders, StoreClient}
 import carpool.spark.lake.CatalogChoice
 import carpool.spark.plan.rules.TodaysDate
 import carpool.spark.program.compat.{LocalSaves, ProgramSettings}
-import carpool.spark.program.protocol.{Launch, NodeJars, Request, ShippedFileCache, Workspace}
+import carpool.spark.program.protocol.{Launch, LocalChild, NodeJars, Request, ShippedFileCache, Workspace}
 import carpool.spark.stream.ShippedFiles
 import carpool.spark.task.BlockSource
 import org.apache.spark.carpool.AddedFiles
@@ -25,10 +25,10 @@ private final class Application {
   val launch: Launch = host(Request.Begin)
   val job: Job = Json.fromBytes(launch.job, classOf[Job])
   val spec: ApplicationSpec = ApplicationSpec.of(job)
-  val pool: Pool = Pool.connect(Path.of(launch.poolDir))
+  val pool: Pool = Pool.connect(LocalChild.poolDir)
   val store = new StoreClient(pool.newCalls(null))
 
-  private val cache = new ShippedFileCache(Path.of(launch.cacheFolder))
+  private val cache = ShippedFileCache.ofParent
 
   val workspace =
     new Workspace(
@@ -53,7 +53,7 @@ private final class Application {
   val writes = new Writes(this)
   val settings = new ProgramSettings(Plugin.fixedFor(job), tell)
   val catalogChoice =
-    new CatalogChoice(new LocalMetastore(Path.of(launch.poolDir)), launch.isReference)
+    new CatalogChoice(new LocalMetastore(LocalChild.poolDir), launch.isReference)
 
   TodaysDate.setRun(launch.functionSalt, ApplicationSpec.isServer(job))
 

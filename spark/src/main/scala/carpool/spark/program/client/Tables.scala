@@ -1,6 +1,5 @@
 package carpool.spark.program.client
 
-import java.nio.file.Path
 import java.util.concurrent.ConcurrentHashMap
 
 import scala.jdk.CollectionConverters._
@@ -25,7 +24,7 @@ import carpool.spark.load.TableLoad.Remainder
 import carpool.spark.load.source.{Source, Workers}
 import carpool.spark.plan.{Snapshot, StoredTable}
 import carpool.spark.process.Progress
-import carpool.spark.program.protocol.Launch
+import carpool.spark.program.protocol.{Launch, LocalChild}
 import carpool.spark.tables.TableShape
 import com.google.common.cache.CacheBuilder
 import org.apache.spark.sql.catalyst.analysis.TableAlreadyExistsException
@@ -241,7 +240,7 @@ private final class Tables(
     result
   }
 
-  private def request(name: String) = LoadRequest(Path.of(launch.poolDir), name, "")
+  private def request(name: String) = LoadRequest(LocalChild.poolDir, name, "")
 
   private def forWrites: Catalog = batch.get.fold(catalog)(_.catalog)
 

@@ -236,7 +236,7 @@ private object ProgramService {
 
   /** In the cache of the executor that opens it. */
   private def cached(file: StoredFile, origin: BlockSource): BlockSource =
-    () => new ShippedFileCache(ShippedFileCache.ownFolder).source(file, origin).open()
+    () => ShippedFileCache.ofThisProcess.source(file, origin).open()
 
   private def sourceOf(bytes: Array[Byte]): BlockSource = () => new ByteArrayInputStream(bytes)
 }

@@ -74,11 +74,9 @@ final case class Update(ids: IndexedSeq[Long], values: Array[Byte])
  * @param mandate for all but the reference
  * @param replay for the reference alone
  * @param functionSalt is the same only for the tries that resume each other's work
- * @param cacheFolder that of the [[ShippedFileCache]] that its host's programs share
  * @param neededOutputs changes when a job that it needs has another result
  */
 final case class Launch(
-    poolDir: String,
     job: Array[Byte],
     partitions: Int,
     run: String,
@@ -87,7 +85,6 @@ final case class Launch(
     mandate: Option[FencingToken],
     replay: Option[ReplayInputs] = None,
     functionSalt: String = "",
-    cacheFolder: String = s"${ShippedFileCache.ownFolder}",
     neededOutputs: String = ""
 ) {
 

@@ -66,10 +66,14 @@ object ShippedFileCache {
   private val MinFileBytes = 4L << 20
   private val MaxBytes = 512L << 20
   private val MaxIdle = Duration.ofDays(8)
+  private val FolderName = "shipped-files"
   private val LockName = "lock"
 
   /** In this process's folder for temporary files. */
-  def ownFolder: Path = Path.of(sys.props("java.io.tmpdir"), "shipped-files")
+  def ofThisProcess = new ShippedFileCache(Path.of(sys.props("java.io.tmpdir"), FolderName))
+
+  /** For a [[LocalChild]], whose folder for temporary files is in its parent's. */
+  def ofParent = new ShippedFileCache(Path.of(sys.props("java.io.tmpdir")).resolveSibling(FolderName))
 
   /** The cache is only an aid, so its disk's failures are misses. */
   private def orNone[T](step: => T): Option[T] =
