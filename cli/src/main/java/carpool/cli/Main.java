@@ -15,6 +15,7 @@ import carpool.cli.command.job.LogsCommand;
 import carpool.cli.command.job.ReferenceCommand;
 import carpool.cli.command.job.ReportCommand;
 import carpool.cli.command.job.RunCommand;
+import carpool.cli.command.job.SqlCommand;
 import carpool.cli.command.job.ShowCommand;
 import carpool.cli.command.job.StreamCommand;
 import carpool.cli.command.pool.AddCommand;
@@ -76,6 +77,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       UpCommand.class,
       LoadCommand.class,
       RunCommand.class,
+      SqlCommand.class,
       StreamCommand.class,
       ConnectCommand.class,
       ExplainCommand.class,

@@ -13,6 +13,18 @@ public final class ListedJobs {
   private ListedJobs() {}
 
   /**
+   * A script, whether or not it names a metastore.
+   *
+   * @param file how messages name it
+   */
+  public static JobOrder script(
+      String name, String file, String text, Programs programs, Map<String, String> given)
+      throws IOException {
+    String filled = given.isEmpty() ? text : Parameters.ofCommandLine(given).fillSql(text);
+    return programs.sqlScript(new Job(name, Job.SQL, filled), file, given);
+  }
+
+  /**
    * @param given the values of {@code --set}
    */
   public static List<JobOrder> read(

@@ -15,6 +15,20 @@ public final class Progress implements AutoCloseable {
   private final PrintStream out = System.err;
   private final boolean terminal = System.console() != null;
   private long loggedAtNanos = System.nanoTime();
+  private final boolean keepsLines;
+
+  public Progress() {
+    this(true);
+  }
+
+  private Progress(boolean keepsLines) {
+    this.keepsLines = keepsLines;
+  }
+
+  /** For a command whose result says all. It leaves nothing in a log or on a terminal. */
+  public static Progress transientOnly() {
+    return new Progress(false);
+  }
 
   /** Replaces the current state of affairs. */
   public synchronized void update(String status) {
@@ -28,7 +42,9 @@ public final class Progress implements AutoCloseable {
 
   /** Prints a line that stays. */
   public synchronized void print(String line) {
-    out.println(terminal ? ERASE_LINE + line : line);
+    if (keepsLines) {
+      out.println(terminal ? ERASE_LINE + line : line);
+    }
     loggedAtNanos = System.nanoTime();
   }
 

@@ -6,7 +6,9 @@ import carpool.metadata.client.Session;
 import carpool.metadata.client.Watches;
 import carpool.metadata.common.Subscription;
 import carpool.metadata.common.ZnodePaths;
+import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
 
 /** Which nights a client is waiting for, or fetching an output of. Thread-safe. */
@@ -28,6 +30,16 @@ final class Claims {
     String path = ZnodePaths.of(ZnodePaths.CLAIMS, night + SEPARATOR + UUID.randomUUID());
     Presence presence = Presence.establish(session, documents, watches, path);
     return presence::close;
+  }
+
+  /** Empty if another client claims the same. Of two that try at once, at most one succeeds. */
+  Optional<Subscription> claimAlone(String name) {
+    Subscription claim = claim(name);
+    if (Collections.frequency(nights(), name) == 1) {
+      return Optional.of(claim);
+    }
+    claim.close();
+    return Optional.empty();
   }
 
   /** Their ids. A night may be claimed before it is submitted. */

@@ -80,6 +80,11 @@ public final class Journal {
     return claims.claim(night);
   }
 
+  /** Reserves a name among the clients that ask for it in this way, until it is closed. */
+  public Optional<Subscription> claimAlone(String name) {
+    return claims.claimAlone(name);
+  }
+
   /** See {@link NightConflicts#inTheWayOf}. */
   public Optional<Night> inTheWayOf(Night night) {
     return conflicts.inTheWayOf(night);

@@ -33,7 +33,9 @@ private final class ScriptSession(
     val (query, changedViews) = execute(index)
     val rows =
       if (Script.isAssignment(script.parsed(index))) Nil
-      else SQLExecution.withNewExecutionId(query)(HiveResult.hiveResultString(query.executedPlan))
+      else
+        headerOf(query) ++
+          SQLExecution.withNewExecutionId(query)(HiveResult.hiveResultString(query.executedPlan))
     rows.foreach(print)
     val variables = variablesSetBy(query.analyzed)
     if (cannotBeReplayed(script.parsed(index))) Some(Memo(index, Memo.Lost, Nil))
@@ -54,6 +56,12 @@ private final class ScriptSession(
     case Memo.Variables =>
       if (script.parsed(memo.statement).isInstanceOf[CreateVariable]) execute(memo.statement)
       memo.values.grouped(2).foreach(pair => restore(pair.head, pair.last))
+  }
+
+  private def headerOf(query: QueryExecution): Seq[String] = {
+    val isWanted = Seq("spark.sql.cli.print.header", "hive.cli.print.header")
+      .exists(session.conf.getOption(_).exists(_.equalsIgnoreCase("true")))
+    Seq(query.analyzed.output.map(_.name).mkString("\t")).filter(_.nonEmpty && isWanted)
   }
 
   /** Also describes each temporary view that the statement has made, changed or dropped. */

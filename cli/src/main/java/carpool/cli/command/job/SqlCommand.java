@@ -1,0 +1,89 @@
+package carpool.cli.command.job;
+
+import carpool.cli.command.PoolCommand;
+import carpool.cli.host.LocalPool;
+import carpool.cli.job.Statements;
+import carpool.cli.night.JobOrder;
+import carpool.cli.night.ListedJobs;
+import carpool.cli.night.Programs;
+import carpool.metadata.Pool;
+import carpool.metadata.common.UserError;
+import java.io.IOException;
+import java.nio.charset.CharacterCodingException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import picocli.CommandLine.ArgGroup;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "sql",
+    description = {
+      "Run SQL statements now, and print the rows of their queries with tabs between the values.",
+      "They use the Hive metastore if one is named or the pool has one, and otherwise the pool's tables.",
+      "Interrupting this command cancels them. For scheduled work use `run`, which can be retried."
+    },
+    footerHeading = "%nExamples:%n",
+    footer = {
+      "  carpool sql -e 'SELECT day, count(*) FROM orders GROUP BY day ORDER BY day'",
+      "  carpool sql --header --set day=2027-01-03 -f late.sql"
+    })
+public final class SqlCommand extends PoolCommand {
+  static final class Source {
+    @Option(names = "-e", paramLabel = "SQL", description = "Statements, separated by semicolons.")
+    private String text;
+
+    @Option(names = "-f", paramLabel = "FILE", description = "A file of statements.")
+    private Path file;
+  }
+
+  @ArgGroup(multiplicity = "1")
+  private Source source;
+
+  @Mixin private SettingsOption settings;
+
+  @Option(names = "--header", description = "Print the columns' names before each query's rows.")
+  private boolean header;
+
+  @Option(names = "--set", paramLabel = "NAME=VALUE", description = "A value for $${NAME}.")
+  private Map<String, String> parameters = Map.of();
+
+  @Option(
+      names = {"--jars", "--files"},
+      split = ",",
+      paramLabel = "FILE",
+      description = "Jars and files to ship with the statements, such as a hive-site.xml.")
+  private List<Path> files = new ArrayList<>();
+
+  @Override
+  public int run(LocalPool local) throws IOException, InterruptedException {
+    String shown = source.file == null ? "the SQL" : source.file.toString();
+    String text = source.file == null ? source.text : read(source.file);
+    var programs = new Programs(List.of(), files, null, null);
+    List<JobOrder> script =
+        settings.applyTo(List.of(ListedJobs.script("sql", shown, text, programs, parameters)));
+    if (header) {
+      script = JobOrder.withSettings(script, Map.of("spark.sql.cli.print.header", "true"));
+    }
+    try (Pool pool = connect(local)) {
+      new Statements(local, pool).run(script.get(0));
+      return ExitCode.OK;
+    }
+  }
+
+  private static String read(Path file) throws IOException {
+    if (Files.isDirectory(file) || !Files.exists(file)) {
+      throw new UserError(file + " is not a file.");
+    }
+    try {
+      return Files.readString(file);
+    } catch (CharacterCodingException e) {
+      throw new UserError(file + " is not text in UTF-8. Save it as that.");
+    }
+  }
+}
