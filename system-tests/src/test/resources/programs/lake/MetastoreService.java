@@ -43,7 +43,9 @@ public class MetastoreService {
 
     @Override
     public void onAddPartition(AddPartitionEvent event) {
-      hold("partition", event.getTable());
+      event
+          .getPartitionIterator()
+          .forEachRemaining(it -> hold("add " + it.getValues().get(0) + " to", event.getTable()));
     }
 
     @Override

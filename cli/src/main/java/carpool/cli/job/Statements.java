@@ -73,19 +73,23 @@ public final class Statements {
   private Night submit(String name, JobOrder script) throws IOException {
     try (var shipping = new Shipping(pool)) {
       Job job = script.job();
-      var named = new Job(name, job.kind(), job.text(), job.settings(), shipping.ship(script.files()));
+      var named =
+          new Job(name, job.kind(), job.text(), job.settings(), shipping.ship(script.files()));
       String id = UUID.randomUUID().toString();
       String user = Variable.CARPOOL_USER.value().orElse(System.getProperty("user.name"));
       long nowMillis = System.currentTimeMillis();
       var night =
-          new Night(id, List.of(named), 0, true, false, nowMillis, "", 0, Map.of(), false, id, user);
+          new Night(
+              id, List.of(named), 0, true, false, nowMillis, "", 0, Map.of(), false, id, user);
       shipping.submit(night, true, RestartOptions.NONE);
       return night;
     }
   }
 
   private Optional<JobRecord> recordOf(Night night) {
-    return pool.journal().job(night.jobs().get(0).name()).filter(it -> it.night().equals(night.id()));
+    return pool.journal()
+        .job(night.jobs().get(0).name())
+        .filter(it -> it.night().equals(night.id()));
   }
 
   /** Without the script's progress, and without advice about options that only {@code run} has. */
@@ -95,7 +99,8 @@ public final class Statements {
             .replaceFirst("\nWith --run-id .*$", "")
             .replaceFirst(" Add --skip .*", "")
             .lines()
-            .filter(line -> !line.matches("running .*, statement \\d+ of .*|.* ended with status 1:"))
+            .filter(
+                line -> !line.matches("running .*, statement \\d+ of .*|.* ended with status 1:"))
             .collect(Collectors.joining("\n")));
   }
 

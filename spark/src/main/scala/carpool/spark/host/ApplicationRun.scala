@@ -130,27 +130,36 @@ private[spark] final class ApplicationRun(
         obstacle = None
         val children = podContext.programChildren
         val shape = ProgramChild.Shape.of(record.job)
-        remote.fold[Option[ProgramChild]](Some(children.here(shape)))(children.on(_, shape, podContext)).map { child =>
-          Using.Manager { closeLater =>
-            val repair = runProcess(child, remote, closeLater)
-            confirm(repair, programService.transcript.standardOutput.map(store))
-          }.get
-        }
+        remote
+          .fold[Option[ProgramChild]](Some(children.here(shape)))(children.on(_, shape, podContext))
+          .map { child =>
+            Using.Manager { closeLater =>
+              val repair = runProcess(child, remote, closeLater)
+              confirm(repair, programService.transcript.standardOutput.map(store))
+            }.get
+          }
       }
-    val files = try runInItsPlace().getOrElse {
-      ticket.mayLeave = false
-      runInItsPlace().get
-    } catch {
-      case fault @ (_: NodeFault | _: IOException) if !output.isCompleted =>
-        throw new StageFailure(
-          if (anotherNodeMayDo) FailureKind.HOME else FailureKind.POD,
-          Failures.explain(fault)
-        )
-    }
+    val files =
+      try
+        runInItsPlace().getOrElse {
+          ticket.mayLeave = false
+          runInItsPlace().get
+        }
+      catch {
+        case fault @ (_: NodeFault | _: IOException) if !output.isCompleted =>
+          throw new StageFailure(
+            if (anotherNodeMayDo) FailureKind.HOME else FailureKind.POD,
+            Failures.explain(fault)
+          )
+      }
     programService.output.withFiles(files.asJava)
   }
 
-  private def runProcess(child: ProgramChild, remote: Option[NodeSpec], closeLater: Using.Manager): OutputRepair = {
+  private def runProcess(
+      child: ProgramChild,
+      remote: Option[NodeSpec],
+      closeLater: Using.Manager
+  ): OutputRepair = {
     closeLater.acquire[AutoCloseable](() => child.close())
     found = tries.begin(record, tryId, remote.nonEmpty)
     try {

@@ -22,7 +22,11 @@ private[spark] final class ExecutorPoll(podContext: HostContext) {
       throw new IOException("its executor did not take the task")
 
   /** Whether one says yes. None if there is no such answer, and one has failed to answer. */
-  private def ask(nodes: IndexedSeq[Int], question: () => Boolean, limit: FiniteDuration): Option[Boolean] = {
+  private def ask(
+      nodes: IndexedSeq[Int],
+      question: () => Boolean,
+      limit: FiniteDuration
+  ): Option[Boolean] = {
     val sc = podContext.session.sparkContext
     val verdict = Promise[Option[Boolean]]()
     val pins = new Pins {
@@ -32,7 +36,8 @@ private[spark] final class ExecutorPoll(podContext: HostContext) {
       override def mayLaunch(task: Int): Boolean = true
       override def lost(task: Int, reason: String): Unit = verdict.trySuccess(None)
     }
-    if (nodes.isEmpty) None else {
+    if (nodes.isEmpty) None
+    else {
       val pinned = PinnedCluster.pin(sc, pins)
       val job = sc.submitJob(
         sc.parallelize(nodes, nodes.size),

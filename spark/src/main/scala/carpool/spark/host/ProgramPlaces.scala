@@ -64,7 +64,12 @@ private[spark] final class ProgramPlaces(
    *
    * @param waiting is told what the program waits for, and throws if that is no longer wanted
    */
-  def run[T](record: JobRecord, ticket: ProgramSlots#Ticket, ended: Future[Unit], waiting: String => Unit)(
+  def run[T](
+      record: JobRecord,
+      ticket: ProgramSlots#Ticket,
+      ended: Future[Unit],
+      waiting: String => Unit
+  )(
       body: Option[NodeSpec] => T
   ): T =
     try {
@@ -74,7 +79,12 @@ private[spark] final class ProgramPlaces(
     } finally ticket.release()
 
   /** Returns with a place. It holds none while it waits for the driver to move. */
-  private def admit(record: JobRecord, ticket: ProgramSlots#Ticket, ended: Future[Unit], waiting: String => Unit): Option[NodeSpec] = {
+  private def admit(
+      record: JobRecord,
+      ticket: ProgramSlots#Ticket,
+      ended: Future[Unit],
+      waiting: String => Unit
+  ): Option[NodeSpec] = {
     val isServer = ApplicationSpec.isServer(record.job)
     val misfit = synchronized {
       // A new run of the job starts afresh, since its code may have been mended.

@@ -60,7 +60,9 @@ private[spark] final class ProgramSlots(
     }
   }
 
-  def enqueue(priority: Int, heapBytes: Long, mayLeave: Boolean)(nodes: () => Seq[NodeSpec]): Ticket =
+  def enqueue(priority: Int, heapBytes: Long, mayLeave: Boolean)(
+      nodes: () => Seq[NodeSpec]
+  ): Ticket =
     synchronized {
       waiting += new Ticket(priority, heapBytes + Limits.OFF_HEAP_BYTES, mayLeave, nodes)
       waiting.last
@@ -73,12 +75,15 @@ private[spark] final class ProgramSlots(
     waiting.sortBy(-_.priority).takeWhile(_ ne ticket).forall(roomFor(_, nodes).isEmpty)
 
   private def roomFor(ticket: Ticket, nodes: Seq[NodeSpec]): Option[Option[NodeSpec]] = {
-    def guestsOf(node: NodeSpec) = seated.toSeq.collect { case (it, Some(at)) if at.id == node.id => it }
+    def guestsOf(node: NodeSpec) = seated.toSeq.collect {
+      case (it, Some(at)) if at.id == node.id => it
+    }
     def freeBytes(node: NodeSpec) =
       Limits.pageCacheBytes(node.memoryBytes) - guestsOf(node).map(_.bytes).sum
     val hereIsBusy = seated.values.count(_.forall(isOnDriversMachine)) >= processors
-    def takes(node: NodeSpec) = freeBytes(node) >= ticket.bytes && guestsOf(node).size < node.cores &&
-      (if (isOnDriversMachine(node)) !hereIsBusy else ticket.mayLeave)
+    def takes(node: NodeSpec) =
+      freeBytes(node) >= ticket.bytes && guestsOf(node).size < node.cores &&
+        (if (isOnDriversMachine(node)) !hereIsBusy else ticket.mayLeave)
     if (seated.values.count(_.isEmpty) < BesideTheDriver) Some(None)
     else nodes.filter(takes).maxByOption(freeBytes).map(Some(_))
   }

@@ -20,7 +20,9 @@ private final class SaveUndo(
 
   /** Blocks. A file system that does not answer holds up no other. */
   def run(stagingFolders: Seq[Path]): Unit =
-    for (folders <- stagingFolders.groupBy(it => (it.toUri.getScheme, it.toUri.getAuthority)).values) {
+    for (
+      folders <- stagingFolders.groupBy(it => (it.toUri.getScheme, it.toUri.getAuthority)).values
+    ) {
       val timeout = new StallTimeout(silence, longestStep = 1.hour)
       if (!timeout.await("undo-saves")(folders.foreach(undo(_, timeout))))
         report(folders, "its file system does not answer. The undo goes on if it answers again")
@@ -29,7 +31,9 @@ private final class SaveUndo(
   private def undo(folder: Path, timeout: StallTimeout): Unit =
     try
       using(folder) { fs =>
-        timeout.asking(() => fs.exists(folder))(StagingFolder.revoke(fs, folder, () => timeout.step()))
+        timeout.asking(() => fs.exists(folder))(
+          StagingFolder.revoke(fs, folder, () => timeout.step())
+        )
       }
     catch { case e @ (NonFatal(_) | _: LinkageError) => report(Seq(folder), s"$e") }
 

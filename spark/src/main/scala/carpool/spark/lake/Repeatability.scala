@@ -93,7 +93,9 @@ private object Repeatability {
     case _: SetCommand | _: SetCatalogAndNamespace => false
     case view: CreateViewCommand => view.viewType == PersistedView
     case other =>
-      other.isInstanceOf[Command] || other.isInstanceOf[ParsedStatement] || isInsert(other) || writesUnseen(other)
+      other.isInstanceOf[Command] || other.isInstanceOf[ParsedStatement] || isInsert(
+        other
+      ) || writesUnseen(other)
   }
 
   /** Spark runs these while it analyses them, and a procedure may write in any way. */

@@ -58,7 +58,8 @@ class SaveUndoTest {
     .map { changes =>
       val target = bucket.newTarget()
       bucket.put(target, Old)
-      val staging = new StagingFolder(WriteRecorder.withoutJob("try"), bucket.fs, target, Seq(target))
+      val staging =
+        new StagingFolder(WriteRecorder.withoutJob("try"), bucket.fs, target, Seq(target))
       bucket.put(staging.output, Map("part-new" -> "new"))
       assertTrue(bucket.isCutOffAfter(changes)(staging.commit(1)))
       target -> staging.root

@@ -57,14 +57,14 @@ class ResumedScriptTest {
               new Point(13, "create %s.copied", "--repeat", "DROP TABLE %s.copied"),
               new Point(19, "unpartition %s.orders")),
           List.of(
-              new Point(5, "partition %s.orders"),
+              new Point(5, "add d0 to %s.orders"),
               new Point(11, "create %s.notes", "--skip", null),
-              new Point(12, "partition %s.notes"),
+              new Point(12, "add large to %s.notes"),
               new Point(20, "drop %s.counted")),
           List.of(
               new Point(7, "total %s"),
               new Point(17, "alter %s.counted", "--skip", null),
-              new Point(18, "partition %s.bumped", "--skip", null),
+              new Point(18, "add 2 to %s.bumped", "--skip", null),
               new Point(21, "create %s.summary")));
 
   private final TestPool pool = new TestPool("resumed-script");

@@ -14,7 +14,14 @@ import carpool.node.store.{SharedFolders, StoreClient}
 import carpool.spark.lake.CatalogChoice
 import carpool.spark.plan.rules.TodaysDate
 import carpool.spark.program.compat.{LocalSaves, ProgramSettings}
-import carpool.spark.program.protocol.{Launch, LocalChild, NodeJars, Request, ShippedFileCache, Workspace}
+import carpool.spark.program.protocol.{
+  Launch,
+  LocalChild,
+  NodeJars,
+  Request,
+  ShippedFileCache,
+  Workspace
+}
 import carpool.spark.stream.ShippedFiles
 import carpool.spark.task.BlockSource
 import org.apache.spark.carpool.AddedFiles

@@ -1,5 +1,6 @@
 package carpool.spark.program.client
 
+import java.nio.file.Path
 import java.util.concurrent.ConcurrentHashMap
 
 import scala.jdk.CollectionConverters._

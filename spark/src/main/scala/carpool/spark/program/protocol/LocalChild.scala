@@ -104,6 +104,8 @@ object LocalChild {
 
   private def identityOf(folder: String): Option[AnyRef] =
     try
-      Some(Path.of(folder)).filter(Files.isDirectory(_)).map(Files.readAttributes(_, "unix:dev,ino"))
+      Some(Path.of(folder))
+        .filter(Files.isDirectory(_))
+        .map(Files.readAttributes(_, "unix:dev,ino"))
     catch { case _: IOException => None }
 }

@@ -167,7 +167,8 @@ final class ProgramService(
       }
       val files = ShippedFiles(
         job.files.asScala.toSeq,
-        file => if (isForReference) host.source(file) else ProgramService.cached(file, host.source(file))
+        file =>
+          if (isForReference) host.source(file) else ProgramService.cached(file, host.source(file))
       )
       sc.broadcast(
         new Workspace(

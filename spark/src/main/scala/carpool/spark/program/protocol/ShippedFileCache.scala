@@ -73,7 +73,9 @@ object ShippedFileCache {
   def ofThisProcess = new ShippedFileCache(Path.of(sys.props("java.io.tmpdir"), FolderName))
 
   /** For a [[LocalChild]], whose folder for temporary files is in its parent's. */
-  def ofParent = new ShippedFileCache(Path.of(sys.props("java.io.tmpdir")).resolveSibling(FolderName))
+  def ofParent = new ShippedFileCache(
+    Path.of(sys.props("java.io.tmpdir")).resolveSibling(FolderName)
+  )
 
   /** The cache is only an aid, so its disk's failures are misses. */
   private def orNone[T](step: => T): Option[T] =
