@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
 /**
@@ -24,6 +25,10 @@ import java.util.stream.Collectors;
  * keeps only as many records and outputs as ever ran at once.
  */
 public final class Statements {
+  private static final Pattern NOISE =
+      Pattern.compile(
+          "running .*, statement \\d+ of .*|.* ended with status 1:|\\S+ client WARN .*");
+
   private final LocalPool local;
   private final Pool pool;
 
@@ -99,8 +104,7 @@ public final class Statements {
             .replaceFirst("\nWith --run-id .*$", "")
             .replaceFirst(" Add --skip .*", "")
             .lines()
-            .filter(
-                line -> !line.matches("running .*, statement \\d+ of .*|.* ended with status 1:"))
+            .filter(line -> !NOISE.matcher(line).matches())
             .collect(Collectors.joining("\n")));
   }
 
