@@ -26,6 +26,16 @@ public record PlanChoices(
     List<Choice> rangeBounds,
     List<Choice> skewSplits,
     Map<String, List<Choice>> others) {
+  private static final int MAX_EXPLAINED_VALUES = 5;
+
+  private static final Map<String, String> VERBS =
+      Map.of(
+          "skewSplits", "split the hot keys of",
+          "splitWindows", "split the hot keys of",
+          "unsplit", "could not split the hot keys of",
+          "broadcasts", "broadcast a small side of",
+          "emptySides", "found an empty side of",
+          "prunedScans", "read only some folders of");
 
   /**
    * @param stage says to a reader where it was made
@@ -35,12 +45,33 @@ public record PlanChoices(
     public Choice {
       values = List.copyOf(values);
     }
+
+    /** For a user. */
+    public String explain(String kind) {
+      String shown = values.stream().limit(MAX_EXPLAINED_VALUES).collect(Collectors.joining("; "));
+      int others = values.size() - MAX_EXPLAINED_VALUES;
+      return "%s %s (%s%s)"
+          .formatted(
+              VERBS.getOrDefault(kind, "chose " + kind + " for"),
+              stage,
+              shown,
+              others > 0 ? "; and " + others + " more" : "");
+    }
   }
 
   public PlanChoices {
     rangeBounds = List.copyOf(rangeBounds);
     skewSplits = List.copyOf(skewSplits);
     others = others == null ? Map.of() : Collections.unmodifiableMap(new TreeMap<>(others));
+  }
+
+  /** A sentence for each choice but the range bounds, which every sort has. */
+  public List<String> explain() {
+    return Stream.concat(
+            skewSplits.stream().map(choice -> choice.explain("skewSplits")),
+            others.keySet().stream()
+                .flatMap(kind -> ofKind(kind).stream().map(choice -> choice.explain(kind))))
+        .toList();
   }
 
   public List<Choice> ofKind(String kind) {

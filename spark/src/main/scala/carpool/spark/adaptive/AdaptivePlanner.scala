@@ -1,7 +1,7 @@
 package carpool.spark.adaptive
 
 import carpool.spark.adaptive.Decision.{Made, Pending}
-import carpool.spark.plan.{AskedLayouts, Draft, LastStage, Stage}
+import carpool.spark.plan.{AskedLayouts, LastStage, Stage}
 import org.apache.spark.sql.execution.{CoalesceExec, SortExec, SparkPlan}
 import org.apache.spark.sql.execution.datasources.v2.MergeRowsExec
 import org.apache.spark.sql.execution.exchange.{EnsureRequirements, Exchange}
@@ -11,7 +11,7 @@ import org.apache.spark.sql.execution.exchange.{EnsureRequirements, Exchange}
  * the stages beneath an operator only as far as a rule asks for their rows. See journal/skew.md.
  */
 object AdaptivePlanner {
-  private val Rules: Seq[AdaptiveRule] = Seq()
+  private val Rules: Seq[AdaptiveRule] = Seq(SplitJoins, SmallSides)
 
   /**
    * The stage to run in place of `last`. The stages that no rule changes keep their ids.
@@ -27,10 +27,14 @@ object AdaptivePlanner {
           case made => made
         }
       inSession {
-        val walk = new Walk(draft)
-        walk.adapt(draft.executed, keepsLayout).map { plan =>
-          val choices = walk.context.choices
-          if ((plan eq draft.executed) && choices.isEmpty) last else draft.lastStage(plan, choices)
+        for {
+          even <- UnevenSharing(draft)
+          context = new AdaptiveContext(even)
+          pruned <- PruneByRows(draft.executed, context)
+          plan <- new Walk(context).adapt(pruned, keepsLayout)
+        } yield {
+          val isSame = (even eq draft) && (plan eq draft.executed) && context.choices.isEmpty
+          if (isSame) last else even.lastStage(plan, context.choices)
         }
       }
     case _ => Made(last)
@@ -43,8 +47,8 @@ object AdaptivePlanner {
     case _ => child
   }
 
-  private final class Walk(draft: Draft) {
-    val context = new AdaptiveContext(draft)
+  private final class Walk(context: AdaptiveContext) {
+    private val draft = context.draft
     private val isReliedOn = AskedLayouts.reliedOnBy(draft.executed)
 
     def adapt(operator: SparkPlan, keepsLayout: Boolean): Decision[SparkPlan] =

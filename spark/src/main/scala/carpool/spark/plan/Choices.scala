@@ -29,7 +29,7 @@ object Choices {
   def of(plan: JobPlan, stages: Seq[(Stage, Stage.Bound)]): PlanChoices = {
     val made = plan.physical.session.withActive(stages.flatMap((madeBy _).tupled))
     val byKind = made
-      .groupMap(_.kind)(choice => new PlanChoices.Choice(choice.place, choice.values.asJava))
+      .groupMap(_.kind)(recorded)
       .map { case (kind, choices) => kind -> choices.asJava }
     def ofKind(kind: String) = byKind.getOrElse(kind, java.util.List.of[PlanChoices.Choice]())
     new PlanChoices(
@@ -42,6 +42,16 @@ object Choices {
     )
   }
 
+  /** For a user, what was chosen from the rows. */
+  def explain(last: Stage): Seq[String] = fromRows(last).map(it => recorded(it).explain(it.kind))
+
+  private def recorded(choice: Choice) = new PlanChoices.Choice(choice.place, choice.values.asJava)
+
+  private def fromRows(stage: Stage) = stage match {
+    case last: LastStage => last.choices
+    case _ => Nil
+  }
+
   private def madeBy(stage: Stage, bound: Stage.Bound): Seq[Choice] = {
     val bounds = Seq(bound.router).collect { case range: Router.ByRange =>
       Choice(Choice.RangeBounds, s"$stage", shown(range))
@@ -49,9 +59,8 @@ object Choices {
     val hinted = bound.hotKeys.distinct.map { hashes =>
       Choice(Choice.SkewSplits, s"$stage", hashes.map(_.toString))
     }
-    val fromRows = Seq(stage).collect { case last: LastStage => last.choices }
     val ofOperators = stage.plan.collect { case operator: MakesChoices => operator.choices }
-    bounds ++ hinted ++ (fromRows ++ ofOperators).flatten
+    bounds ++ hinted ++ fromRows(stage) ++ ofOperators.flatten
   }
 
   private def shown(range: Router.ByRange): Seq[String] = {

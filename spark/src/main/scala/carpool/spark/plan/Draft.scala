@@ -3,7 +3,7 @@ package carpool.spark.plan
 import carpool.spark.plan.rules.UserFunctions
 import carpool.spark.task.Choice
 import org.apache.spark.sql.execution.SparkPlan
-import org.apache.spark.sql.execution.exchange.{Exchange, ShuffleExchangeExec}
+import org.apache.spark.sql.execution.exchange.Exchange
 import org.apache.spark.sql.execution.joins.BaseJoinExec
 import org.apache.spark.sql.execution.window.WindowExecBase
 
@@ -12,15 +12,17 @@ import org.apache.spark.sql.execution.window.WindowExecBase
  * plans that one draft cuts get the same stage for the same exchange. For one thread at a time.
  *
  * @param executed as Spark planned it, with its exchanges and without code generation
- * @param shortcuts for a plan, what its exchanges read from the scans that jobs share
  */
 final class Draft private[plan] (
     val executed: SparkPlan,
     salt: String,
-    shortcuts: SparkPlan => ShuffleExchangeExec => Option[SparkPlan]
+    val shortcuts: Shortcuts,
+    known: StageCutter.Known = new StageCutter.Known
 ) {
   private val canonical = new CanonicalPlans
-  private val known = new StageCutter.Known
+
+  def without(avoided: Seq[Shortcuts.Keys]): Draft =
+    new Draft(executed, salt, shortcuts.without(avoided), known)
 
   /** The last stage, if nothing is changed. */
   private[plan] def asPlanned(prepared: SparkPlan): LastStage =
@@ -48,6 +50,10 @@ final class Draft private[plan] (
     case _ => mayChange(operator) && inSubqueries.nonEmpty && inSubqueries(canonical.of(operator))
   })
 
+  /** Whether nobody could tell if these rows were never computed. */
+  def mayBeSkipped(rows: SparkPlan): Boolean =
+    !UserFunctions.areIn(rows) && !StageCutter.holdsAnAccumulator(rows)
+
   private lazy val readTwice = {
     val all = executed.collectWithSubqueries {
       case exchange: Exchange if UserFunctions.areIn(exchange) => canonical.of(exchange)
@@ -63,7 +69,7 @@ final class Draft private[plan] (
   private def mayChange(operator: SparkPlan) =
     operator.isInstanceOf[BaseJoinExec] || operator.isInstanceOf[WindowExecBase]
 
-  private def cutter(prepared: SparkPlan) = new StageCutter(salt, shortcuts(prepared), known)
+  private def cutter(prepared: SparkPlan) = new StageCutter(salt, shortcuts.in(prepared), known)
 }
 
 /**

@@ -26,6 +26,7 @@ import org.apache.spark.sql.catalyst.trees.TreePattern.{CURRENT_LIKE, EXPRESSION
 import org.apache.spark.sql.catalyst.util.DateTimeUtils
 import org.apache.spark.sql.execution._
 import org.apache.spark.sql.execution.exchange.ShuffleExchangeExec
+import org.apache.spark.sql.catalyst.rules.Rule
 import org.apache.spark.sql.execution.joins.CartesianProductExec
 import org.apache.spark.sql.internal.SQLConf
 
@@ -88,16 +89,13 @@ final class JobPlan private (
         new StageCutter(salted(decisions.salt), _ => None).lastStage(whole)
       }
 
-  /** @param shortcuts see [[Draft]] */
-  def cut(
-      salt: String,
-      shortcuts: SparkPlan => ShuffleExchangeExec => Option[SparkPlan] = _ => _ => None
-  ): Stage = physical.session.withActive {
-    executed.filter(_ => revision > 0 && !isRecursive) match {
-      case Some(query) => new Draft(query, salted(salt), shortcuts).asPlanned(physical)
-      case None => new StageCutter(salted(salt), shortcuts(physical)).lastStage(physical)
+  def cut(salt: String, shortcuts: Shortcuts = Shortcuts.Absent): Stage =
+    physical.session.withActive {
+      executed.filter(_ => revision > 0 && !isRecursive) match {
+        case Some(query) => new Draft(query, salted(salt), shortcuts).asPlanned(physical)
+        case None => new StageCutter(salted(salt), shortcuts.in(physical)).lastStage(physical)
+      }
     }
-  }
 
   private def salted(salt: String) = salt + codeSalt.getOrElse("")
 }
@@ -170,17 +168,19 @@ object JobPlan {
       revision: Int
   ) = {
     session.experimental.extraStrategies = Seq(StoredTable.Strategy, CachedTables.Strategy)
-    session.experimental.extraOptimizations = Seq(DistinctsInQueryOrder, PruneFolders)
+    session.experimental.extraOptimizations = optimizations(revision)
     SqlSandbox.install(session, job)
     val script = new SqlScript(session, tables, fixed)
     job.settings.forEach(script.set(_, _))
+    val isHinted = SkewedJoins.areHinted(job.text)
+    if (isHinted && revision > 0) JobSettings.splitAnyHotKey(session)
     val query = analyse(session, script, job)
     ParquetPart.check(ParquetPart.withDistinctNestedNames(query.analyzed.schema))
     val decisions = decide(tablesRead(session, query.analyzed, script.tablesNamed))
     val count = partitions(session, decisions)
     session.conf.set(SQLConf.SHUFFLE_PARTITIONS.key, count.toLong)
     val executed =
-      if (SkewedJoins.areHinted(job.text)) SkewedJoins.executedPlan(query, count)
+      if (isHinted && revision == 0) SkewedJoins.executedPlan(query, count)
       else query.executedPlan
     val names = query.analyzed.output.map(_.name)
     val physical = named(prepare(executed), names)
@@ -195,6 +195,10 @@ object JobPlan {
       Option.when(script.sources.exists(UserFunctions.areCalledBy))(codeSalt)
     )
   }
+
+  /** Carpool's own, after Spark's. */
+  def optimizations(revision: Int = Choices.Revision): Seq[Rule[LogicalPlan]] =
+    Seq(DistinctsInQueryOrder, PruneFolders) ++ Option.when(revision > 0)(SmallerJoinsFirst)
 
   /** The optimiser drops a projection that only changes the case of names, as `SELECT ID` does. */
   private def named(plan: SparkPlan, names: Seq[String]): SparkPlan =
@@ -248,7 +252,7 @@ object JobPlan {
 
   /** The last stage of one of an application's queries. */
   def stagesOf(query: SparkPlan, salt: String): Stage =
-    new Draft(withoutCodegen(query), salt, _ => _ => None).asPlanned(prepare(query))
+    new Draft(withoutCodegen(query), salt, Shortcuts.Absent).asPlanned(prepare(query))
 
   def segmentsOf(tables: Seq[Snapshot]): java.util.Map[String, java.util.List[String]] =
     tables.map(snapshot => snapshot.table.name -> snapshot.segmentIds.asJava).toMap.asJava

@@ -83,6 +83,10 @@ private[spark] object JobSettings {
   /** One task gets through so many rows in about the time that it takes to sample them. */
   private val DefaultMinRowsToSplit = 500000L
 
+  /** What the hint `SKEW` asks for. */
+  def splitAnyHotKey(session: SparkSession): Unit =
+    if (session.conf.getOption(MinRowsToSplitKey).isEmpty) set(session, MinRowsToSplitKey, "0")
+
   /** A key with fewer rows is not split. */
   def minRowsToSplit(session: SparkSession): Long =
     session.conf.getOption(MinRowsToSplitKey).fold(DefaultMinRowsToSplit) { value =>

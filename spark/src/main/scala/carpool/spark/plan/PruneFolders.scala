@@ -21,23 +21,26 @@ object PruneFolders extends Rule[LogicalPlan] with PredicateHelper {
     case Filter(condition, table @ StoredTable(snapshot, output))
         if snapshot.hasFolders && condition.deterministic =>
       val segments = snapshot.table.segments.asScala.toSeq
-      val firstChunks = segments.scanLeft(0)(_ + _.chunks.size)
-      val rejected = segments.map(rejectedFolders(_, condition, output))
-      val wanted =
-        segments.lazyZip(firstChunks).lazyZip(rejected).flatMap { (segment, first, paths) =>
-          val chunks =
-            if (paths.isEmpty) 0 until segment.chunks.size else chunksOf(segment)(!paths(_))
-          chunks.map(first + _)
-        }
       // As in Spark, a row of a rejected folder must not reach a test that it could make throw.
       val inFolders = AttributeSet(segments.flatMap(folderColumns(_, output)))
       val (first, rest) =
         splitConjunctivePredicates(condition).partition(_.references.subsetOf(inFolders))
-      val left = snapshot.only(
-        snapshot.places & wanted.to(BitSet),
-        snapshot.rejectedFolders ++ rejected.flatten
-      )
+      val left = by(condition, snapshot, output)
       Filter((first ++ rest).reduce(And), table.copy(snapshot = left))
+  }
+
+  /** What is left of the table. `output` has those of its columns that the condition may use. */
+  def by(condition: Expression, snapshot: Snapshot, output: Seq[Attribute]): Snapshot = {
+    val segments = snapshot.table.segments.asScala.toSeq
+    val firstChunks = segments.scanLeft(0)(_ + _.chunks.size)
+    val rejected = segments.map(rejectedFolders(_, condition, output))
+    val wanted =
+      segments.lazyZip(firstChunks).lazyZip(rejected).flatMap { (segment, first, paths) =>
+        val chunks =
+          if (paths.isEmpty) 0 until segment.chunks.size else chunksOf(segment)(!paths(_))
+        chunks.map(first + _)
+      }
+    snapshot.only(snapshot.places & wanted.to(BitSet), snapshot.rejectedFolders ++ rejected.flatten)
   }
 
   private def folderColumns(segment: Segment, output: Seq[Attribute]): Seq[Attribute] =

@@ -2,6 +2,7 @@ package carpool.spark.plan
 
 import scala.collection.mutable
 
+import org.apache.spark.sql.execution.exchange.ShuffleExchangeExec
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.plans.physical.HashPartitioning
 import org.apache.spark.sql.catalyst.types.DataTypeUtils
@@ -29,16 +30,24 @@ final class SharedScans(jobs: Seq[JobPlan]) {
     }
 
   /** The job's last stage. If the job is planned again, the uses that are unchanged still share. */
-  def stagesOf(job: JobPlan): Stage = job.cut(
-    job.decisions.salt,
-    { plan =>
+  def stagesOf(job: JobPlan): Stage = job.cut(job.decisions.salt, new OfJob(job, Nil))
+
+  private final class OfJob(job: JobPlan, avoided: Seq[Shortcuts.Keys]) extends Shortcuts {
+    override def in(plan: SparkPlan): ShuffleExchangeExec => Option[SparkPlan] = {
       val uses = ScanUse.in(plan)
-      exchange =>
-        uses.find(_.exchange eq exchange).flatMap { use =>
-          rides.get(groupOf(job, use) -> use.needs).map(_.readBy(use))
-        }
+      exchange => uses.find(_.exchange eq exchange).flatMap(use => rideOf(use).map(_.readBy(use)))
     }
-  )
+
+    override def byFewerKeys: Seq[Shortcuts.Keys] = ScanUse.in(job.physical).flatMap { use =>
+      rideOf(use).filter(_.hasFewerKeysThan(use)).map(_.keys)
+    }
+
+    override def without(more: Seq[Shortcuts.Keys]): Shortcuts = new OfJob(job, avoided ++ more)
+
+    private def rideOf(use: ScanUse) = rides
+      .get(groupOf(job, use) -> use.needs)
+      .filterNot(ride => ride.hasFewerKeysThan(use) && avoided.contains(ride.keys))
+  }
 }
 
 private[plan] object SharedScans {
@@ -85,6 +94,13 @@ private[plan] object SharedScans {
     private val table = DataTypeUtils.toAttributes(snapshot.schema)
     private val columns = riders.flatMap(_.scan.columns).distinct.sorted
 
+    val keys: Shortcuts.Keys = Shortcuts.Keys(snapshot, riders.head.keys, riders.head.partitions)
+
+    def hasFewerKeysThan(use: ScanUse): Boolean = use.exchange.outputPartitioning match {
+      case own: HashPartitioning => own.expressions.size > keys.columns.size
+      case _ => false
+    }
+
     private val stage = {
       val scan: SparkPlan = ChunkScan(snapshot, columns, columns.map(table))
       val wanted = wantedBy(riders)
@@ -101,8 +117,8 @@ private[plan] object SharedScans {
           case _ => table(column)
         }
       }
-      val keys = HashPartitioning(riders.head.keys.map(table), riders.head.partitions)
-      new Stage(ProjectExec(values, wanted.fold(scan)(FilterExec(_, scan))), Some(keys), None, salt)
+      val hash = HashPartitioning(keys.columns.map(table), keys.partitions)
+      new Stage(ProjectExec(values, wanted.fold(scan)(FilterExec(_, scan))), Some(hash), None, salt)
     }
 
     private def wantedBy(uses: Seq[ScanUse]): Option[Expression] =

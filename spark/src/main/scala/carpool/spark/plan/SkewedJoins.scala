@@ -14,7 +14,10 @@ import org.apache.spark.sql.internal.SQLConf
 import org.apache.spark.sql.types._
 
 /**
- * Spreads a join's hot keys over many partitions. One side's rows with such a key are dealt to
+ * Plans the hint `SKEW` as revision 0 did, so that the recorded plans of releases up to 0.3.0 still
+ * give their bytes. No job on a pool uses it: see [[carpool.spark.adaptive.SplitJoins]].
+ *
+ * It spreads a join's hot keys over many partitions. One side's rows with such a key are dealt to
  * several lanes in turn, the other side's are repeated in each, and the lane becomes one more key.
  * Which keys are hot is the result of a stage like any other, so it depends on the tables' rows
  * alone and P1 holds. See journal/skew.md.

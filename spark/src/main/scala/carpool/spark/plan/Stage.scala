@@ -148,7 +148,10 @@ class Stage(
       case hash: HashPartitioning => hash.expressions.map(shown).mkString("hash(", ", ", ")")
       case range: RangePartitioning =>
         range.ordering.map(key => shown(key.child)).mkString("range(", ", ", ")")
-      case other => s"${other.numPartitions} partition(s)"
+      case other =>
+        plan
+          .collectFirst { case spread: SpreadExec => spread.keys.map(shown) }
+          .fold(s"${other.numPartitions} partition(s)")(_.mkString("lanes(", ", ", ")"))
     }
     s"${if (from.isEmpty) "values" else from.mkString(" + ")} to $to"
   }
@@ -207,6 +210,9 @@ class Stage(
       case Some(hash: HashPartitioning) =>
         val id = BindReferences.bindReference(hash.partitionIdExpression, plan.output)
         Router.ByExpression(partitions, id.transformUp(UtcArithmetic.replacements))
+      case Some(direct: ShufflePartitionIdPassThrough) =>
+        val id = BindReferences.bindReference(direct.partitionIdExpression, plan.output)
+        Router.ByExpression(partitions, id)
       case Some(range: RangePartitioning) =>
         val order = BindReferences.bindReferences(range.ordering, plan.output)
         Router.byRange(partitions, order, samples.get)

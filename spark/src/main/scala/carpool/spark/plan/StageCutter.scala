@@ -103,7 +103,7 @@ private[plan] object StageCutter {
   /** The driver holds a sample of keys for each range, and each range becomes a file. */
   private val MaxRanges = 16384
 
-  private def holdsAnAccumulator(plan: SparkPlan): Boolean = plan
+  def holdsAnAccumulator(plan: SparkPlan): Boolean = plan
     .collectWithSubqueries { case operator => operator }
     .exists(_.productIterator.exists(_.isInstanceOf[AccumulatorV2[_, _]]))
 

@@ -65,6 +65,8 @@ final class Snapshot(
   /** About its [[bytes]], but independent of its chunks. For choices that shape a job's output. */
   def plannedBytes: Long = sizeBytes
 
+  def plannedRows: Long = sizeRows
+
   /** Its bytes, or more if it compresses so well that they would hide how many rows it has. */
   val bulk: Long = math.max(sizeBytes, sizeRows * (8 + schema.defaultSize) / 4)
 

@@ -15,7 +15,7 @@ import org.apache.spark.sql.types.DataType
  * of one partition, whose rows the driver fetches and puts in the subquery's place. They can be in
  * an operator's expressions, in the keys of a shuffle, and in the keys of a broadcast.
  */
-private[plan] object Subqueries {
+private[spark] object Subqueries {
   type Rewrite = PartialFunction[Expression, Expression]
 
   /** The stages of the subqueries in a plan that has been cut, and in its output's partitioning. */

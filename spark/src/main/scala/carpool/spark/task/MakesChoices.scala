@@ -15,6 +15,10 @@ final case class Choice(kind: String, place: String, values: Seq[String])
 object Choice {
   val RangeBounds = "rangeBounds"
   val SkewSplits = "skewSplits"
+  val Unsplit = "unsplit"
+  val Broadcasts = "broadcasts"
+  val EmptySides = "emptySides"
+  val PrunedScans = "prunedScans"
 }
 
 /** An operator whose choices go into the recorded plan of each job that runs it. */

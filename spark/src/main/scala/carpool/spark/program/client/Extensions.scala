@@ -4,7 +4,7 @@ import carpool.metadata.common.UserError
 import carpool.metadata.jobs.ApplicationSpec
 import carpool.spark.common.Settings
 import carpool.spark.lake.{Metastore, NeededOutputs, TableWrites}
-import carpool.spark.plan.{PruneFolders, StoredTable}
+import carpool.spark.plan.{JobPlan, StoredTable}
 import carpool.spark.plan.rules.{DistinctsInQueryOrder, StableSortExec}
 import carpool.spark.program.compat.{ProgramSettings, RecordedCommandExec}
 import carpool.spark.tables.ShowTablesAndViewsExec
@@ -128,7 +128,7 @@ private object Extensions {
     ProgramSettings.SessionKeys.foreach(key => session.conf.set(key, Settings.Sql(key)))
     val experimental = session.experimental
     if (!experimental.extraOptimizations.contains(DistinctsInQueryOrder)) {
-      experimental.extraOptimizations ++= Seq(DistinctsInQueryOrder, PruneFolders)
+      experimental.extraOptimizations ++= JobPlan.optimizations()
     }
     Application.current.tables.lostBy(plan).foreach { table =>
       throw new UserError(

@@ -2,6 +2,8 @@ package carpool.spark.program.client
 
 import java.util.UUID
 
+import carpool.spark.plan.Choices
+import carpool.spark.program.protocol.Request
 import carpool.spark.adaptive.AdaptivePlanner
 import org.apache.spark.sql.catalyst.plans.physical.HashPartitioning
 import carpool.spark.plan.{JobPlan, Recursion, Stage}
@@ -57,8 +59,12 @@ private final case class PoolExec(@transient query: SparkPlan) extends SparkPlan
   @transient lazy val lastStageToCache: Stage =
     adapted(keepsLayout = query.outputPartitioning.isInstanceOf[HashPartitioning])
 
-  private def adapted(keepsLayout: Boolean): Stage =
-    AdaptivePlanner(planned, keepsLayout).await(Application.current.actions.fetch)
+  private def adapted(keepsLayout: Boolean): Stage = {
+    val last = AdaptivePlanner(planned, keepsLayout).await(Application.current.actions.fetch)
+    // A program has no recorded plan from which its report could take these.
+    Choices.explain(last).foreach(text => Application.current.host(Request.Note(text)))
+    last
+  }
 
   @transient private lazy val planned: Stage = {
     if (isAdaptiveInSpark)

@@ -1,0 +1,87 @@
+package carpool.spark.adaptive
+
+import carpool.spark.plan.{ChunkScan, Snapshot}
+import org.apache.spark.sql.catalyst.types.DataTypeUtils
+import carpool.spark.task.{KeySampleExec, SpreadExec}
+import org.apache.spark.sql.catalyst.InternalRow
+import org.apache.spark.sql.catalyst.expressions._
+import org.apache.spark.sql.execution.{ProjectExec, SparkPlan}
+import org.apache.spark.sql.types.DoubleType
+
+/** A key that a sample met often enough to tell about how many rows it has. */
+final case class FrequentKey(hash: Int, rows: Double, shown: String)
+
+/**
+ * What a sample says of the keys of some rows.
+ *
+ * @param frequent by their [[SpreadExec.hashOf]]. All the keys that have a null count as one.
+ */
+final case class KeyCounts(rows: Double, frequent: Map[Int, FrequentKey]) {
+  def rowsOf(hash: Int): Double = frequent.get(hash).fold(0.0)(_.rows)
+
+  def maxRowsOfAKey: Double = frequent.values.map(_.rows).maxOption.getOrElse(0)
+
+  def withoutNulls: KeyCounts =
+    KeyCounts(rows - rowsOf(SpreadExec.NullHash), frequent - SpreadExec.NullHash)
+}
+
+object KeyCounts {
+  val Unknown: KeyCounts = KeyCounts(0, Map.empty)
+
+  private val SamplesPerPartition = 32
+  private val MinSamples = 8192
+  private val MinHits = 8
+  private val MaxShownChars = 40
+
+  /** A key that is worth splitting has at least so many rows among those that are looked at. */
+  private val RowsSeenOfAHotKey = 512
+  private val MaxWeight = 1024
+
+  /**
+   * Runs a thinned copy of the plan, after the stages that it reads. None if it must not run twice.
+   *
+   * @param rows still has its exchanges
+   */
+  def sample(
+      rows: SparkPlan,
+      keys: Seq[Expression],
+      partitions: Int,
+      context: AdaptiveContext
+  ): Decision[Option[KeyCounts]] = {
+    val text = ConcatWs(Literal(", ") +: keys.map(ToPrettyString(_, Some("UTC"))))
+    val described = Seq(
+      Alias(SpreadExec.hashOf(keys), "hash")(),
+      Alias(Substring(text, Literal(1), Literal(MaxShownChars)), "key")()
+    )
+    val maxWeight = (context.minRows / RowsSeenOfAHotKey).max(1).min(MaxWeight).toInt
+    val cut = context.draft.cut(ProjectExec(described, rows))
+    ThinnedPlan.of(cut, cut.outputSet, maxWeight) match {
+      case None => Decision.Made(None)
+      case Some(ThinnedPlan(thinned, weight)) =>
+        val size = (SamplesPerPartition * partitions).max(MinSamples)
+        val standsFor = AttributeReference("weight", DoubleType, nullable = false)()
+        context.rowsOf(KeySampleExec(size, standsFor, thinned)).map(it => Some(count(it, weight)))
+    }
+  }
+
+  /** Of some of a table's columns. All the jobs that ask get the same stage. */
+  def ofTable(
+      table: Snapshot,
+      columns: Seq[Int],
+      partitions: Int,
+      context: AdaptiveContext
+  ): Decision[KeyCounts] = {
+    val (all, read) = (DataTypeUtils.toAttributes(table.schema), columns.distinct.sorted)
+    sample(ChunkScan(table, read, read.map(all)), columns.map(all), partitions, context).map(_.get)
+  }
+
+  private def count(samples: Array[InternalRow], weight: Int): KeyCounts = {
+    def rowsOf(some: Array[InternalRow]) = weight * some.iterator.map(_.getDouble(2)).sum
+    val frequent = samples.groupBy(_.getInt(0)).collect {
+      case (hash, hits) if hits.length >= MinHits || rowsOf(hits) == hits.length =>
+        val shown = if (hash == SpreadExec.NullHash) "NULL" else hits.head.getUTF8String(1).toString
+        hash -> FrequentKey(hash, rowsOf(hits), shown)
+    }
+    KeyCounts(rowsOf(samples), frequent)
+  }
+}

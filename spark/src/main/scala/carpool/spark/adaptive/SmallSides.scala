@@ -1,0 +1,88 @@
+package carpool.spark.adaptive
+
+import carpool.spark.adaptive.Decision.Made
+import carpool.spark.task.{Choice, SizeExec}
+import org.apache.spark.sql.catalyst.optimizer.{BuildLeft, BuildRight, JoinSelectionHelper}
+import org.apache.spark.sql.catalyst.plans._
+import org.apache.spark.sql.catalyst.plans.logical.{Join, JoinHint}
+import org.apache.spark.sql.catalyst.util.UnsafeRowUtils
+import org.apache.spark.sql.execution.{LocalTableScanExec, SparkPlan}
+import org.apache.spark.sql.execution.exchange.{BroadcastExchangeExec, Exchange}
+import org.apache.spark.sql.execution.joins.{BroadcastHashJoinExec, ShuffledJoin}
+import org.apache.spark.sql.catalyst.plans.physical.BroadcastDistribution
+
+/**
+ * Shuffles first the side of a join that filters or aggregates may have made small, and measures it.
+ * If it is small it is broadcast, and the large side is not shuffled. If it is empty, the large side
+ * may not even be read. See journal/plans-from-the-rows.md.
+ */
+private object SmallSides extends AdaptiveRule with JoinSelectionHelper {
+
+  /** Every node gets a copy of a broadcast. */
+  private val MinRatioOfBytes = 16
+
+  override def apply(operator: SparkPlan, context: AdaptiveContext): Decision[SparkPlan] =
+    operator match {
+      case join: ShuffledJoin if mayBeBroadcast(join) =>
+        smallerSide(join, context).fold[Decision[SparkPlan]](Made(join)) { case (side, large) =>
+          val largeBytes = PlanFacts.maxRows(large) * (8 + large.schema.defaultSize)
+          val maxBytes =
+            join.conf.autoBroadcastJoinThreshold.min((largeBytes / MinRatioOfBytes).toLong)
+          val shuffled = AdaptivePlanner.unsorted(join.children(side))
+          context.rowsOf(SizeExec(maxBytes, context.draft.cut(shuffled))).flatMap { sizes =>
+            val bytes = sizes.map(_.getLong(0)).sum
+            if (bytes > maxBytes) Made(join)
+            else if (bytes == 0 && needsRowsOf(join, side) && context.draft.mayBeSkipped(join)) {
+              context.record(Choice(Choice.EmptySides, PlanFacts.describe(join), Seq(name(side))))
+              Made(LocalTableScanExec(join.output, Nil, None))
+            } else {
+              val what = s"${name(side)}: $bytes bytes"
+              context.record(Choice(Choice.Broadcasts, PlanFacts.describe(join), Seq(what)))
+              val broadcast = withBroadcast(join, side, shuffled, large)
+              // The stages beneath may have run already.
+              if (large.exists(_.isInstanceOf[Exchange])) Made(broadcast)
+              else PruneByRows.ofJoin(broadcast, context)
+            }
+          }
+        }
+      case _ => Made(operator)
+    }
+
+  private def mayBeBroadcast(join: ShuffledJoin): Boolean =
+    !join.isSkewJoin && join.conf.autoBroadcastJoinThreshold > 0 &&
+      join.leftKeys.forall(key => UnsafeRowUtils.isBinaryStable(key.dataType)) &&
+      (join.leftKeys ++ join.rightKeys).forall(_.deterministic) &&
+      join.logicalLink.collect { case logical: Join => logical.hint }.contains(JoinHint.NONE)
+
+  /** The side to measure, and the other side's rows. Spark knew the size of a whole table. */
+  private def smallerSide(
+      join: ShuffledJoin,
+      context: AdaptiveContext
+  ): Option[(Int, SparkPlan)] = {
+    val mayBeBuilt =
+      Seq(canBuildBroadcastLeft(join.joinType), canBuildBroadcastRight(join.joinType))
+    val candidates = for {
+      side <- Seq(1, 0) if mayBeBuilt(side)
+      own <- context.shuffledRows(join.children(side)) if !PlanFacts.isWholeTable(own, own.output)
+      other <- context.shuffledRows(join.children(1 - side))
+      if PlanFacts.maxRows(other) >= context.minRows
+    } yield (PlanFacts.maxRows(own), side -> other)
+    candidates.minByOption(_._1).map(_._2)
+  }
+
+  private def needsRowsOf(join: ShuffledJoin, side: Int) =
+    join.joinType.isInstanceOf[InnerLike] || join.joinType == LeftSemi && side == 1
+
+  private def withBroadcast(join: ShuffledJoin, side: Int, small: SparkPlan, large: SparkPlan) = {
+    val (build, left, right) =
+      if (side == 0) (BuildLeft, small, large) else (BuildRight, large, small)
+    import join.{condition, joinType, leftKeys, rightKeys}
+    val bare = BroadcastHashJoinExec(leftKeys, rightKeys, joinType, build, condition, left, right)
+    bare.withNewChildren(bare.children.lazyZip(bare.requiredChildDistribution).map {
+      case (rows, BroadcastDistribution(mode)) => BroadcastExchangeExec(mode, rows)
+      case (rows, _) => rows
+    })
+  }
+
+  private def name(side: Int) = if (side == 0) "the left side" else "the right side"
+}

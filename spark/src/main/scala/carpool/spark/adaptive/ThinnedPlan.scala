@@ -1,0 +1,126 @@
+package carpool.spark.adaptive
+
+import carpool.spark.common.Identified
+import carpool.spark.plan.{ChunkScan, StageBroadcast, StageScan}
+import carpool.spark.plan.rules.StableSortExec
+import carpool.spark.task.RunsExternalCode
+import org.apache.spark.sql.catalyst.expressions._
+import org.apache.spark.sql.catalyst.optimizer.BuildLeft
+import org.apache.spark.sql.catalyst.plans._
+import org.apache.spark.sql.catalyst.plans.physical.HashPartitioning
+import org.apache.spark.sql.execution._
+import org.apache.spark.sql.execution.aggregate.BaseAggregateExec
+import org.apache.spark.sql.execution.joins.{BaseJoinExec, BroadcastHashJoinExec, ShuffledJoin}
+import org.apache.spark.sql.execution.python.EvalPythonExec
+import org.apache.spark.sql.execution.window.{WindowExecBase, WindowGroupLimitExec}
+
+/**
+ * A plan that gives a random part of another's rows, for a part of the work. They are all rows that
+ * the whole plan gives too, so nothing in it can fail that would not fail anyway.
+ *
+ * @param weight how many of the whole plan's rows each one stands for
+ */
+private final case class ThinnedPlan(rows: SparkPlan, weight: Int)
+
+private object ThinnedPlan {
+  private val Seed = 1L
+
+  /** Keys are taken with all their rows, so a thinner sample would have too few different ones. */
+  private val MaxWeightOfKeys = 32
+
+  /**
+   * None if the plan must not run twice.
+   *
+   * @param plan one stage's operators
+   * @param wanted the columns that the result must have
+   */
+  def of(plan: SparkPlan, wanted: AttributeSet, maxWeight: Int): Option[ThinnedPlan] =
+    Some(pruned(plan, wanted)).filter(mayRunTwice).map { needed =>
+      val readsShuffles = needed.exists(_.isInstanceOf[StageScan])
+      val weight = if (readsShuffles) maxWeight.min(MaxWeightOfKeys) else maxWeight
+      val rows = if (weight == 1) plan else thinned(plan, weight)
+      ThinnedPlan(pruned(rows, wanted), weight)
+    }
+
+  private def thinned(plan: SparkPlan, weight: Int): SparkPlan = {
+    def only(side: SparkPlan) = plan.mapChildren(it => if (it eq side) thinned(it, weight) else it)
+    plan match {
+      case _: ProjectExec | _: FilterExec | _: StableSortExec | _: UnionExec | _: ExpandExec |
+          _: GenerateExec | _: EvalPythonExec =>
+        plan.mapChildren(thinned(_, weight))
+      case join: BroadcastHashJoinExec =>
+        only(if (join.buildSide == BuildLeft) join.right else join.left)
+      case _ if plan.children.nonEmpty && keepsKeysApart(plan) =>
+        plan.transformUp { case scan: StageScan =>
+          val hash = keysOf(scan).get
+          val finer = hash.copy(numPartitions = hash.numPartitions * weight)
+          FilterExec(LessThan(finer.partitionIdExpression, Literal(hash.numPartitions)), scan)
+        }
+      case join: ShuffledJoin if join.joinType != FullOuter =>
+        only(join.joinType match {
+          case _: InnerLike => join.children.maxBy(rowsOfTables)
+          case RightOuter => join.right
+          case _ => join.left
+        })
+      case _ => SampleExec(0, 1.0 / weight, withReplacement = false, Seed, plan)
+    }
+  }
+
+  private def rowsOfTables(plan: SparkPlan): Long = plan.collect {
+    case scan: ChunkScan => scan.snapshot.plannedRows
+    case scan: StageScan => rowsOfTables(scan.stage.plan)
+  }.sum
+
+  /** Whether it reads only shuffles by keys, and the rows of one key do not affect another's. */
+  private def keepsKeysApart(plan: SparkPlan): Boolean = !plan.exists {
+    case scan: StageScan => keysOf(scan).isEmpty
+    case _: StageBroadcast | _: ProjectExec | _: FilterExec | _: StableSortExec => false
+    case _: WindowExecBase | _: WindowGroupLimitExec | _: BaseAggregateExec => false
+    case _: ShuffledJoin | _: BroadcastHashJoinExec | _: GenerateExec | _: ExpandExec => false
+    case _ => true
+  }
+
+  /** The partitioning of the stage that it reads, in terms of its own columns. */
+  private def keysOf(scan: StageScan): Option[HashPartitioning] = {
+    val own = AttributeMap(scan.columns.map(scan.stage.plan.output).zip(scan.output))
+    scan.stage.partitioning.collect {
+      case hash: HashPartitioning if hash.deterministic && hash.references.forall(own.contains) =>
+        hash.copy(expressions = hash.expressions.map(_.transformUp { case column: Attribute =>
+          own(column)
+        }))
+    }
+  }
+
+  /** The same rows, without reading or computing columns that are not wanted, where that is plain. */
+  private def pruned(plan: SparkPlan, wanted: AttributeSet): SparkPlan = plan match {
+    case scan: ChunkScan => scan.only(wanted)
+    case StageScan(stage, columns, output) =>
+      val (keptColumns, keptOutput) = columns.zip(output).filter(c => wanted.contains(c._2)).unzip
+      StageScan(stage, keptColumns, keptOutput)
+    case ProjectExec(columns, child) =>
+      val kept = columns.filter(column => wanted.contains(column.toAttribute))
+      ProjectExec(kept, pruned(child, AttributeSet(kept.flatMap(_.references))))
+    case _: EvalPythonExec | _: WindowExecBase if wanted.subsetOf(plan.inputSet) =>
+      pruned(plan.children.head, wanted)
+    case _: FilterExec | _: SampleExec | _: StableSortExec | _: BaseJoinExec | _: WindowExecBase =>
+      plan.mapChildren(pruned(_, (wanted ++ plan.references).intersect(plan.inputSet)))
+    case _ => plan
+  }
+
+  /** Spark may call a deterministic function any number of times, but no other code of a user's. */
+  private def mayRunTwice(plan: SparkPlan): Boolean = !plan.exists {
+    case operator if !operator.expressions.forall(mayRunTwice) => true
+    case _: RunsExternalCode => true
+    case _: Identified | _: RangeExec | _: LocalTableScanExec | _: OneRowRelationExec => false
+    case _: LeafExecNode => true
+    case _: ProjectExec | _: FilterExec | _: UnionExec | _: ExpandExec | _: GenerateExec => false
+    case _: BaseJoinExec | _: BaseAggregateExec | _: WindowExecBase | _: WindowGroupLimitExec =>
+      false
+    case _: EvalPythonExec | _: SampleExec | _: LimitExec | _: CoalesceExec => false
+    case other => !other.getClass.getName.startsWith("carpool.")
+  }
+
+  private def mayRunTwice(expression: Expression): Boolean = expression.transform {
+    case _: RDG | _: MonotonicallyIncreasingID | _: SparkPartitionID | _: Uuid => Literal(0)
+  }.deterministic
+}
