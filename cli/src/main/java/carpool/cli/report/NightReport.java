@@ -7,6 +7,7 @@ import carpool.metadata.jobs.JobRecord;
 import carpool.metadata.jobs.WriteLog;
 import carpool.metadata.metrics.CostMetrics;
 import carpool.metadata.metrics.StageReport;
+import carpool.metadata.metrics.StageSize;
 import carpool.metadata.spec.StoredFile;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -35,6 +36,7 @@ public record NightReport(List<JobRecord> jobs) {
       addRow(table, name, job.state().word(), Units.seconds(job.seconds()), job.figures(), "");
       if (stages) {
         job.stages().forEach(stage -> addRow(table, stage));
+        choices(job).forEach(choice -> remarks.append("%s %s%n".formatted(name, choice)));
       }
       if (job.state().endedShort()) {
         remarks.append("%s %s: %s%n".formatted(name, job.state().word(), job.error()));
@@ -80,7 +82,21 @@ public record NightReport(List<JobRecord> jobs) {
         "r=" + stage.coding(),
         Units.seconds(stage.seconds()),
         stage.figures(),
-        stage.description() + why);
+        stage.description() + why + taskTimes(stage.size()));
+  }
+
+  private static String taskTimes(StageSize size) {
+    return size == null || size.longestTaskSeconds() == 0
+        ? ""
+        : "; longest task %s, median %s"
+            .formatted(
+                Units.seconds(size.longestTaskSeconds()), Units.seconds(size.medianTaskSeconds()));
+  }
+
+  private static List<String> choices(JobRecord job) {
+    return job.state() == JobRecord.State.COMPLETE && job.output().choices() != null
+        ? job.output().choices().explain()
+        : List.of();
   }
 
   private static void addRow(
@@ -105,6 +121,7 @@ public record NightReport(List<JobRecord> jobs) {
     json.put("pod", job.posting().hasPod() ? job.posting().pod() : null);
     job.notes().forEach(json.putArray("notes")::add);
     FaultReport.put(json.putArray("faults"), job);
+    choices(job).forEach(json.putArray("choices")::add);
     ArrayNode writes = json.putArray("writes");
     for (WriteLog.Entry entry : job.program().writes().entries()) {
       writes
@@ -117,6 +134,7 @@ public record NightReport(List<JobRecord> jobs) {
     counters(job).forEach(json.putObject("counters")::put);
     ArrayNode stages = json.putArray("stages");
     for (StageReport stage : job.stages()) {
+      StageSize size = stage.size();
       put(
           stages
               .addObject()
@@ -125,6 +143,8 @@ public record NightReport(List<JobRecord> jobs) {
               .put("coding", stage.coding())
               .put("uncoded_reason", stage.uncodedReason())
               .put("shared_by", stage.sharedBy())
+              .put("longest_task_seconds", size == null ? null : size.longestTaskSeconds())
+              .put("median_task_seconds", size == null ? null : size.medianTaskSeconds())
               .put("seconds", stage.seconds()),
           stage.figures());
     }

@@ -11,9 +11,16 @@ import java.util.List;
  *     nothing else. Only such a stage can have twins.
  * @param bytes all that it shuffles, or 0 if it writes the job's output
  * @param cpuSeconds of its tasks, for one pass over its input
+ * @param longestTaskSeconds the processor time of its slowest input. It is 0 if no task ran, and in
+ *     the records of releases up to 0.3.0.
  */
 public record StageSize(
-    List<String> tables, List<String> alignedInputs, long bytes, double cpuSeconds) {
+    List<String> tables,
+    List<String> alignedInputs,
+    long bytes,
+    double cpuSeconds,
+    double longestTaskSeconds,
+    double medianTaskSeconds) {
   public StageSize {
     tables = List.copyOf(tables);
     alignedInputs = List.copyOf(alignedInputs);

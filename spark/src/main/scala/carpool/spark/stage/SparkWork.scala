@@ -45,6 +45,7 @@ private[spark] final class SparkWork[W, R](
 
   private var cpuNanos = 0L
   private var inputsTimed = 0
+  private val secondsByInput = mutable.Map.empty[Int, Double]
   private var inputsLaunched = 0
   private val supplied = mutable.BitSet.empty
   private var inputsEnded = 0
@@ -75,7 +76,9 @@ private[spark] final class SparkWork[W, R](
     stage.tables.asJava,
     stage.alignedShuffles.toSeq.flatten.map(_.id.hex).asJava,
     outputBytes,
-    cpuNanos / 1e9 * stage.count / math.max(1, inputsTimed)
+    cpuNanos / 1e9 * stage.count / math.max(1, inputsTimed),
+    secondsByInput.values.maxOption.getOrElse(0.0),
+    secondsByInput.values.toSeq.sorted.lift(secondsByInput.size / 2).getOrElse(0.0)
   )
 
   override def inputs(): Int = stage.count
@@ -243,6 +246,7 @@ private[spark] final class SparkWork[W, R](
       cpuNanos += outcome.cpuNanos
       sampledBlocks = sampledBlocks.plus(outcome.blockSizes)
       inputsTimed += outcome.results.size
+      task.inputs.forEach(secondsByInput(_) = outcome.cpuNanos / 1e9 / task.inputs.size)
       task.inputs.asScala.lazyZip(outcome.printed).foreach(stage.printout.add(_, _))
       task.finished(outcome.results.asJava)
     case Some(failure) =>

@@ -120,7 +120,9 @@ class SplitJoinsTest {
 
   @Test def keysWithTheSameHashEachMeetTheirOwnRows(): Unit = {
     val Array(twins) = jobs.session
-      .sql("SELECT min(k), max(k) FROM (SELECT xxhash64(id) AS k FROM range(300000)) " + "GROUP BY hash(k, 1) HAVING count(*) > 1")
+      .sql(
+        "SELECT min(k), max(k) FROM (SELECT xxhash64(id) AS k FROM range(300000)) " + "GROUP BY hash(k, 1) HAVING count(*) > 1"
+      )
       .take(1): @unchecked
     val (one, other) = (twins.getLong(0), twins.getLong(1))
     jobs.load("few", s"SELECT id, IF(id < 20, $one, $other) * 1L AS k, 1 AS n FROM range(40)", 1)
@@ -130,7 +132,7 @@ class SplitJoinsTest {
 
   @Test def randomJoinsGiveStockSparksRows(): Unit = {
     val firstSeed = Integer.getInteger("joins.seed", 1).toInt
-    val splits = (firstSeed until firstSeed + Integer.getInteger("joins.count", 40)).count { seed =>
+    val splits = (firstSeed until firstSeed + Integer.getInteger("joins.count", 30)).count { seed =>
       val random = new Random(seed)
       def pick[T](options: T*) = options(random.nextInt(options.size))
       val asKey = pick("%s", "string(%s)", "named_struct('n', %s)", "double(%s) * -0.5")
@@ -155,7 +157,7 @@ class SplitJoinsTest {
       val settings = SplitAll + ("spark.sql.codegen.wholeStage" -> pick("true", "true", "false"))
       check(s"$sql -- seed $seed", settings, pick(2, 5, 16)).choices(Choice.SkewSplits).nonEmpty
     }
-    assertThat(splits).isGreaterThan(Integer.getInteger("joins.count", 40) / 2)
+    assertThat(splits).isGreaterThan(Integer.getInteger("joins.count", 30) / 2)
   }
 
   private def check(

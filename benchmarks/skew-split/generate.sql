@@ -1,1 +1,0 @@
-../skew/generate.sql

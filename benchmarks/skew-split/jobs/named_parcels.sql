@@ -1,1 +1,0 @@
-SELECT /*+ SKEW */ parcel, grams, name FROM parcels JOIN customers USING (customer)
