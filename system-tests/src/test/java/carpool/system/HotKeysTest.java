@@ -60,6 +60,18 @@ class HotKeysTest {
   }
 
   @Test
+  void explainWarnsOfAKeyThatCannotBeSplit() {
+    String join = "SELECT id, name FROM clients c LEFT JOIN parcels p ON c.client = p.client";
+    Path even = pool.job("split", join);
+    Path whole = pool.job("whole", join + " AND id > length(name)");
+
+    assertThat(pool.carpool("explain", even, whole).succeeds().out())
+        .containsSubsequence(
+            "It would split the hot keys of the join on client (7: about",
+            "Warning: it could not split the hot keys of the join on client");
+  }
+
+  @Test
   void aProgramsJoinIsSplitAndWhatItGroupsByTheSameKeyIsWhole() {
     String script =
         """

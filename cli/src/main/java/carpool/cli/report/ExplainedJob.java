@@ -12,6 +12,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.time.Instant;
 import java.util.List;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * One job's part of an {@link Explanation}.
@@ -70,7 +71,9 @@ record ExplainedJob(Job job, Forecast forecast, PastRun lastRun) {
           + "\n";
     }
     return (forecast.shuffles().isEmpty() ? " shuffles nothing.\n" : ", by itself:\n" + table())
-        + forecast.fallbacks().stream().map(line -> line + "\n").collect(Collectors.joining());
+        + Stream.concat(forecast.hotKeys().stream(), forecast.fallbacks().stream())
+            .map(line -> line + "\n")
+            .collect(Collectors.joining());
   }
 
   private String whyNotRun() {

@@ -18,7 +18,23 @@ object AdaptivePlanner {
    *
    * @param keepsLayout whether the caller relies on how the query's rows are partitioned
    */
-  def apply(last: Stage, keepsLayout: Boolean = false): Decision[Stage] = last match {
+  def apply(last: Stage, keepsLayout: Boolean = false): Decision[Stage] =
+    plan(last, keepsLayout, None)
+
+  /**
+   * What [[apply]] would probably give, for a caller that runs the stages on a sample of the tables.
+   * A sample shows hot keys. It cannot show that a side is small or which folders match.
+   *
+   * @param scaleOf how many rows of the tables each row that a stage reads stands for
+   */
+  def foresee(last: Stage, scaleOf: Stage => Double): Decision[Stage] =
+    plan(last, keepsLayout = false, Some(scaleOf))
+
+  private def plan(
+      last: Stage,
+      keepsLayout: Boolean,
+      scaleOf: Option[Stage => Double]
+  ): Decision[Stage] = last match {
     case planned: LastStage if planned.draft.nonEmpty =>
       val draft = planned.draft.get
       def inSession(decide: => Decision[Stage]): Decision[Stage] =
@@ -28,8 +44,8 @@ object AdaptivePlanner {
         }
       inSession {
         for {
-          even <- UnevenSharing(draft)
-          context = new AdaptiveContext(even)
+          even <- UnevenSharing(new AdaptiveContext(draft, scaleOf))
+          context = new AdaptiveContext(even, scaleOf)
           pruned <- PruneByRows(draft.executed, context)
           plan <- new Walk(context).adapt(pruned, keepsLayout)
         } yield {

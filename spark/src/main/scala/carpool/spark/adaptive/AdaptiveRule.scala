@@ -2,7 +2,7 @@ package carpool.spark.adaptive
 
 import scala.collection.mutable
 
-import carpool.spark.plan.{Draft, JobSettings}
+import carpool.spark.plan.{Draft, JobSettings, Stage}
 import carpool.spark.task.{Choice, RowsBroadcast}
 import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.execution.SparkPlan
@@ -25,8 +25,15 @@ trait AdaptiveRule {
   def apply(operator: SparkPlan, context: AdaptiveContext): Decision[SparkPlan]
 }
 
-/** What the rules may ask while they plan one query. */
-final class AdaptiveContext private[adaptive] (private[adaptive] val draft: Draft) {
+/**
+ * What the rules may ask while they plan one query.
+ *
+ * @param scaleOf present if the stages run on only some of the rows: see [[AdaptivePlanner.foresee]]
+ */
+final class AdaptiveContext private[adaptive] (
+    private[adaptive] val draft: Draft,
+    private[adaptive] val scaleOf: Option[Stage => Double]
+) {
   private val made = mutable.Buffer.empty[Choice]
 
   /** A key with fewer rows is never worth splitting. */

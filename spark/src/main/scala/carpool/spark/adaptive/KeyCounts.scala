@@ -53,14 +53,18 @@ object KeyCounts {
       Alias(SpreadExec.hashOf(keys), "hash")(),
       Alias(Substring(text, Literal(1), Literal(MaxShownChars)), "key")()
     )
-    val maxWeight = (context.minRows / RowsSeenOfAHotKey).max(1).min(MaxWeight).toInt
+    val maxWeight =
+      if (context.scaleOf.nonEmpty) 1
+      else (context.minRows / RowsSeenOfAHotKey).max(1).min(MaxWeight).toInt
     val cut = context.draft.cut(ProjectExec(described, rows))
-    ThinnedPlan.of(cut, cut.outputSet, maxWeight) match {
+    ThinnedPlan.of(cut, cut.outputSet, maxWeight, partitions) match {
       case None => Decision.Made(None)
       case Some(ThinnedPlan(thinned, weight)) =>
         val size = (SamplesPerPartition * partitions).max(MinSamples)
         val standsFor = AttributeReference("weight", DoubleType, nullable = false)()
-        context.rowsOf(KeySampleExec(size, standsFor, thinned)).map(it => Some(count(it, weight)))
+        val sample = KeySampleExec(size, standsFor, thinned)
+        val scale = context.scaleOf.fold(1.0)(_(context.draft.gather(sample)))
+        context.rowsOf(sample).map(it => Some(count(it, weight * scale)))
     }
   }
 
@@ -75,7 +79,7 @@ object KeyCounts {
     sample(ChunkScan(table, read, read.map(all)), columns.map(all), partitions, context).map(_.get)
   }
 
-  private def count(samples: Array[InternalRow], weight: Int): KeyCounts = {
+  private def count(samples: Array[InternalRow], weight: Double): KeyCounts = {
     def rowsOf(some: Array[InternalRow]) = weight * some.iterator.map(_.getDouble(2)).sum
     val frequent = samples.groupBy(_.getInt(0)).collect {
       case (hash, hits) if hits.length >= MinHits || rowsOf(hits) == hits.length =>

@@ -26,7 +26,8 @@ private object PruneByRows extends PredicateHelper {
 
   /** It comes before all other rules, which may run the scans. */
   def apply(plan: SparkPlan, context: AdaptiveContext): Decision[SparkPlan] =
-    if (context.draft.isFixed(plan) || !plan.exists(hasFolders)) Made(plan)
+    if (context.scaleOf.nonEmpty || context.draft.isFixed(plan) || !plan.exists(hasFolders))
+      Made(plan)
     else
       Decision.all(plan.children.map(apply(_, context))).map(plan.withNewChildren).flatMap {
         case filter @ FilterExec(_, scan: ChunkScan) => ofFilter(filter, scan, context)

@@ -23,7 +23,7 @@ private object SmallSides extends AdaptiveRule with JoinSelectionHelper {
 
   override def apply(operator: SparkPlan, context: AdaptiveContext): Decision[SparkPlan] =
     operator match {
-      case join: ShuffledJoin if mayBeBroadcast(join) =>
+      case join: ShuffledJoin if mayBeBroadcast(join) && context.scaleOf.isEmpty =>
         smallerSide(join, context).fold[Decision[SparkPlan]](Made(join)) { case (side, large) =>
           val largeBytes = PlanFacts.maxRows(large) * (8 + large.schema.defaultSize)
           val maxBytes =

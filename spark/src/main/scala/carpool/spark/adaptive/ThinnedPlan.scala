@@ -1,5 +1,9 @@
 package carpool.spark.adaptive
 
+import java.util.SplittableRandom
+
+import scala.collection.immutable.BitSet
+
 import carpool.spark.common.Identified
 import carpool.spark.plan.{ChunkScan, StageBroadcast, StageScan}
 import carpool.spark.plan.rules.StableSortExec
@@ -25,6 +29,9 @@ private final case class ThinnedPlan(rows: SparkPlan, weight: Int)
 private object ThinnedPlan {
   private val Seed = 1L
 
+  /** A key whose rows lie together is missed only if it has less than one of so many chunks. */
+  private val MinChunks = 256
+
   /** Keys are taken with all their rows, so a thinner sample would have too few different ones. */
   private val MaxWeightOfKeys = 32
 
@@ -34,20 +41,34 @@ private object ThinnedPlan {
    * @param plan one stage's operators
    * @param wanted the columns that the result must have
    */
-  def of(plan: SparkPlan, wanted: AttributeSet, maxWeight: Int): Option[ThinnedPlan] =
+  def of(
+      plan: SparkPlan,
+      wanted: AttributeSet,
+      maxWeight: Int,
+      partitions: Int
+  ): Option[ThinnedPlan] =
     Some(pruned(plan, wanted)).filter(mayRunTwice).map { needed =>
       val readsShuffles = needed.exists(_.isInstanceOf[StageScan])
       val weight = if (readsShuffles) maxWeight.min(MaxWeightOfKeys) else maxWeight
-      val rows = if (weight == 1) plan else thinned(plan, weight)
+      val rows = if (weight == 1) plan else thinned(plan, weight, (2 * partitions).max(MinChunks))
       ThinnedPlan(pruned(rows, wanted), weight)
     }
 
-  private def thinned(plan: SparkPlan, weight: Int): SparkPlan = {
-    def only(side: SparkPlan) = plan.mapChildren(it => if (it eq side) thinned(it, weight) else it)
+  /** @param maxChunks of each table that are read, evenly spread */
+  private def thinned(plan: SparkPlan, weight: Int, maxChunks: Int): SparkPlan = {
+    def only(side: SparkPlan) =
+      plan.mapChildren(it => if (it eq side) thinned(it, weight, maxChunks) else it)
     plan match {
       case _: ProjectExec | _: FilterExec | _: StableSortExec | _: UnionExec | _: ExpandExec |
           _: GenerateExec | _: EvalPythonExec =>
-        plan.mapChildren(thinned(_, weight))
+        plan.mapChildren(thinned(_, weight, maxChunks))
+      case scan: ChunkScan =>
+        val (all, random) = (scan.snapshot, new SplittableRandom(Seed))
+        val step = (all.chunks.size / maxChunks).max(1).min(weight / 2).max(1)
+        val drawn = all.places.toSeq.grouped(step).map(run => run(random.nextInt(run.size)))
+        val read = all.only(drawn.to(BitSet))
+        val part = all.chunks.map(_.rows).sum.toDouble / read.chunks.map(_.rows).sum.max(1) / weight
+        SampleExec(0, part.min(1), withReplacement = false, Seed, scan.copy(snapshot = read))
       case join: BroadcastHashJoinExec =>
         only(if (join.buildSide == BuildLeft) join.right else join.left)
       case _ if plan.children.nonEmpty && keepsKeysApart(plan) =>

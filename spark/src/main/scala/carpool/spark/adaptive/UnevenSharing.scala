@@ -12,8 +12,8 @@ private object UnevenSharing {
   private val MaxOverMean = 3
   private val MaxOverMinRows = 10
 
-  def apply(draft: Draft): Decision[Draft] = {
-    val context = new AdaptiveContext(draft)
+  def apply(context: AdaptiveContext): Decision[Draft] = {
+    val draft = context.draft
     val maxRows = MaxOverMinRows * context.minRows.toDouble
     def ifUneven(keys: Shortcuts.Keys) =
       KeyCounts.ofTable(keys.table, keys.columns, keys.partitions, context).map { counts =>

@@ -1,5 +1,6 @@
 package carpool.spark.explain
 
+import carpool.spark.adaptive.AdaptivePlanner
 import carpool.spark.OneProcess
 import carpool.spark.columnar.Shares
 import carpool.spark.plan.{Snapshot, Stage}
@@ -29,6 +30,12 @@ private final class Estimator(process: OneProcess, sharesOf: Stage => Shares) {
     val isRough = tablesOf(earlier).exists(table => sample.scale(Seq(table)) > 1)
     val scale = if (isRough) growth(stage) else sample.scale(tables)
     Estimate(sample.bytes(stage) * scale, cpuSeconds, isRough)
+  }
+
+  /** The last stage as a driver would probably plan it, once it has seen the hot keys. */
+  def foresee(last: Stage): Stage = {
+    def scaleOf(stage: Stage) = sample.scale(tablesOf(Seq(stage)).maxByOption(_.bytes).toSeq)
+    AdaptivePlanner.foresee(last, scaleOf).await(sample.blocks)
   }
 
   private def growth(stage: Stage): Double = {

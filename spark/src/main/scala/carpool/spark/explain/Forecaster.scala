@@ -6,6 +6,8 @@ import scala.jdk.CollectionConverters._
 import scala.jdk.OptionConverters._
 import scala.util.control.NonFatal
 
+import carpool.spark.plan.Choices
+import carpool.spark.task.Choice
 import carpool.coding.Family
 import carpool.metadata.Pool
 import carpool.metadata.common.UserError
@@ -61,8 +63,23 @@ private final class Forecaster(pool: Pool, poolDir: Path, process: OneProcess, f
           forecast(stage, nodes, ExpectedOutput.of(stage, plan.stages, earlier).toSeq)
         }
       }
-      new Forecast(job.name, null, shuffles.asJava, Fallbacks.of(plan.stages).asJava)
+      new Forecast(
+        job.name,
+        null,
+        shuffles.asJava,
+        Fallbacks.of(plan.stages).asJava,
+        hotKeysOf(plan).asJava
+      )
     } catch { case NonFatal(e) => new Forecast(job.name, Failures.explain(e), java.util.List.of()) }
+
+  private def hotKeysOf(plan: JobPlan): Seq[String] =
+    Choices.fromRows(estimator.foresee(plan.stages)).map { choice =>
+      val keys = s"${choice.place} (${choice.values.take(Forecaster.MaxKeysShown).mkString("; ")})"
+      if (choice.kind != Choice.Unsplit) s"It would split the hot keys of $keys."
+      else
+        s"Warning: it could not split the hot keys of $keys. A task gets through about a million " +
+          "rows a second, so the job cannot end sooner, however many nodes it has."
+    }
 
   /** As a driver would choose them. Of a later stage, whose input is not known yet, none merge. */
   private def sharesOf(stage: Stage): Shares = {
@@ -147,4 +164,8 @@ private final class Forecaster(pool: Pool, poolDir: Path, process: OneProcess, f
   /** Of rows that are made, and are wanted, on each node in proportion to its cores. */
   private def movedShare(rules: CodingRules) =
     1 - rules.keyShares.values.asScala.map(share => share * share).sum
+}
+
+private object Forecaster {
+  private val MaxKeysShown = 5
 }

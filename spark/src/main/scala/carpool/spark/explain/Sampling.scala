@@ -28,6 +28,12 @@ private final class Sampling(
 
   def bytes(stage: Stage): Long = run(stage).map(_._2.outputBytes).sum
 
+  /** Of a stage that has one partition. */
+  def blocks(stage: Stage): Array[Byte] = {
+    run(stage)
+    fetch(stage)
+  }
+
   /** For each stored byte of its tables. The fastest input counts, since the first ran cold code. */
   def cpuNanosPerByte(stage: Stage): Double = run(stage)
     .collect { case (Seq(Reference.FileSource(path, _)), sample) =>

@@ -47,7 +47,7 @@ object Choices {
 
   private def recorded(choice: Choice) = new PlanChoices.Choice(choice.place, choice.values.asJava)
 
-  private def fromRows(stage: Stage) = stage match {
+  def fromRows(stage: Stage): Seq[Choice] = stage match {
     case last: LastStage => last.choices
     case _ => Nil
   }

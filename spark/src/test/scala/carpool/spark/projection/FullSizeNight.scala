@@ -43,7 +43,8 @@ object FullSizeNight {
       inParallel("samples", wanted.flatMap(sample => NightSamples.Tables.map(_ -> sample))) {
         case (table, sample) => samples(table, sample)
       }
-      val stages = night.plan(session, samples).flatMap(_._2.lineage).distinctBy(_.id)
+      val stages =
+        night.plan(session, samples, measurer.counts).flatMap(_._2.lineage).distinctBy(_.id)
       inParallel("stages", stages.sortBy(_.lineage.size)) { stage =>
         if (stage.inputs.isEmpty) measurer.sizeOf(stage) else measurer.counts.rows(stage)
       }
@@ -58,7 +59,9 @@ object FullSizeNight {
       "spark.memory.storageFraction" -> "0",
       "spark.buffer.pageSize" -> "256k"
     )
-    withSpark(1, memory)(session => measurer.sizesOf(night.plan(session, measurer.samples)))
+    withSpark(1, memory)(session =>
+      measurer.sizesOf(night.plan(session, measurer.samples, measurer.counts))
+    )
   }
 
   private def withSpark[T](threads: Int, settings: Map[String, String])(

@@ -2,6 +2,7 @@ package carpool.spark.projection
 
 import java.nio.file.Path
 
+import org.junit.jupiter.api.Assertions.assertTrue
 import org.assertj.core.api.Assertions.{assertThat, withinPercentage}
 import org.junit.jupiter.api.Test
 import org.junit.jupiter.api.io.TempDir
@@ -9,10 +10,15 @@ import org.junit.jupiter.api.io.TempDir
 class FullSizeNightTest {
 
   @Test
-  def thinSamplesShowWhatASmallNightHides(@TempDir scratch: Path): Unit = {
+  def noJoinOrSharedShuffleOfTheFullSizeNightHasALongTask(@TempDir scratch: Path): Unit = {
     val night = NightSpec(
       Path.of("../benchmarks/night"),
-      Seq("25_enriched_scans"),
+      Seq(
+        "25_enriched_scans",
+        "10_duplicate_uploads",
+        "31_lateness_and_payment",
+        "36_upload_lag_percentiles"
+      ),
       rows = 1000000000000L,
       chunks = 50000000,
       nodeCores = Seq.fill(40)(8),
@@ -24,12 +30,14 @@ class FullSizeNightTest {
 
     val job = sizes.jobs.head
     assertThat(job.last.rows.toDouble).isCloseTo(1e12, withinPercentage(3.0))
-    // The customers are too many to broadcast, so the joined rows are shuffled again, by customer.
-    val again = job.shuffles.filter(_.tables.isEmpty)
-    assertThat(again.map(_.description).mkString).endsWith("customer_id)")
-    assertThat(again.head.bytes / again.head.rows).isBetween(15L, 35L)
-    // Shipments are even, and one customer has a tenth of them.
-    assertThat(again.head.longestTaskShare).isCloseTo(1.0 / 1920, withinPercentage(1.0))
-    assertThat(job.last.longestTaskShare).isCloseTo(0.1, withinPercentage(10.0))
+    // The customers are too many to broadcast, so they are joined to the shipments first.
+    val ofTheLog = job.shuffles.filter(_.rows > 5e11)
+    assertThat(ofTheLog.map(_.description).mkString).isEqualTo("scan_events to hash(e.shipment_id)")
+    assertThat(ofTheLog.head.bytes / ofTheLog.head.rows).isBetween(15L, 35L)
+    // One customer has a tenth of the shipments. Job 36 offers job 10 a shuffle by the busiest hub.
+    for (job <- sizes.jobs.init; stage <- job.shuffles :+ job.last if stage.tables.isEmpty) {
+      val isShort = stage.cpuSeconds * stage.longestTaskShare <= 600
+      assertTrue(isShort || stage.longestTaskShare <= 3.0 / 1920, s"${job.name}: $stage")
+    }
   }
 }

@@ -4,6 +4,7 @@ import java.nio.file.{Files, Path}
 
 import scala.jdk.CollectionConverters._
 
+import carpool.spark.adaptive.AdaptivePlanner
 import carpool.coding.Member
 import carpool.link.Digest
 import carpool.metadata.catalog.{Segment, Table}
@@ -50,8 +51,12 @@ private final case class NightSpec(
   def sharesOf(stage: Stage, inputs: Int, inputRows: Double): Shares =
     shareRules.choose(stage, inputs, inputRows, Destinations.usual(stage.partitions))
 
-  /** Each job's last stage, as a driver would plan it for tables of the full size. */
-  def plan(session: SparkSession, samples: NightSamples): Seq[(String, Stage)] = {
+  /** Each job's last stage, as a driver would plan it for tables of the full size and their keys. */
+  def plan(
+      session: SparkSession,
+      samples: NightSamples,
+      counts: RowCounts
+  ): Seq[(String, Stage)] = {
     val layout = storage.withCopies(4)
     // Plans go by a table's rows and bytes, so one chunk can stand for all.
     val tables = NightSamples.Tables.map { name =>
@@ -69,7 +74,9 @@ private final case class NightSpec(
       new Decisions(Snapshot.partitionsFor(read, cores), "", JobPlan.segmentsOf(read))
     val plans =
       jobNames.map(name => JobPlan(session, new Job(name, Job.SQL, sqlOf(name)), tables, decide))
-    jobNames.zip(plans.map(new SharedScans(plans).stagesOf))
+    jobNames.zip(plans.map(new SharedScans(plans).stagesOf)).map { case (name, last) =>
+      name -> AdaptivePlanner.foresee(last, counts.scaleOfKeySample).await(counts.keySample)
+    }
   }
 
   /** A hub has more rows than row_number() can count, so job 36 gets a running count instead. */

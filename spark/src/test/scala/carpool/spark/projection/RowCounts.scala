@@ -30,6 +30,17 @@ private final class RowCounts(night: NightSpec, samples: NightSamples, folder: P
 
   def output(stage: Stage, sample: Sample): RowFile = run(stage, sample)._1
 
+  /** The blocks of a stage that samples keys for the planner. */
+  def keySample(stage: Stage): Array[Byte] =
+    Files.readAllBytes(
+      Path.of(output(stage, if (stage.inputs.isEmpty) Sample.Spread else model).path)
+    )
+
+  def scaleOfKeySample(stage: Stage): Double =
+    if (stage.inputs.nonEmpty) night.rows.toDouble / model.rows
+    else
+      tablesOf(stage).map(it => samples.fullRows(it).toDouble / samples(it, Sample.Spread).rows).max
+
   /** The sample on which the stage's bytes and time are measured. */
   def sampleOf(stage: Stage): Sample = if (stage.inputs.isEmpty) Sample.Chunk else model
 

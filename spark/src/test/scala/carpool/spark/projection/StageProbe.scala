@@ -11,7 +11,7 @@ import carpool.spark.columnar.{CodebookSample, Shares}
 import carpool.spark.columnar.codebook.Codebook
 import carpool.spark.output.ParquetPart
 import carpool.spark.plan.{Binder, Stage}
-import carpool.spark.task.{BlockSampleWriter, BlockSource, RoutedEncoder, Router}
+import carpool.spark.task.{BlockSampleWriter, BlockSource, RoutedEncoder, Router, SpreadExec}
 import com.google.common.io.CountingOutputStream
 import org.apache.spark.TaskContext
 import org.apache.spark.sql.catalyst.InternalRow
@@ -47,7 +47,10 @@ private final class StageProbe(
   /** Also gives the part of the rows by which the fullest partition exceeds an even one. */
   def store(path: String): (RowFile, Double) = {
     val (schema, router) = (stage.schema, bound.router)
-    run { rows =>
+    // Readers get all partitions as one, so they must not get a hot key's copies for other lanes.
+    val lane = Some(schema.size - 1).filter(_ => stage.plan.isInstanceOf[SpreadExec])
+    run { all =>
+      val rows = all.filter(row => lane.forall(row.getInt(_) < router.partitions))
       val (route, counts) = (router.open(), new Array[Long](router.partitions))
       val file = RowFile.write(
         path,
