@@ -11,6 +11,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HexFormat;
+import java.util.Optional;
 
 /**
  * An XXH3-128 hash. Unlike a CRC it is not linear over XOR, so it catches a wrongly decoded unit.
@@ -59,6 +60,19 @@ public record Digest(long high, long low) implements Serializable {
     return new Hasher();
   }
 
+  /**
+   * The digest of the bytes that gave this {@link Hasher#state}, followed by {@code rest}. Empty if
+   * no hasher can have that state.
+   */
+  public static Optional<Digest> resumed(byte[] state, byte[] rest) {
+    try {
+      return Optional.of(from(XXH3.hashStreamFromState(state).putBytes(rest).get()));
+    } catch (RuntimeException impossible) {
+      // The library does not say what it throws for a state that it did not write.
+      return Optional.empty();
+    }
+  }
+
   public String hex() {
     return HEX.toHexDigits(high) + HEX.toHexDigits(low);
   }
@@ -96,6 +110,11 @@ public record Digest(long high, long low) implements Serializable {
     public Hasher putString(String value) {
       byte[] bytes = value.getBytes(StandardCharsets.UTF_8);
       return putLong(bytes.length).put(bytes, 0, bytes.length);
+    }
+
+    /** A few hundred bytes from which {@link Digest#resumed} goes on. */
+    public byte[] state() {
+      return stream.getState();
     }
 
     public Digest finish() {

@@ -1,7 +1,8 @@
 package carpool.spark.columnar;
 
 /** What the encoder and the decoder agree on. Tables are durable: a change needs a new version. */
-final class BlockFormat {
+public final class BlockFormat {
+  /** No block may start with 2 or 3, which chunks that are stored by column use. */
   static final int VERSION = 1;
 
   /** Starts a block of a share that has several partitions. Only shuffles have such blocks. */
@@ -14,7 +15,7 @@ final class BlockFormat {
   static final int MAX_ROWS = 16_384;
 
   /** A block of at most this many rows saves its columns' lengths by having a single section. */
-  static final int SMALL_ROWS = 64;
+  public static final int SMALL_ROWS = 64;
 
   static final int ALL_NULL = 0xff;
   static final int SOME_NULL = 0xfe;

@@ -3,7 +3,7 @@ package carpool.spark.columnar;
 import carpool.link.MalformedException;
 
 /** A section that is being read. Nothing in it is trusted. */
-final class Input {
+public final class Input {
   private static final int MAX_BUFFER_BYTES = Integer.MAX_VALUE - 64;
 
   private final byte[] bytes;
@@ -11,8 +11,8 @@ final class Input {
   private final int end;
   private int position;
 
-  /** The array must have {@link Buffers#SLACK} past the section. */
-  Input(byte[] bytes, int offset, int length) {
+  /** The array must have {@link Buffers#SLACK} past the section, if values are decoded. */
+  public Input(byte[] bytes, int offset, int length) {
     this.bytes = bytes;
     this.length = length;
     this.position = offset;
@@ -25,23 +25,27 @@ final class Input {
     }
   }
 
-  byte[] bytes() {
+  public byte[] bytes() {
     return bytes;
   }
 
-  int remaining() {
+  public int position() {
+    return position;
+  }
+
+  public int remaining() {
     return end - position;
   }
 
   /** Consumes that many bytes, and says where in {@link #bytes} they start. */
-  int take(long count) {
+  public int take(long count) {
     require(count >= 0 && count <= end - position, "a section ends early");
     int start = position;
     position += (int) count;
     return start;
   }
 
-  int u8() {
+  public int u8() {
     return bytes[take(1)] & 0xff;
   }
 
@@ -54,7 +58,7 @@ final class Input {
     return found;
   }
 
-  long varint() {
+  public long varint() {
     long value = 0;
     for (int shift = 0; ; shift += 7) {
       require(shift < Long.SIZE, "a number is too long");

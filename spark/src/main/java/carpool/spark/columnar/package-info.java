@@ -2,7 +2,8 @@
  * The block format, in which both a table's chunks and a shuffle's pieces are stored.
  *
  * <p>A chunk or a piece is blocks end to end, and no rows are no bytes. Blocks do not hold their
- * schema: the reader must know it.
+ * schema: the reader must know it. On disk, a chunk may have them {@linkplain
+ * carpool.spark.columnar.chunk column by column}.
  *
  * <pre>
  * block   = version:u8 rows:varint section+   one section a column, so that readers can skip it;

@@ -1,6 +1,6 @@
 package carpool.spark.load
 
-import java.io.FileNotFoundException
+import java.io.{ByteArrayInputStream, FileNotFoundException}
 
 import scala.jdk.CollectionConverters._
 
@@ -16,6 +16,7 @@ import org.apache.spark.sql.types.{DataType, StructType}
 import carpool.link.Digest
 import carpool.metadata.common.UserError
 import carpool.metadata.journal.RecordedPlan.{Blob, Load}
+import carpool.spark.columnar.chunk.ChunkReader
 import carpool.spark.hadoop.{FileSystems, LimitedCodec}
 import carpool.spark.load.format.{SourceFormat, Units}
 import carpool.spark.load.source.{CountedSlice, Source, Survey, Workers}
@@ -82,12 +83,16 @@ final class ChunkRebuilder(
     try
       cutter.cutOnly(wanted.map(i => (chunkStarts(i), chunkStarts(i + 1))), workers) { chunk =>
         val index = byFirstRow(chunk.firstRow)
-        if (Digest.of(chunk.bytes) != chunks(index).digest)
+        // Releases up to 0.3.0 stored the blocks as they are, and not column by column.
+        val bytes =
+          if (chunk.bytes.length == chunks(index).bytes) chunk.bytes
+          else ChunkReader.blocks(new ByteArrayInputStream(chunk.bytes)).readAllBytes()
+        if (Digest.of(bytes) != chunks(index).digest)
           throw new UserError(
             s"its rows ${chunk.firstRow + 1} to ${chunk.firstRow + chunk.rows}, from " +
               s"${named(slicesOf(index).map(_.file))}, are not those that were loaded"
           )
-        store(chunks(index), chunk.bytes)
+        store(chunks(index), bytes)
       }
     catch {
       case e: Cutter.RowCountChanged =>

@@ -16,6 +16,7 @@ import carpool.metadata.spec.StoredFile
 import carpool.node.client.Uploader
 import carpool.node.client.Uploader.Upload
 import carpool.spark.columnar.BlockDecoder
+import carpool.spark.columnar.chunk.ChunkReader
 import carpool.spark.load.format.Columns
 import carpool.spark.load.source.{ChunkBuffer, Workers}
 import carpool.spark.plan.{FolderPaths, Snapshot}
@@ -109,7 +110,7 @@ private[load] final class PartitionRemover(
         new BlockDecoder(schema, schema.indices.toArray),
         Files.newInputStream(copy)
       ) { (decoder, in) =>
-        decoder.batches(in).foreach(_.rowIterator.asScala.foreach(visit))
+        decoder.batches(ChunkReader.blocks(in)).foreach(_.rowIterator.asScala.foreach(visit))
       }
     } finally Files.deleteIfExists(copy)
   }

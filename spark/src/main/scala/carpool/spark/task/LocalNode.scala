@@ -108,8 +108,11 @@ final class LocalNode private (spec: NodeSpec) {
         )
       }
 
+  /** Where its disks may have the file. Nothing there has been verified. */
+  private[task] def pathsOf(file: StoredFile): Iterator[Path] = folders.blobs(file.digest)
+
   private def intact(file: StoredFile): Option[InputStream] =
-    folders.blobs(file.digest).flatMap(intact(file, _)).nextOption()
+    pathsOf(file).flatMap(intact(file, _)).nextOption()
 
   private def intact(file: StoredFile, path: Path): Option[InputStream] =
     try {

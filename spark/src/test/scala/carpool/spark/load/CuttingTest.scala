@@ -23,6 +23,7 @@ import org.junit.jupiter.api.io.TempDir
 import carpool.coding.{Chunking, Cut, Layout, Member}
 import carpool.metadata.common.UserError
 import carpool.spark.columnar.BlockDecoder
+import carpool.spark.columnar.chunk.ChunkReader
 import carpool.spark.load.source.{Source, Survey, Workers}
 
 /** From files to chunks, without a pool. */
@@ -337,7 +338,7 @@ class CuttingTest {
     Using.resource(new BlockDecoder(schema, schema.indices.toArray)) { decoder =>
       chunks.flatMap { chunk =>
         val rows = decoder
-          .batches(new ByteArrayInputStream(chunk.bytes))
+          .batches(ChunkReader.blocks(new ByteArrayInputStream(chunk.bytes)))
           .flatMap(_.rowIterator.asScala.map(toRow(_).asInstanceOf[Row]))
           .toSeq
         assertEquals(chunk.rows, rows.size.toLong)

@@ -10,6 +10,7 @@ import carpool.metadata.catalog.Table
 import carpool.node.TwoNodes
 import carpool.node.store.StoreClient
 import carpool.spark.columnar.BlockDecoder
+import carpool.spark.columnar.chunk.ChunkReader
 import carpool.spark.load.source.Workers
 import carpool.spark.plan.Snapshot
 import carpool.spark.process.Progress
@@ -46,7 +47,11 @@ final class LoadCommands(dir: Path) extends AutoCloseable {
     stored.chunks.flatMap { chunk =>
       new StoreClient(calls).download(chunk, copy)
       Using.resources(new BlockDecoder(stored.schema, Array(0)), Files.newInputStream(copy)) {
-        (decoder, in) => decoder.batches(in).flatMap(_.rowIterator.asScala.map(_.getInt(0))).toList
+        (decoder, in) =>
+          decoder
+            .batches(ChunkReader.blocks(in))
+            .flatMap(_.rowIterator.asScala.map(_.getInt(0)))
+            .toList
       }
     }
   }

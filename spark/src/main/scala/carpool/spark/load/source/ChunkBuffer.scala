@@ -6,10 +6,11 @@ import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.types.StructType
 
 import carpool.spark.columnar.PartitionedEncoder
+import carpool.spark.columnar.chunk.ChunkWriter
 
 /** Encodes rows into one chunk after another. */
 private[load] final class ChunkBuffer(schema: StructType) extends AutoCloseable {
-  private val encoded = new ByteArrayOutputStream()
+  private val encoded = new ChunkBuffer.Blocks
   private val encoder =
     new PartitionedEncoder(
       schema,
@@ -28,14 +29,22 @@ private[load] final class ChunkBuffer(schema: StructType) extends AutoCloseable 
   /** Does not count the rows of the block that is still open. */
   def encodedBytes: Int = encoded.size
 
+  def endBlock(): Unit = encoder.flush()
+
   /** Ends the chunk and starts the next. */
   def take(): Array[Byte] = {
-    encoder.flush()
-    val chunk = encoded.toByteArray
+    endBlock()
+    val chunk = encoded.toChunk(schema.size)
     encoded.reset()
     added = 0
     chunk
   }
 
   def close(): Unit = encoder.close()
+}
+
+private object ChunkBuffer {
+  private final class Blocks extends ByteArrayOutputStream {
+    def toChunk(fields: Int): Array[Byte] = ChunkWriter.layOut(buf, count, fields)
+  }
 }

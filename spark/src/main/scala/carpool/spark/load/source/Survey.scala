@@ -59,7 +59,7 @@ object Survey {
       source.reader.read(slice.file) {
         _.take(SampledRows).takeWhile(_ => sample.encodedBytes == 0).foreach(sample.add)
       }
-      val rows = sample.rows.max(1)
-      sample.take().length.toDouble / rows
+      sample.endBlock()
+      sample.encodedBytes.toDouble / sample.rows.max(1)
     }
 }
