@@ -7,6 +7,7 @@ import carpool.spark.columnar.codebook.ColumnValues;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.Arrays;
+import org.apache.spark.sql.types.DataType;
 import org.apache.spark.sql.types.Decimal;
 import org.apache.spark.sql.types.DecimalType;
 import org.apache.spark.sql.vectorized.ColumnVector;
@@ -18,7 +19,7 @@ import org.apache.spark.unsafe.types.UTF8String;
  * One column of the block that was read last. A single class serves every type, so that the calls
  * from Spark's generated code stay monomorphic and are inlined.
  */
-final class DecodedColumn extends ColumnVector {
+public final class DecodedColumn extends ColumnVector {
   private static final long MAX_COMPACT_DECIMAL = 999_999_999_999_999_999L;
 
   private final Shape shape;
@@ -44,6 +45,49 @@ final class DecodedColumn extends ColumnVector {
         shape.children().stream()
             .map(child -> new DecodedColumn(child, codecs))
             .toArray(DecodedColumn[]::new);
+  }
+
+  /** An empty column of a {@linkplain #isFlat flat} type, to be filled by {@link #show}. */
+  public static DecodedColumn flat(DataType type) {
+    return new DecodedColumn(Shape.of(type), null);
+  }
+
+  /** Whether the type's values are plain numbers or byte strings, as an unsafe row holds them. */
+  public static boolean isFlat(DataType type) {
+    return isFlat(Shape.of(type));
+  }
+
+  private static boolean isFlat(Shape shape) {
+    return switch (shape.kind()) {
+      case NULL, INTEGER, DOUBLE, STRING -> true;
+      default -> false;
+    };
+  }
+
+  /** Whether {@link #values}, {@link #bytes} and {@link #nulls} are all there is to this column. */
+  public boolean isFlat() {
+    return isFlat(shape);
+  }
+
+  /**
+   * By row: an integer, a float's or a double's bits, or a {@linkplain Spans span} of {@link
+   * #bytes}. A null's value is undefined.
+   */
+  public long[] values() {
+    return values;
+  }
+
+  public byte[] bytes() {
+    return bytes;
+  }
+
+  /** By row: 1 if it is null, and otherwise 0. Undefined unless {@link #hasNull}. */
+  public byte[] nulls() {
+    return nulls;
+  }
+
+  boolean decimalsAreBytes() {
+    return decimalsAreBytes;
   }
 
   /** Replaces the contents by the next column of the section. */
@@ -78,12 +122,23 @@ final class DecodedColumn extends ColumnVector {
 
   /** Replaces the contents by those of the column, whose arrays it uses from now on. */
   void show(ColumnValues column) {
-    values = column.values();
-    nulls = column.nulls();
-    bytes = column.text();
+    show(column.values(), column.nulls(), column.text(), column.count());
+  }
+
+  /**
+   * Replaces a flat column's contents by these arrays, which are only read.
+   *
+   * @param nulls may be null if no row is
+   */
+  public void show(long[] values, byte[] nulls, byte[] bytes, int rows) {
+    this.values = values;
+    this.bytes = bytes;
     nullCount = 0;
-    for (int row = 0; row < column.count(); row++) {
-      nullCount += nulls[row];
+    if (nulls != null) {
+      this.nulls = nulls;
+      for (int row = 0; row < rows; row++) {
+        nullCount += nulls[row];
+      }
     }
   }
 
@@ -294,7 +349,7 @@ final class DecodedColumn extends ColumnVector {
   @Override
   public UTF8String getUTF8String(int row) {
     long span = values[row];
-    return isNullAt(row) ? null : UTF8String.fromBytes(bytes, offset(span), length(span));
+    return isNullAt(row) ? null : StringViews.of(bytes, offset(span), length(span));
   }
 
   @Override

@@ -72,12 +72,12 @@ record Dictionary(Values entries, int[] ids, int idBits) {
   }
 
   private static Dictionary sorted(Values entries, int[] ids) {
-    long[] order = DictionaryOrder.of(entries);
+    int[] order = DictionaryOrder.of(entries);
     long[] sorted = new long[order.length];
     int[] newIds = new int[order.length];
     for (int i = 0; i < order.length; i++) {
-      sorted[i] = entries.array()[(int) order[i]];
-      newIds[(int) order[i]] = i;
+      sorted[i] = entries.array()[order[i]];
+      newIds[order[i]] = i;
     }
     for (int i = 0; i < ids.length; i++) {
       ids[i] = newIds[ids[i]];

@@ -1,132 +1,267 @@
 package carpool.spark.sort;
 
 import java.util.Arrays;
-import java.util.List;
 import java.util.function.IntBinaryOperator;
 
 /**
- * Orders row numbers by their key words.
- *
- * <p>The words' codes, end to end, are one long string of bits for each row. An <i>entry</i> is a
- * row's number under as many of those bits as fit in a non-negative long. Entries are sorted, and
- * every stretch that ties is refilled with the next bits and sorted again. Because the row number
- * is the least significant part of an entry, the sort is stable.
+ * A stable order of row numbers, made one key at a time, most significant first. Each key sorts
+ * only the <em>stretches</em> of rows that tie in all earlier keys, and looks only at the bits that
+ * vary within a stretch.
  */
 public final class RadixSort {
-  /** What {@link #sort} allocates: the entries, and as much again to move them. */
-  static final int BYTES_PER_ROW = 2 * Long.BYTES;
+  /** The order, the keys, as much again to move them, and the flags. */
+  static final int BYTES_PER_ROW = Integer.BYTES + 2 * Long.BYTES + 1;
 
   private static final int MAX_DIGIT_BITS = 11;
-  private static final int MIN_RADIX_ROWS = 96;
+  private static final int MAX_INSERTION_ROWS = 48;
 
-  private final KeyWord[] words;
-  private final int[] wordBits;
-  private final int keyBits;
-  private final IntBinaryOperator lastResort;
-  private final int rowBits;
-  private final int rowMask;
-  private final long[] entries;
-  private final long[] scratch;
-  private final int[] counts = new int[1 << MAX_DIGIT_BITS];
+  /** Sorting by this many more bits than a stretch's size has leaves few of its rows tied. */
+  private static final int SPARE_BITS = 4;
+
+  /** Strings that still tie after so many rounds are compared in pairs, which bounds the stack. */
+  private static final int MAX_STRING_ROUNDS = 32;
+
+  /** Strings that tie this far are likely to go on alike, so their common prefix is skipped. */
+  private static final int LONG_PREFIX_BYTES = 3 * StringKey.WORD_BYTES;
+
+  /** One key's values as numbers, which are sorted as signed ones. */
+  @FunctionalInterface
+  public interface NumberKey {
+    /** Sets {@code keys[i]} to the key of row {@code rows[i]}, from {@code from} up to {@code to}. */
+    void fetch(int[] rows, int from, int to, long[] keys);
+  }
+
+  private final int size;
+  private final int[] order;
+  private final long[] keys;
+  private long[] scratch;
+  private int[] counts;
+
+  /** Whether the row at each place ties with the one before. The last flag ends every stretch. */
+  private final boolean[] tied;
+
+  private int tiedCount;
+
+  public RadixSort(int size) {
+    this.size = size;
+    order = new int[size];
+    Arrays.setAll(order, row -> row);
+    keys = new long[size];
+    tied = new boolean[size + 1];
+    tiedCount = Math.max(0, size - 1);
+    Arrays.fill(tied, Math.min(1, size), size, true);
+  }
+
+  /** The rows' numbers, sorted by the keys so far. */
+  public int[] order() {
+    return order;
+  }
+
+  /** If not, no further key can change the order. */
+  public boolean hasTies() {
+    return tiedCount > 0;
+  }
+
+  public void by(NumberKey key) {
+    // In one long loop the cache misses overlap.
+    boolean fetchAll = tiedCount > size / 4;
+    if (fetchAll) {
+      key.fetch(order, 0, size, keys);
+    }
+    for (int from = nextStretch(0, size), to; from < size; from = nextStretch(to, size)) {
+      to = endOfStretch(from);
+      if (!fetchAll) {
+        key.fetch(order, from, to, keys);
+      }
+      sortNumbers(key, from, to);
+    }
+  }
+
+  public void by(StringKey key) {
+    for (int from = nextStretch(0, size), to; from < size; from = nextStretch(to, size)) {
+      to = endOfStretch(from);
+      sortStrings(key, from, to, 0, 0);
+    }
+  }
+
+  /** Sorts by a comparator of row numbers. */
+  public void byComparing(IntBinaryOperator comparator) {
+    for (int from = nextStretch(0, size), to; from < size; from = nextStretch(to, size)) {
+      to = endOfStretch(from);
+      sortByComparing(comparator, from, to);
+    }
+  }
+
+  /** The start of the first stretch at or after {@code from}, or {@code limit} if there is none. */
+  private int nextStretch(int from, int limit) {
+    for (int i = from + 1; i < limit; i++) {
+      if (tied[i]) {
+        return i - 1;
+      }
+    }
+    return limit;
+  }
+
+  private int endOfStretch(int from) {
+    int end = from + 2;
+    while (tied[end]) {
+      end++;
+    }
+    return end;
+  }
+
+  private void sortNumbers(NumberKey key, int from, int to) {
+    if (sortKeys(from, to)) {
+      return;
+    }
+    for (int start = nextStretch(from, to), end; start < to; start = nextStretch(end, to)) {
+      end = endOfStretch(start);
+      key.fetch(order, start, end, keys);
+      sortNumbers(key, start, end);
+    }
+  }
+
+  /** The strings are equal in their first {@code skipped} bytes. */
+  private void sortStrings(StringKey key, int from, int to, int skipped, int round) {
+    if (round == MAX_STRING_ROUNDS) {
+      sortByComparing(key::compare, from, to);
+      return;
+    }
+    int depth = skipped < LONG_PREFIX_BYTES ? skipped : key.commonPrefix(order, from, to, skipped);
+    key.fetch(order, from, to, depth, keys);
+    boolean isExact = sortKeys(from, to);
+    for (int start = nextStretch(from, to), end; start < to; start = nextStretch(end, to)) {
+      end = endOfStretch(start);
+      if (!isExact) {
+        sortStrings(key, start, end, depth, round + 1);
+      } else if (key.length(order[start]) - depth > StringKey.WORD_BYTES) {
+        sortStrings(key, start, end, depth + StringKey.WORD_BYTES, round + 1);
+      }
+    }
+  }
 
   /**
-   * Returns the numbers below {@code rows} in sorted order.
+   * Sorts a stretch by its {@link #keys}, or by their leading bits, and marks what still ties.
    *
-   * @param lastResort orders rows whose words all tie; null if such rows are equal
+   * @return whether the rows that tie have equal keys
    */
-  public static long[] sort(int rows, List<KeyWord> words, IntBinaryOperator lastResort) {
-    RadixSort sort = new RadixSort(rows, words, lastResort);
-    Arrays.setAll(sort.entries, row -> row);
-    sort.sortStretch(0, rows, 0);
-    return sort.entries;
-  }
-
-  private RadixSort(int rows, List<KeyWord> allWords, IntBinaryOperator lastResort) {
-    words = allWords.stream().filter(word -> word.codeBits() > 0).toArray(KeyWord[]::new);
-    wordBits = Arrays.stream(words).mapToInt(KeyWord::codeBits).toArray();
-    keyBits = Arrays.stream(wordBits).sum();
-    this.lastResort = lastResort;
-    rowBits = Integer.SIZE - Integer.numberOfLeadingZeros(rows);
-    rowMask = (1 << rowBits) - 1;
-    entries = new long[rows];
-    scratch = new long[rows];
-  }
-
-  /** Takes ascending row numbers that tie in their first {@code doneBits}, and orders them. */
-  private void sortStretch(int from, int to, int doneBits) {
-    if (doneBits == keyBits) {
-      compareRows(from, to);
-      return;
+  private boolean sortKeys(int from, int to) {
+    boolean isExact = true;
+    if (to - from <= MAX_INSERTION_ROWS) {
+      insertionSort(from, to);
+    } else if (!isSorted(from, to)) {
+      isExact = radixSort(from, to);
     }
-    int bits = Math.min(keyBits - doneBits, Long.SIZE - 1 - rowBits);
-    fill(from, to, doneBits, bits);
-    sortEntries(from, to, bits);
-    int start = from;
-    while (start < to) {
-      long key = entries[start] >>> rowBits;
-      int end = start;
-      while (end < to && entries[end] >>> rowBits == key) {
-        entries[end++] &= rowMask;
+    int ties = 0;
+    for (int i = from + 1; i < to; i++) {
+      boolean isTied = keys[i] == keys[i - 1];
+      tied[i] = isTied;
+      ties += isTied ? 1 : 0;
+    }
+    tiedCount += ties - (to - from - 1);
+    return isExact;
+  }
+
+  private void insertionSort(int from, int to) {
+    for (int i = from + 1; i < to; i++) {
+      long key = keys[i];
+      if (key < keys[i - 1]) {
+        int row = order[i];
+        int place = i;
+        for (; place > from && keys[place - 1] > key; place--) {
+          keys[place] = keys[place - 1];
+          order[place] = order[place - 1];
+        }
+        keys[place] = key;
+        order[place] = row;
       }
-      if (end - start > 1) {
-        sortStretch(start, end, doneBits + bits);
-      }
-      start = end;
     }
   }
 
-  /** Puts {@code bits} of each row's key, after the first {@code doneBits}, above its number. */
-  private void fill(int from, int to, int doneBits, int bits) {
-    int wordStart = 0;
-    for (int w = 0; w < words.length; w++) {
-      int wordEnd = wordStart + wordBits[w];
-      int end = Math.min(wordEnd, doneBits + bits);
-      int count = end - Math.max(wordStart, doneBits);
-      if (count > 0) {
-        int target = rowBits + doneBits + bits - end;
-        words[w].copyCodeBits(entries, from, to, rowMask, wordEnd - end, count, target);
+  private boolean isSorted(int from, int to) {
+    for (int i = from + 1; i < to; i++) {
+      if (keys[i] < keys[i - 1]) {
+        return false;
       }
-      wordStart = wordEnd;
     }
+    return true;
   }
 
-  private void sortEntries(int from, int to, int bits) {
-    if (to - from < MIN_RADIX_ROWS) {
-      Arrays.sort(entries, from, to);
-      return;
+  /** Each key is cut to 32 bits at most, and moves in one long with its row's number. */
+  private boolean radixSort(int from, int to) {
+    long min = keys[from];
+    long max = min;
+    long varying = 0;
+    for (int i = from; i < to; i++) {
+      min = Math.min(min, keys[i]);
+      max = Math.max(max, keys[i]);
+      varying |= keys[i] ^ keys[from];
     }
-    int sorted = from + 1;
-    while (sorted < to && entries[sorted - 1] < entries[sorted]) {
-      sorted++;
-    }
-    if (sorted == to) {
-      return;
+    int constantLowBits = Long.numberOfTrailingZeros(varying);
+    int width = bits(max - min) - constantLowBits;
+    if (Long.bitCount(varying) + SPARE_BITS < width) {
+      dropConstantBits(from, to, varying);
+      return radixSort(from, to);
     }
     // More buckets than rows would cost more to count than to fill.
-    int widest = Math.min(MAX_DIGIT_BITS, Integer.SIZE - Integer.numberOfLeadingZeros(to - from));
-    int passes = (bits + widest - 1) / widest;
-    int digitBits = (bits + passes - 1) / passes;
-    long[] source = entries;
-    long[] target = scratch;
-    for (int shift = rowBits; shift < rowBits + bits; shift += digitBits) {
-      distribute(source, target, from, to, shift, digitBits);
+    int widestDigit = Math.min(MAX_DIGIT_BITS, bits(to - from));
+    int usefulBits = Math.min(width, bits(to - from) + SPARE_BITS);
+    int passes = (usefulBits + widestDigit - 1) / widestDigit;
+    int bits = Math.min(Math.min(width, Integer.SIZE), passes * widestDigit);
+    int shift = constantLowBits + width - bits;
+    for (int i = from; i < to; i++) {
+      keys[i] = keys[i] - min >>> shift << Integer.SIZE | order[i];
+    }
+    long[] entries = distribute(from, to, bits, (bits + passes - 1) / passes);
+    for (int i = from; i < to; i++) {
+      order[i] = (int) entries[i];
+      keys[i] = entries[i] >>> Integer.SIZE;
+    }
+    return bits == width;
+  }
+
+  /** Packs the bits that vary, such as the low half of each digit in a string. */
+  private void dropConstantBits(int from, int to, long varying) {
+    long[] packed = scratch();
+    Arrays.fill(packed, from, to, 0);
+    int packedBits = 0;
+    for (long left = varying; left != 0; ) {
+      int low = Long.numberOfTrailingZeros(left);
+      int length = Long.numberOfTrailingZeros(~(left >>> low));
+      long mask = (1L << length) - 1 << low;
+      int shift = low - packedBits;
+      for (int i = from; i < to; i++) {
+        packed[i] |= ((keys[i] ^ Long.MIN_VALUE) & mask) >>> shift;
+      }
+      packedBits += length;
+      left &= ~mask;
+    }
+    System.arraycopy(packed, from, keys, from, to - from);
+  }
+
+  /** Sorts {@link #keys} by the low bits of their upper halves. Returns the array that has them. */
+  private long[] distribute(int from, int to, int bits, int digitBits) {
+    if (counts == null) {
+      counts = new int[1 << MAX_DIGIT_BITS];
+    }
+    long[] source = keys;
+    long[] target = scratch();
+    for (int low = 0; low < bits; low += digitBits) {
+      distribute(source, target, from, to, Integer.SIZE + low, (1 << digitBits) - 1);
       long[] filled = target;
       target = source;
       source = filled;
     }
-    if (source != entries) {
-      System.arraycopy(source, from, entries, from, to - from);
-    }
+    return source;
   }
 
-  private void distribute(long[] source, long[] target, int from, int to, int shift, int bits) {
-    int mask = (1 << bits) - 1;
+  private void distribute(long[] source, long[] target, int from, int to, int shift, int mask) {
+    int[] counts = this.counts;
     Arrays.fill(counts, 0, mask + 1, 0);
     for (int i = from; i < to; i++) {
       counts[(int) (source[i] >>> shift) & mask]++;
     }
-    int next = from;
-    for (int digit = 0; digit <= mask; digit++) {
+    for (int digit = 0, next = from; digit <= mask; digit++) {
       int count = counts[digit];
       counts[digit] = next;
       next += count;
@@ -136,27 +271,43 @@ public final class RadixSort {
     }
   }
 
-  /** A merge sort, since the library's would box every row number outside the task's memory. */
-  private void compareRows(int from, int to) {
-    if (lastResort == null || to - from < 2) {
-      return;
-    }
-    int middle = (from + to) >>> 1;
-    compareRows(from, middle);
-    compareRows(middle, to);
-    if (inOrder(entries[middle - 1], entries[middle])) {
-      return;
-    }
-    System.arraycopy(entries, from, scratch, from, middle - from);
-    int left = from;
-    int right = middle;
-    for (int i = from; left < middle; i++) {
-      boolean takeLeft = right == to || inOrder(scratch[left], entries[right]);
-      entries[i] = takeLeft ? scratch[left++] : entries[right++];
+  private void sortByComparing(IntBinaryOperator comparator, int from, int to) {
+    mergeSort(comparator, from, to);
+    for (int i = from + 1; i < to; i++) {
+      tied[i] = comparator.applyAsInt(order[i - 1], order[i]) == 0;
+      tiedCount -= tied[i] ? 0 : 1;
     }
   }
 
-  private boolean inOrder(long earlier, long later) {
-    return lastResort.applyAsInt((int) earlier, (int) later) <= 0;
+  /** The library's would box every row number, outside the task's memory. */
+  private void mergeSort(IntBinaryOperator comparator, int from, int to) {
+    if (to - from < 2) {
+      return;
+    }
+    int middle = from + to >>> 1;
+    mergeSort(comparator, from, middle);
+    mergeSort(comparator, middle, to);
+    if (comparator.applyAsInt(order[middle - 1], order[middle]) <= 0) {
+      return;
+    }
+    for (int i = from; i < middle; i++) {
+      keys[i] = order[i];
+    }
+    for (int i = from, left = from, right = middle; left < middle; i++) {
+      boolean takeLeft = right == to || comparator.applyAsInt((int) keys[left], order[right]) <= 0;
+      order[i] = takeLeft ? (int) keys[left++] : order[right++];
+    }
+  }
+
+  private long[] scratch() {
+    if (scratch == null) {
+      scratch = new long[size];
+    }
+    return scratch;
+  }
+
+  /** How many bits an unsigned value needs. */
+  private static int bits(long value) {
+    return Long.SIZE - Long.numberOfLeadingZeros(value);
   }
 }

@@ -14,17 +14,16 @@ import org.slf4j.LoggerFactory;
 /**
  * Sorts a task's rows so that equal rows keep their order of arrival, however often it spills.
  *
- * <p>Call {@link #add} for every row, and then {@link #next} until it returns null. The memory is
- * the task's. When the sorter is refused more, or another operator needs some, it sorts the rows
- * that it holds into an {@link EncodedRun}, also while it is being read. Those runs are so much
- * smaller that it keeps as many as it can in memory, and only the others go to disk. Memory and
- * files are freed after the last row, or when the task ends.
+ * <p>Add all the rows, and then call {@link #next} until it returns null. After that it can be
+ * filled again. The memory is the task's. When the sorter is refused more, or another operator needs
+ * some, it sorts the rows that it holds into a <em>run</em> of {@link EncodedPages}, also while it
+ * is being read. Those runs are so much smaller that it keeps as many as it can in memory, and only
+ * the others go to disk. Memory and files are freed after the last page, or when the task ends.
  */
-public final class StableSorter extends MemoryConsumer {
+public final class StableSorter extends MemoryConsumer implements PageSource {
   private static final Logger LOG = LoggerFactory.getLogger(StableSorter.class);
   private static final long MIN_REQUEST_BYTES = 64 << 10;
   private static final long MAX_REQUEST_BYTES = 4 << 20;
-  private static final int MAX_RUN_ROWS = 1 << 28;
 
   /** Bounds the open files, and their buffers, which the task's memory does not count. */
   private static final int MAX_SPILLS = 128;
@@ -36,39 +35,49 @@ public final class StableSorter extends MemoryConsumer {
   private static final double MAX_SHARE_OF_A_NEW_RUN = 0.2;
 
   private final TaskContext task;
-  private final RowOrder order;
-  private final UnsafeRow current;
+  private final ColumnOrder order;
+  private final PageBuffer buffer;
 
   /** Oldest first. */
-  private final List<EncodedRun> spills = new ArrayList<>();
+  private final List<EncodedPages> spills = new ArrayList<>();
 
   /** What {@link #spills} held in memory when that was last added up. */
   private long encodedBytes;
 
+  private long peakBytes;
+
   /** The only thread that may spill, which saves a lock for each row. */
   private Thread owner = Thread.currentThread();
 
-  /** Null once reading has begun. */
-  private SortBuffer buffer;
-
   /** While reading: what is left of the rows that were in memory when it began. */
-  private Run newest = Run.EMPTY;
+  private PageSource newest = EMPTY;
 
-  private Run output = Run.EMPTY;
+  /** While reading: whether those rows are still unencoded. */
+  private boolean newestIsInPages;
 
-  public StableSorter(TaskContext task, RowOrder order) {
+  /** Null until reading begins. */
+  private PageSource output;
+
+  /**
+   * @param buffer empty, and for this sorter alone. Call {@link #added} after adding to it directly.
+   */
+  public StableSorter(TaskContext task, ColumnOrder order, PageBuffer buffer) {
     super(task.taskMemoryManager(), MemoryMode.ON_HEAP);
     this.task = task;
     this.order = order;
-    current = new UnsafeRow(order.fields());
-    buffer = new SortBuffer(order);
+    this.buffer = buffer;
     task.addTaskCompletionListener((TaskCompletionListener) context -> close());
   }
 
   /** Copies the row. */
   public void add(UnsafeRow row) {
     buffer.add(row);
-    if (buffer.bytes() > used - encodedBytes || buffer.size() == MAX_RUN_ROWS) {
+    added();
+  }
+
+  /** Gets memory for what the buffer holds now, or spills it. */
+  public void added() {
+    if (buffer.bytes() > used - encodedBytes || buffer.isFull()) {
       reserveOrSpill();
     }
   }
@@ -78,29 +87,31 @@ public final class StableSorter extends MemoryConsumer {
     long headroom = Math.min(MAX_REQUEST_BYTES, Math.max(MIN_REQUEST_BYTES, used / 4));
     acquireMemory(Math.max(0, buffer.bytes() + encodedBytes - used) + headroom);
     // A run may always reach the smallest request, or a starved task would spill every row.
-    if (buffer.bytes() > Math.max(used - encodedBytes, MIN_REQUEST_BYTES)
-        || buffer.size() == MAX_RUN_ROWS) {
+    if (buffer.bytes() > Math.max(used - encodedBytes, MIN_REQUEST_BYTES) || buffer.isFull()) {
       spillBuffer();
     }
   }
 
-  /** The next row in order, valid until the next call; null after the last. */
-  public UnsafeRow next() {
-    if (buffer != null) {
+  @Override
+  public Page next() {
+    task.killTaskIfInterrupted();
+    if (output == null) {
       startReading();
     }
-    if (output.next(current)) {
-      return current;
+    Page page = output.next();
+    if (page == null) {
+      close();
     }
-    close();
-    return null;
+    return page;
   }
 
   private void startReading() {
-    task.killTaskIfInterrupted();
-    newest = buffer.sort();
-    buffer = null;
-    task.taskMetrics().incPeakExecutionMemory(used);
+    long sortBytes = (long) buffer.size() * RadixSort.BYTES_PER_ROW;
+    newest = buffer.sorted(order);
+    newestIsInPages = true;
+    task.taskMetrics().incPeakExecutionMemory(Math.max(0, used - peakBytes));
+    peakBytes = Math.max(peakBytes, used);
+    release(sortBytes);
     if (!spills.isEmpty()) {
       long inMemory = spills.stream().filter(run -> run.memoryBytes() > 0).count();
       LOG.info(
@@ -108,9 +119,23 @@ public final class StableSorter extends MemoryConsumer {
           spills.size() + 1,
           spills.size() - inMemory);
     }
-    List<Run> runs = new ArrayList<>(spills);
-    runs.add(row -> newest.next(row));
-    output = runs.size() == 1 ? runs.get(0) : new MergedRun(runs, order);
+    List<PageSource> runs = new ArrayList<>();
+    spills.forEach(run -> runs.add(run.read()));
+    runs.add(this::nextOfNewest);
+    output = runs.size() == 1 ? runs.get(0) : new MergedPages(runs, order);
+  }
+
+  /** A page's memory is given back with the page, since whoever reads it may need that. */
+  private Page nextOfNewest() {
+    Page page = newest.next();
+    if (page != null && newestIsInPages) {
+      release((long) page.size * order.schema().size() * Long.BYTES);
+    }
+    return page;
+  }
+
+  private void release(long bytes) {
+    freeMemory(Math.max(0, Math.min(bytes, used - encodedBytes)));
   }
 
   @Override
@@ -119,10 +144,11 @@ public final class StableSorter extends MemoryConsumer {
     if (trigger == this || Thread.currentThread() != owner || heldBytes == 0) {
       return 0;
     }
-    if (buffer != null && buffer.size() > 0) {
+    if (buffer.size() > 0) {
       spillBuffer();
-    } else if (buffer == null && !(newest instanceof EncodedRun)) {
-      newest = encode(newest);
+    } else if (newestIsInPages) {
+      newest = encode(newest).read();
+      newestIsInPages = false;
     }
     // Another sorter that has a fair part of the memory can encode its own rows instead.
     boolean mayKeepRuns = trigger instanceof StableSorter && 2 * trigger.getUsed() >= used;
@@ -131,12 +157,11 @@ public final class StableSorter extends MemoryConsumer {
   }
 
   private void spillBuffer() {
-    encode(buffer.sort());
-    buffer = new SortBuffer(order);
+    encode(buffer.sorted(order));
     if (spills.size() == MAX_SPILLS) {
-      List<EncodedRun> merged = List.copyOf(spills);
-      encode(new MergedRun(merged, order));
-      merged.forEach(EncodedRun::close);
+      List<EncodedPages> merged = List.copyOf(spills);
+      encode(new MergedPages(merged.stream().map(EncodedPages::read).toList(), order));
+      merged.forEach(EncodedPages::close);
       spills.removeAll(merged);
     }
   }
@@ -144,22 +169,24 @@ public final class StableSorter extends MemoryConsumer {
   /**
    * Moves a run to the end of {@link #spills}, and gives back all memory that those do not hold.
    */
-  private Run encode(Run run) {
-    task.killTaskIfInterrupted();
+  private EncodedPages encode(PageSource run) {
     task.taskMetrics().incMemoryBytesSpilled(used - encodedBytes);
     long allowedBytes =
         spills.size() < MAX_SPILLS_WITH_MEMORY ? (long) (used * Spills.ENCODED_SHARE_OF_MEMORY) : 0;
-    EncodedRun encoded = new EncodedRun(order.schema(), task.taskMetrics());
+    long maxBytes = Math.min((long) (used * MAX_SHARE_OF_A_NEW_RUN), allowedBytes - encodedBytes);
+    EncodedPages encoded = new EncodedPages(order.schema(), task, maxBytes);
     spills.add(encoded);
-    encoded.write(
-        run, Math.min((long) (used * MAX_SHARE_OF_A_NEW_RUN), allowedBytes - encodedBytes));
+    for (Page page = run.next(); page != null; page = run.next()) {
+      encoded.add(page);
+    }
+    encoded.finish();
     keepAtMost(allowedBytes);
     return encoded;
   }
 
   /** Moves runs to disk until the others fit, and gives back the rest. No rows may be unencoded. */
   private void keepAtMost(long maxBytes) {
-    encodedBytes = spills.stream().mapToLong(EncodedRun::memoryBytes).sum();
+    encodedBytes = spills.stream().mapToLong(EncodedPages::memoryBytes).sum();
     for (int i = spills.size() - 1; i >= 0 && encodedBytes > maxBytes; i--) {
       encodedBytes -= spills.get(i).memoryBytes();
       spills.get(i).moveToDisk();
@@ -168,12 +195,14 @@ public final class StableSorter extends MemoryConsumer {
   }
 
   private void close() {
-    buffer = null;
-    newest = output = Run.EMPTY;
+    buffer.clear();
+    newest = EMPTY;
+    newestIsInPages = false;
+    output = null;
     if (used > 0) {
       freeMemory(used);
     }
-    spills.forEach(EncodedRun::close);
+    spills.forEach(EncodedPages::close);
     encodedBytes = 0;
     spills.clear();
   }

@@ -1,110 +1,194 @@
 package carpool.spark.window;
 
+import carpool.spark.sort.EncodedPages;
+import carpool.spark.sort.KeyChanges;
+import carpool.spark.sort.Page;
+import carpool.spark.sort.PageRow;
+import carpool.spark.sort.PageSource;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import org.apache.spark.TaskContext;
-import org.apache.spark.sql.catalyst.expressions.UnsafeRow;
-import org.apache.spark.unsafe.Platform;
+import org.apache.spark.memory.MemoryConsumer;
+import org.apache.spark.memory.MemoryMode;
+import org.apache.spark.sql.types.StructType;
 import org.apache.spark.util.TaskCompletionListener;
 
 /**
- * The rows of one window partition at a time: {@link #clear}, {@link #add} them all, and then read
- * them through cursors. They lie end to end in one array that every partition reuses. A partition
- * that outgrows it overflows, whole, into an {@link OverflowFile}. Row indexes have 64 bits,
- * because one key can have more rows than an int can count.
+ * The rows of one window partition at a time, read through cursors. No row is copied: a partition is
+ * a range of the input's pages. Rows are indexed over the whole input, with 64 bits, because one key
+ * can have more rows than an int can count.
+ *
+ * <p>A large partition takes the task's memory. If it is refused more, or another operator needs
+ * some, the whole partition moves to a file, also while it is being read.
  */
-public final class PartitionRows {
-  /** The task's memory does not count these. */
-  static final int MAX_ARRAY_BYTES = 8 << 20;
+public final class PartitionRows extends MemoryConsumer {
+  /** The task's memory does not count this much. */
+  static final int UNCOUNTED_BYTES = 4 << 20;
 
-  private static final int MAX_ARRAY_ROWS = 1 << 19;
+  private static final int REQUEST_BYTES = 1 << 20;
 
-  private final int fields;
-  private final long firstIndex;
-  private final List<Cursor> cursors = new ArrayList<>();
-  private byte[] bytes = new byte[4 << 10];
-
-  /** Row {@code i} ends where row {@code i + 1} starts. */
-  private int[] starts = new int[128];
-
-  private int arrayRows;
-  private long endIndex;
-
-  /** Null while the partition fits the array. */
-  private OverflowFile overflow;
-
-  /**
-   * @param firstIndex the index of each partition's first row
-   */
-  public PartitionRows(int fields, long firstIndex) {
-    this.fields = fields;
-    this.firstIndex = firstIndex;
-    this.endIndex = firstIndex;
-    TaskContext.get().addTaskCompletionListener((TaskCompletionListener) task -> clear());
+  /** A page, and the index of its first row. */
+  private record Placed(Page page, long start) {
+    long end() {
+      return start + page.size();
+    }
   }
 
-  /** The index after the last row. */
+  private final TaskContext task = TaskContext.get();
+  private final Thread owner = Thread.currentThread();
+  private final StructType schema;
+  private final PageSource input;
+  private final KeyChanges keyChanges;
+  private final long maxRows;
+  private final List<Cursor> cursors = new ArrayList<>();
+
+  /** The input's latest page, where the next partition starts. Null after the last. */
+  private Placed latest;
+
+  /** The rows of that page at which partitions start, and then its size. */
+  private final int[] starts = new int[Page.MAX_ROWS + 1];
+
+  private int nextStart;
+  private long firstIndex;
+  private long endIndex;
+
+  /** The partition's pages while it is in memory. */
+  private final List<Placed> pages = new ArrayList<>();
+
+  private long pageBytes;
+  private boolean isLoading;
+
+  /** Null while the partition is in memory. */
+  private EncodedPages file;
+
+  private long fileStart;
+
+  /**
+   * @param schema of the input's first columns, which are all that cursors read
+   * @param keys the columns that tell partitions apart, by their bits
+   * @param maxRows each partition's later rows are skipped
+   * @param startIndex the index of the input's first row
+   */
+  public PartitionRows(
+      StructType schema, PageSource input, int[] keys, long maxRows, long startIndex) {
+    super(TaskContext.get().taskMemoryManager(), MemoryMode.ON_HEAP);
+    this.schema = schema;
+    this.input = input;
+    this.maxRows = maxRows;
+    keyChanges = new KeyChanges(keys);
+    task.addTaskCompletionListener((TaskCompletionListener) context -> drop());
+    readPage(startIndex);
+  }
+
+  public long firstIndex() {
+    return firstIndex;
+  }
+
+  /** The index after the partition's last row. */
   public long endIndex() {
     return endIndex;
   }
 
-  public void clear() {
-    arrayRows = 0;
-    endIndex = firstIndex;
-    if (overflow != null) {
-      overflow.delete();
-      overflow = null;
-      cursors.forEach(Cursor::rewind);
-    }
-  }
-
-  /** Copies the row. */
-  public void add(UnsafeRow row) {
-    int length = row.getSizeInBytes();
-    if (overflow == null
-        && (length > bytes.length - starts[arrayRows] || arrayRows + 1 == starts.length)) {
-      makeRoom(length);
-    }
-    if (overflow == null) {
-      row.writeToMemory(bytes, Platform.BYTE_ARRAY_OFFSET + starts[arrayRows]);
-      starts[arrayRows + 1] = starts[arrayRows] + length;
-      arrayRows++;
-    } else {
-      overflow.add(row);
-    }
-    endIndex++;
-  }
-
-  private void makeRoom(int length) {
-    long neededBytes = (long) starts[arrayRows] + length;
-    if (neededBytes > MAX_ARRAY_BYTES || arrayRows + 1 == MAX_ARRAY_ROWS) {
-      overflow = new OverflowFile(fields);
-      UnsafeRow row = new UnsafeRow(fields);
-      for (int index = 0; index < arrayRows; index++) {
-        overflow.add(point(row, index));
+  /** Moves on to the next partition, or returns false if there is none. */
+  public boolean next() {
+    if (pages.size() != 1 || used > 0 || latest == null) {
+      drop();
+      if (latest == null) {
+        return false;
       }
+      pages.add(latest);
+    } else {
+      pages.set(0, latest);
+    }
+    firstIndex = latest.start + starts[nextStart++];
+    long end = latest.start + starts[nextStart];
+    if (end == latest.end()) {
+      end = readToTheNextKey();
+    }
+    endIndex = end - firstIndex > maxRows ? firstIndex + maxRows : end;
+    return true;
+  }
+
+  /** Adds the pages that the partition goes on in. Returns the index at which it ends. */
+  private long readToTheNextKey() {
+    isLoading = true;
+    pageBytes = 0;
+    long end;
+    do {
+      end = latest.end();
+      readPage(end);
+      if (latest != null && starts[0] > 0 && latest.start - firstIndex < maxRows) {
+        add(latest);
+      }
+    } while (latest != null && starts[0] == latest.page.size());
+    isLoading = false;
+    if (file != null) {
+      file.finish();
+    }
+    return latest == null ? end : latest.start + starts[0];
+  }
+
+  private void readPage(long start) {
+    Page page = input.next();
+    latest = page == null ? null : new Placed(page, start);
+    nextStart = 0;
+    if (page != null) {
+      keyChanges.find(page, starts);
+    }
+  }
+
+  private void add(Placed placed) {
+    if (file != null) {
+      file.add(placed.page);
       return;
     }
-    if (neededBytes > bytes.length) {
-      bytes = Arrays.copyOf(bytes, (int) Math.min(MAX_ARRAY_BYTES, 2 * neededBytes));
-    }
-    if (arrayRows + 1 == starts.length) {
-      starts = Arrays.copyOf(starts, 2 * starts.length);
+    pages.add(placed);
+    pageBytes += placed.page.bytes();
+    long missingBytes = pageBytes - UNCOUNTED_BYTES - used;
+    if (missingBytes > 0 && acquireMemory(missingBytes + REQUEST_BYTES) < missingBytes) {
+      moveToFile();
     }
   }
 
-  private UnsafeRow point(UnsafeRow row, int index) {
-    int start = starts[index];
-    row.pointTo(bytes, Platform.BYTE_ARRAY_OFFSET + start, starts[index + 1] - start);
-    return row;
+  @Override
+  public long spill(long wantedBytes, MemoryConsumer trigger) {
+    long heldBytes = used;
+    if (trigger == this || Thread.currentThread() != owner || heldBytes == 0) {
+      return 0;
+    }
+    moveToFile();
+    return heldBytes;
+  }
+
+  private void moveToFile() {
+    task.taskMetrics().incMemoryBytesSpilled(pageBytes);
+    file = new EncodedPages(schema, task, 0);
+    fileStart = pages.get(0).start;
+    pages.forEach(placed -> file.add(placed.page));
+    if (!isLoading) {
+      file.finish();
+    }
+    pages.clear();
+    freeMemory(used);
+  }
+
+  private void drop() {
+    pages.clear();
+    if (used > 0) {
+      freeMemory(used);
+    }
+    if (file != null) {
+      file.close();
+      file = null;
+      cursors.forEach(Cursor::closeFile);
+    }
   }
 
   /**
    * A cursor for this and all later partitions.
    *
    * @param looksBack whether it may return to earlier rows, as far as {@link Cursor#forgetBefore}
-   *     allows. In an overflow, those rows are on the heap, as a sliding frame's are in Spark.
+   *     allows. Those rows are on the heap even after a spill, as a sliding frame's are in Spark.
    */
   public Cursor cursor(boolean looksBack) {
     Cursor cursor = new Cursor(looksBack);
@@ -112,53 +196,78 @@ public final class PartitionRows {
     return cursor;
   }
 
+  private static Placed find(List<Placed> pages, long index) {
+    int low = 0;
+    for (int high = pages.size() - 1; low < high; ) {
+      int middle = low + high + 1 >>> 1;
+      if (pages.get(middle).start <= index) {
+        low = middle;
+      } else {
+        high = middle - 1;
+      }
+    }
+    return pages.get(low);
+  }
+
   /** Reads a partition's rows by their index. */
   public final class Cursor {
     private final boolean looksBack;
-    private final UnsafeRow pointer = new UnsafeRow(fields);
+    private final PageRow row = new PageRow(schema);
 
-    // The rest serves an overflow, which can only be read in order.
-    private OverflowFile.Reader unread;
-    private long nextIndex = firstIndex;
-    private UnsafeRow lastRead;
+    /** The indexes of the page that {@link #row} is in. */
+    private long pageStart;
 
-    /** Copies of the latest rows read. */
-    private final List<UnsafeRow> kept = new ArrayList<>();
+    private long pageEnd;
+    private long firstWanted;
+
+    // The rest serves a file, which can only be read in order.
+    private PageSource unread;
+    private long unreadStart;
+    private final List<Placed> kept = new ArrayList<>();
 
     private Cursor(boolean looksBack) {
       this.looksBack = looksBack;
     }
 
-    /** The row is valid until this cursor's next call, or until the partition is cleared. */
-    public UnsafeRow at(long index) {
-      return overflow == null ? point(pointer, (int) (index - firstIndex)) : fromOverflow(index);
+    /** The row stays at that index until this cursor's next call. */
+    public PageRow at(long index) {
+      if (index < pageStart || index >= pageEnd) {
+        seek(index);
+      }
+      return row.at((int) (index - pageStart));
     }
 
-    /** Promises that no earlier row of this partition will be asked for. */
+    /** Promises that no earlier row will be asked for. */
     public void forgetBefore(long index) {
-      long unwanted = Math.min(kept.size(), index - (nextIndex - kept.size()));
-      // In bulk, so that each row is moved a constant number of times.
-      if (unwanted > kept.size() / 2) {
-        kept.subList(0, (int) unwanted).clear();
-      }
+      firstWanted = index;
     }
 
-    private UnsafeRow fromOverflow(long index) {
+    private void seek(long index) {
+      if (file != null) {
+        readFileUpTo(index);
+      }
+      Placed placed = find(file == null ? pages : kept, index);
+      pageStart = placed.start;
+      pageEnd = placed.end();
+      row.at(placed.page, 0);
+    }
+
+    private void readFileUpTo(long index) {
       if (unread == null) {
-        unread = overflow.newReader();
+        unread = file.read();
+        unreadStart = fileStart;
       }
-      for (; nextIndex <= index; nextIndex++) {
-        lastRead = unread.next();
-        if (looksBack) {
-          kept.add(lastRead.copy());
-        }
+      long wanted = looksBack ? Math.min(firstWanted, index) : index;
+      while (unreadStart <= index) {
+        Placed placed = new Placed(unread.next(), unreadStart);
+        unreadStart = placed.end();
+        kept.removeIf(old -> old.end() <= wanted);
+        kept.add(placed);
       }
-      return looksBack ? kept.get(kept.size() - Math.toIntExact(nextIndex - index)) : lastRead;
     }
 
-    private void rewind() {
+    private void closeFile() {
       unread = null;
-      nextIndex = firstIndex;
       kept.clear();
     }
   }

@@ -14,6 +14,7 @@ import carpool.spark.plan.rules.{
   HiddenRandomness,
   KnownDeterministic,
   RedundantSteps,
+  SortInputs,
   TodaysDate,
   UtcArithmetic
 }
@@ -182,7 +183,7 @@ class Stage(
     }
     // These change no row, which is why the id need not know of them.
     val aggregated = BatchedAggregates(RedundantSteps(bound))
-    val faster = UtcArithmetic(GroupSizeLimits(CompiledWindows(aggregated)))
+    val faster = SortInputs(UtcArithmetic(GroupSizeLimits(CompiledWindows(aggregated))))
     val transitions = ApplyColumnarRulesAndInsertTransitions(Nil, outputsColumnar = false)
     val withRows =
       if (partitioning.isEmpty) transitions(faster) else ColumnarMaps(faster, transitions(_))

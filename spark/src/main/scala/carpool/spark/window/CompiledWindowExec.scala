@@ -1,11 +1,11 @@
 package carpool.spark.window
 
 import carpool.spark.plan.rules.{GroupSizeLimits, StableSortExec}
+import carpool.spark.sort.SortSteps
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.expressions.codegen.CodegenContext
-import org.apache.spark.sql.catalyst.plans.physical.Partitioning
 import org.apache.spark.sql.execution._
 import org.apache.spark.sql.execution.window._
 
@@ -14,7 +14,7 @@ import org.apache.spark.sql.execution.window._
  * [[CompiledWindows]], which knows what it can do.
  *
  * It pulls its input, so that it can stop after any row of a partition of any size. Its child is
- * therefore a [[StableSortExec]], whose sorter it reads, or a [[CodegenBreakExec]].
+ * therefore a [[StableSortExec]], whose pages it reads.
  *
  * @param rowLimit each partition's later rows are dropped before anything is computed
  * @param firstIndex see [[CompiledWindows.apply]]
@@ -57,18 +57,20 @@ case class CompiledWindowExec(
     }
 
   override protected def doProduce(ctx: CodegenContext): String = {
-    val (open, nextRow) = child match {
-      case sort: StableSortExec => sort.produceOnDemand(ctx)
-      case _: InputAdapter => ("", "inputs[0].hasNext() ? (UnsafeRow) inputs[0].next() : null")
+    val pages = child match {
+      case sort: StableSortExec => sort.producePages(ctx)
+      // The sort has a key that no code can be generated for.
+      case _: InputAdapter =>
+        s"${ctx.addReferenceObj("paging", new SortSteps(Nil, child.schema, 0))}.ofRows(inputs[0])"
     }
-    val partition = new PartitionCode(ctx, child.output, firstIndex)
-    val load = partition.loader(nextRow, partitionSpec, rowLimit, tooManyRows)
-    val position = ctx.addMutableState("long", "position", v => s"$v = ${partition.first};", true)
+    val partition = new PartitionCode(ctx, child.output)
+    val load = partition.loader(Int.MaxValue - firstIndex, tooManyRows)
+    val position = partition.field("long", "position")
     val (index, row) = (ctx.freshName("index"), ctx.freshName("row"))
+    val cursor = partition.cursor(looksBack = false)
     val functions = new FunctionsCode(partition, windowExpression, orderSpec, index, row)
-    val emit =
-      if (windowExpression.isEmpty) consume(ctx, null, row)
-      else consume(ctx, child.output.map(partition.evaluate(_, row)) ++ functions.columns)
+    val open = partition.open(pages, partitionSpec, rowLimit, firstIndex)
+    val emit = consume(ctx, child.output.map(partition.evaluate(_, row)) ++ functions.columns)
     s"""$open
        |while ($limitNotReachedCond $position >= 0) {
        |  if ($position == ${partition.end}) {
@@ -76,7 +78,7 @@ case class CompiledWindowExec(
        |    if ($position < 0) break;
        |  }
        |  long $index = $position++;
-       |  UnsafeRow $row = ${partition.cursor(looksBack = false)}.at($index);
+       |  ${PartitionCode.Row} $row = $cursor.at($index);
        |  ${functions.advance}
        |  $emit
        |  $shouldStopCheckCode
@@ -84,17 +86,5 @@ case class CompiledWindowExec(
   }
 
   override protected def withNewChildInternal(newChild: SparkPlan): CompiledWindowExec =
-    copy(child = newChild)
-}
-
-/** Passes rows on. Its parent and its child are compiled apart, with an iterator between them. */
-case class CodegenBreakExec(child: SparkPlan) extends UnaryExecNode {
-  override def output: Seq[Attribute] = child.output
-  override def outputOrdering: Seq[SortOrder] = child.outputOrdering
-  override def outputPartitioning: Partitioning = child.outputPartitioning
-
-  override protected def doExecute(): RDD[InternalRow] = child.execute()
-
-  override protected def withNewChildInternal(newChild: SparkPlan): CodegenBreakExec =
     copy(child = newChild)
 }

@@ -14,8 +14,8 @@ import org.apache.spark.sql.types._
 object CompiledWindows {
 
   /**
-   * @param firstIndex where each partition's row indexes start. Tests start near 2^31, to cross that
-   *   limit with a few rows.
+   * @param firstIndex where row indexes and each partition's count of rows start. Tests start near
+   *   2^31, to cross that limit with a few rows.
    */
   def apply(plan: SparkPlan, firstIndex: Long = 0): SparkPlan = plan.transformUp {
     case limit @ WindowGroupLimitExec(keys, order, _: RowNumber, rows, _, child)
@@ -31,9 +31,11 @@ object CompiledWindows {
   }
 
   private def hasPlainKeys(operator: SparkPlan, keys: Seq[Expression]): Boolean =
-    operator.expressions.forall(_.deterministic) && keys.map(_.dataType).forall(equalAsBytes)
+    operator.expressions.forall(_.deterministic) && keys.forall { key =>
+      key.foldable || key.isInstanceOf[Attribute] && equalAsBytes(key.dataType)
+    }
 
-  /** Spark tells partitions apart by their keys' bytes, and generated code by their values. */
+  /** Partitions are told apart by their keys' bits. */
   private def equalAsBytes(dataType: DataType): Boolean = dataType match {
     case BooleanType | ByteType | ShortType | IntegerType | LongType | _: DecimalType => true
     case DateType | TimestampType | TimestampNTZType => true
@@ -41,8 +43,9 @@ object CompiledWindows {
     case _ => false
   }
 
+  /** A sort by no keys only puts the rows in pages. */
   private def pulled(child: SparkPlan): SparkPlan = child match {
     case _: StableSortExec => child
-    case _ => CodegenBreakExec(child)
+    case _ => StableSortExec(Nil, child)
   }
 }

@@ -1,5 +1,6 @@
 package carpool.spark.window
 
+import carpool.spark.window.PartitionCode.Row
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.expressions.aggregate.{DeclarativeAggregate, NoOp}
 import org.apache.spark.sql.catalyst.expressions.codegen.{CodeGenerator, ExprCode, JavaCode}
@@ -26,7 +27,7 @@ private final class FrameCode(
     s"$end < ${partition.end}" + frame.last.fold("")(last => s" && ${comparer(last)(end)} <= 0")
 
   /** A method to call with each row and its index in turn. It sets the aggregates' results. */
-  val advance: String = partition.method("void", "advanceFrame", "UnsafeRow current, long index") {
+  val advance: String = partition.method("void", "advanceFrame", s"$Row current, long index") {
     frame.first.fold(growing)(sliding)
   }
 
@@ -68,14 +69,14 @@ private final class FrameCode(
 
   private def add(index: String): String = {
     val row = if (aggregates.exists(_.readsRows)) s"$cursor.at($index)" else "null"
-    s"UnsafeRow added = $row;\n${aggregates.map(_.add("added")).mkString("\n")}"
+    s"$Row added = $row;\n${aggregates.map(_.add("added")).mkString("\n")}"
   }
 
   /** Java for a number whose sign says on which side of the bound the row at some index lies. */
   private def comparer(bound: Bound): String => String = bound match {
     case Bound.Rows(offset) => other => s"($other - (index + (${offset}L)))"
     case Bound.Range(keys) =>
-      val compare = partition.method("int", "compare", "UnsafeRow other, UnsafeRow current") {
+      val compare = partition.method("int", "compare", s"$Row other, $Row current") {
         order.lazyZip(keys).map(compareKey).mkString("int sign;\n", "\n", "\nreturn 0;")
       }
       other => s"$compare($cursor.at($other), current)"
@@ -134,7 +135,7 @@ private final class AggregateCode(partition: PartitionCode, function: Declarativ
             .javaType(expression.dataType)} $value = ${computed.value};""".stripMargin
       (compute, partition.assign(variable, expression.dataType, isNull, value))
     }
-    partition.method("void", name, "UnsafeRow row")(
+    partition.method("void", name, s"$Row row")(
       (steps.map(_._1) ++ steps.map(_._2)).mkString("\n")
     )
   }

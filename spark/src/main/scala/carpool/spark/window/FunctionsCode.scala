@@ -57,7 +57,7 @@ private final class FunctionsCode(
   private def rowAt(offset: Int): String = {
     val (shifted, place) = (ctx.freshName("shiftedRow"), s"$index + (${offset}L)")
     statements +=
-      s"""UnsafeRow $shifted = $place < ${partition.first} || $place >= ${partition.end}
+      s"""${PartitionCode.Row} $shifted = $place < ${partition.first} || $place >= ${partition.end}
          |  ? null : ${partition.cursor(looksBack = false)}.at($place);""".stripMargin
     shifted
   }

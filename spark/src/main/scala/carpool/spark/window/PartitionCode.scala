@@ -1,41 +1,31 @@
 package carpool.spark.window
 
 import carpool.metadata.common.UserError
+import carpool.spark.sort.PageRow
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.expressions.codegen._
+import org.apache.spark.sql.catalyst.types.DataTypeUtils
 import org.apache.spark.sql.types.{DataType, DecimalType}
 
 /** Generates the code that holds a window's current partition, and evaluates things on its rows. */
-private final class PartitionCode(
-    val ctx: CodegenContext,
-    val input: Seq[Attribute],
-    firstIndex: Long
-) {
+private final class PartitionCode(val ctx: CodegenContext, val input: Seq[Attribute]) {
+  private val rowsClass = classOf[PartitionRows].getName
+  private val rows = field(rowsClass, "rows")
+  private val cursors = Seq.newBuilder[String]
 
   /** Java for the index of the first row. */
-  val first: String = s"${firstIndex}L"
-
-  private val rowsClass = classOf[PartitionRows].getName
-  private val rows =
-    ctx.addMutableState(
-      rowsClass,
-      "rows",
-      v => s"$v = new $rowsClass(${input.size}, $first);",
-      true
-    )
+  val first: String = field("long", "first")
 
   /** Java for the index after the last row. */
-  val end: String = s"$rows.endIndex()"
+  val end: String = field("long", "end")
 
   val size: String = s"($end - $first)"
 
-  def cursor(looksBack: Boolean): String =
-    ctx.addMutableState(
-      s"$rowsClass.Cursor",
-      "cursor",
-      v => s"$v = $rows.cursor($looksBack);",
-      true
-    )
+  def cursor(looksBack: Boolean): String = {
+    val cursor = field(s"$rowsClass.Cursor", "cursor")
+    cursors += s"$cursor = $rows.cursor($looksBack);"
+    cursor
+  }
 
   def field(javaType: String, name: String): String =
     ctx.addMutableState(javaType, name, forceInline = true)
@@ -72,52 +62,43 @@ private final class PartitionCode(
   }
 
   /**
-   * A method that reads the next partition, or returns false if there is none.
+   * Statements that open the input the first time they run. No cursor may be added afterwards.
    *
-   * @param nextRow Java for the next row or null. A row must stay valid until the next is asked for.
-   * @param tooManyRows the error for a partition of more rows than an INT can count, if that is one
+   * @param pages Java for the sorted `PageSource`
    */
-  def loader(
-      nextRow: String,
-      keys: Seq[Expression],
-      rowLimit: Option[Int],
-      tooManyRows: Option[String]
-  ): String = {
+  def open(pages: String, keys: Seq[Expression], rowLimit: Option[Int], startIndex: Long): String = {
+    val schema = ctx.addReferenceObj("schema", DataTypeUtils.fromAttributes(input))
+    val columns = keys.collect { case key: Attribute => input.indexWhere(_.exprId == key.exprId) }
+    val maxRows = rowLimit.fold(Long.MaxValue)(_.toLong)
+    s"""if ($rows == null) {
+       |  $rows = new $rowsClass(
+       |    $schema, $pages, new int[] {${columns.mkString(", ")}}, ${maxRows}L, ${startIndex}L);
+       |  ${cursors.result().mkString("\n")}
+       |}""".stripMargin
+  }
+
+  /**
+   * A method that moves on to the next partition, or returns false if there is none.
+   *
+   * @param tooManyRows the error for a partition of more than `maxRows`, if that is one
+   */
+  def loader(maxRows: Long, tooManyRows: Option[String]): String = {
     val checkSize = tooManyRows.fold("") { message =>
       val error = s"new ${classOf[UserError].getName}(${ctx.addReferenceObj("message", message)})"
-      s"if ($end > Integer.MAX_VALUE) throw $error;"
+      s"if ($size > ${maxRows}L) throw $error;"
     }
-    val current = keys.map(key => variable(key.dataType))
-    val remember = keys.zip(current).map { case (key, variable) =>
-      val value = evaluate(key, "row")
-      s"${value.code}\n${assign(variable, key.dataType, value.isNull.code, value.value.code)}"
-    }
-    val compare = keys.zip(current).map { case (key, variable) =>
-      val value = evaluate(key, "row")
-      val equal = ctx.genEqual(key.dataType, value.value.code, variable.value.code)
-      s"""${value.code}
-         |if (${value.isNull} != ${variable.isNull}) break;
-         |if (!${variable.isNull} && !($equal)) break;""".stripMargin
-    }
-    val (started, waiting) = (field("boolean", "started"), field("UnsafeRow", "firstOfNext"))
     method("boolean", "loadPartition", "")(
-      s"""$rows.clear();
-         |if (!$started) {
-         |  $started = true;
-         |  $waiting = $nextRow;
-         |}
-         |UnsafeRow row = $waiting;
-         |if (row == null) return false;
-         |${remember.mkString("\n")}
-         |while (true) {
-         |  ${rowLimit.fold("")(limit => s"if ($size < $limit)")} $rows.add(row);
-         |  $checkSize
-         |  row = $nextRow;
-         |  if (row == null) break;
-         |  ${compare.mkString("\n")}
-         |}
-         |$waiting = row;
+      s"""if (!$rows.next()) return false;
+         |$first = $rows.firstIndex();
+         |$end = $rows.endIndex();
+         |$checkSize
          |return true;""".stripMargin
     )
   }
+}
+
+private object PartitionCode {
+
+  /** The Java type of a row. */
+  val Row: String = classOf[PageRow].getName
 }

@@ -10,7 +10,7 @@ import org.apache.spark.sql.catalyst.expressions.UnsafeRow
 import org.apache.spark.sql.types.StructType
 
 /** Whole-array encoding and decoding, for tests. */
-private object Blocks {
+private[spark] object Blocks {
   final class Sink(partitions: Int) extends BlockSink {
     private val pieces = Vector.fill(partitions)(new ByteArrayOutputStream)
 

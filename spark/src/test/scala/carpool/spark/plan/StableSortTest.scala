@@ -7,11 +7,11 @@ import scala.jdk.StreamConverters._
 import scala.util.{Random, Using}
 
 import carpool.spark.plan.GreedyOperator.takeAllMemory
-import carpool.spark.plan.rules.StableSorters
-import carpool.spark.sort.StableSorter
+import carpool.spark.sort.SortSteps
 import org.apache.spark.TaskContext
 import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.catalyst.expressions._
+import org.apache.spark.sql.catalyst.types.DataTypeUtils
 import org.apache.spark.sql.catalyst.util.GenericArrayData
 import org.apache.spark.sql.types._
 import org.apache.spark.unsafe.types.UTF8String
@@ -42,7 +42,7 @@ class StableSortTest {
       val types = Types(seed % Types.size) +: Seq.fill(random.nextInt(4))(pick(random, Types))
       val example = new Example(random, types, pick(random, Seq(0, 1, 2, 90, 300, 3000, 9000)))
       val spillEvery = pick(random, Seq(Int.MaxValue, Int.MaxValue, 2500, 70))
-      val sorter = example.sorters.create()
+      val sorter = example.newSorter()
       for ((row, i) <- example.rows.zipWithIndex) {
         sorter.add(row)
         if ((i + 1) % spillEvery == 0) takeAllMemory()
@@ -70,8 +70,7 @@ class StableSortTest {
       val order = Seq(SortOrder(BoundReference(0, LongType, nullable = true), Ascending))
       val rows = (0L until 300000).map(id => (id * 7919 % 1000, id))
       def sorted() =
-        new StableSorters(order, input)
-          .sort(rows.iterator.map { case (key, id) => InternalRow(key, id) })
+        sort(order, input, rows.iterator.map { case (key, id) => InternalRow(key, id) })
           .map(row => (row.getLong(0), row.getLong(1)))
       // As the two sides of a join would be.
       val (left, right) = (sorted(), sorted())
@@ -101,7 +100,7 @@ class StableSortTest {
     val dir = localDir
     inTask { () =>
       val example = new Example(new Random(3), Seq(BooleanType), 400)
-      val sorter = example.sorters.create()
+      val sorter = example.newSorter()
       for (row <- example.rows) {
         sorter.add(row)
         takeAllMemory()
@@ -116,7 +115,7 @@ class StableSortTest {
     val input = Seq(AttributeReference("bytes", BinaryType)())
     val order = Seq(SortOrder(BoundReference(0, BinaryType, nullable = true), Ascending))
     val rows = Seq(3, 1, 2).map(value => InternalRow(Array.fill(4 << 20)(value.toByte)))
-    val sorted = new StableSorters(order, input).sort(rows.iterator)
+    val sorted = sort(order, input, rows.iterator)
     assert(sorted.map(_.getBinary(0).last).toSeq == Seq(1, 2, 3))
   }
 
@@ -189,12 +188,12 @@ object StableSortTest {
       Vector.tabulate(size)(i => toUnsafe(InternalRow.fromSeq(columns.map(_()) :+ i)).copy())
     }
 
-    val sorters = new StableSorters(order, input)
+    def newSorter() = new RowSorter(new SortSteps(order, DataTypeUtils.fromAttributes(input), 0))
 
     lazy val expected: Seq[UnsafeRow] = rows.sorted[InternalRow](RowOrdering.create(order, input))
 
-    def filledSorter(): StableSorter = {
-      val sorter = sorters.create()
+    def filledSorter(): RowSorter = {
+      val sorter = newSorter()
       rows.foreach(sorter.add)
       sorter
     }
@@ -226,7 +225,22 @@ object StableSortTest {
     }
   }
 
-  private def drain(sorter: StableSorter): Seq[UnsafeRow] =
+  /** A sorter that is read row by row. */
+  private final class RowSorter(steps: SortSteps) {
+    private val sink = steps.sink()
+    private lazy val rows = steps.rowsOf(sink.sorter)
+
+    def add(row: UnsafeRow): Unit = sink.add(row)
+    def next(): UnsafeRow = rows.nextOption().orNull.asInstanceOf[UnsafeRow]
+    def getUsed: Long = sink.sorter.getUsed
+  }
+
+  private def sort(order: Seq[SortOrder], input: Seq[Attribute], rows: Iterator[InternalRow]) = {
+    val steps = new SortSteps(order, DataTypeUtils.fromAttributes(input), 0)
+    steps.rowsOf(steps.ofRows(rows))
+  }
+
+  private def drain(sorter: RowSorter): Seq[UnsafeRow] =
     Iterator.continually(sorter.next()).takeWhile(_ != null).map(_.copy()).toVector
 
   private def spillFiles(dir: String): Seq[Path] =

@@ -2,6 +2,7 @@ package carpool.spark.window
 
 import scala.util.{Random, Try, Using}
 
+import carpool.spark.plan.rules.SortInputs
 import carpool.spark.plan.{LocalSpark, SpillCounter}
 import org.apache.spark.SparkThrowable
 import org.apache.spark.sql.catalyst.expressions.UnsafeProjection
@@ -23,10 +24,15 @@ class CompiledWindowTest {
 
   /** An int index turns negative at 2^31, and is zero again at 2^32. */
   @Test
-  def rowIndexesBeyondAnIntGiveTheSameRows(): Unit = withTable(rows = 20000) { spark =>
+  def rowIndexesBeyondAnIntGiveTheSameRows(): Unit = {
+    withTable(rows = 20000)(compareBeyondAnInt(_, width = 8))
+    // The wider rows make the partitions spill to disk.
+    withTable(rows = 20000, LocalSpark.Cramped: _*)(compareBeyondAnInt(_, width = 1200))
+  }
+
+  private def compareBeyondAnInt(spark: LocalSpark, width: Int): Unit = {
     val w = "PARTITION BY b ORDER BY id"
-    // The wider rows make the partitions overflow to disk.
-    for (width <- Seq(8, 1200); firstIndex <- Seq((1L << 31) - 100, (1L << 32) - 100)) {
+    for (firstIndex <- Seq((1L << 31) - 100, (1L << 32) - 100)) {
       val sql =
         s"""SELECT id, hash(lag(wide, 2) OVER ($w)), lead(s, 3) OVER ($w), count(*) OVER ($w),
            |  count(*) OVER ($w ROWS BETWEEN UNBOUNDED PRECEDING AND UNBOUNDED FOLLOWING),
@@ -85,7 +91,7 @@ class CompiledWindowTest {
   @Test
   def partitionsAndPeersLargerThanMemorySpill(): Unit =
     withTable(rows = 60000, LocalSpark.Cramped: _*) { spark =>
-      val padding = 4 * PartitionRows.MAX_ARRAY_BYTES / 60000
+      val padding = 8 * PartitionRows.UNCOUNTED_BYTES / 60000
       // Two huge partitions, each with a small one after it.
       val w = "PARTITION BY part ORDER BY b"
       val sql =
@@ -150,7 +156,7 @@ private object CompiledWindowTest {
   /** Asserts that the outcome is Spark's, and says whether an operator was replaced. */
   private def compare(spark: LocalSpark, sql: String, firstIndex: Long = 0): Boolean = {
     val stock = spark.repeatablePlan(sql)
-    val compiled = CompiledWindows(spark.repeatablePlan(sql), firstIndex)
+    val compiled = SortInputs(CompiledWindows(spark.repeatablePlan(sql), firstIndex))
     assertThat(run(spark, compiled) == run(spark, stock)).as(sql).isTrue
     compiled.exists(_.isInstanceOf[CompiledWindowExec])
   }
