@@ -154,7 +154,8 @@ public final class PageBuffer {
   /**
    * Adds some of a batch's rows. Flat columns of a decoded block are copied as arrays.
    *
-   * @param rows the first {@code count} are the rows' numbers; null for the first {@code count} rows
+   * @param rows the first {@code count} are the rows' numbers; null for the first {@code count}
+   *     rows
    */
   public void add(ColumnarBatch batch, int[] rows, int count) {
     int start = size;

@@ -27,7 +27,9 @@ public final class RadixSort {
   /** One key's values as numbers, which are sorted as signed ones. */
   @FunctionalInterface
   public interface NumberKey {
-    /** Sets {@code keys[i]} to the key of row {@code rows[i]}, from {@code from} up to {@code to}. */
+    /**
+     * Sets {@code keys[i]} to the key of row {@code rows[i]}, from {@code from} up to {@code to}.
+     */
     void fetch(int[] rows, int from, int to, long[] keys);
   }
 

@@ -15,10 +15,11 @@ import org.slf4j.LoggerFactory;
  * Sorts a task's rows so that equal rows keep their order of arrival, however often it spills.
  *
  * <p>Add all the rows, and then call {@link #next} until it returns null. After that it can be
- * filled again. The memory is the task's. When the sorter is refused more, or another operator needs
- * some, it sorts the rows that it holds into a <em>run</em> of {@link EncodedPages}, also while it
- * is being read. Those runs are so much smaller that it keeps as many as it can in memory, and only
- * the others go to disk. Memory and files are freed after the last page, or when the task ends.
+ * filled again. The memory is the task's. When the sorter is refused more, or another operator
+ * needs some, it sorts the rows that it holds into a <em>run</em> of {@link EncodedPages}, also
+ * while it is being read. Those runs are so much smaller that it keeps as many as it can in memory,
+ * and only the others go to disk. Memory and files are freed after the last page, or when the task
+ * ends.
  */
 public final class StableSorter extends MemoryConsumer implements PageSource {
   private static final Logger LOG = LoggerFactory.getLogger(StableSorter.class);
@@ -59,7 +60,8 @@ public final class StableSorter extends MemoryConsumer implements PageSource {
   private PageSource output;
 
   /**
-   * @param buffer empty, and for this sorter alone. Call {@link #added} after adding to it directly.
+   * @param buffer empty, and for this sorter alone. Call {@link #added} after adding to it
+   *     directly.
    */
   public StableSorter(TaskContext task, ColumnOrder order, PageBuffer buffer) {
     super(task.taskMemoryManager(), MemoryMode.ON_HEAP);

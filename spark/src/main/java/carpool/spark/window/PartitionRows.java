@@ -14,9 +14,9 @@ import org.apache.spark.sql.types.StructType;
 import org.apache.spark.util.TaskCompletionListener;
 
 /**
- * The rows of one window partition at a time, read through cursors. No row is copied: a partition is
- * a range of the input's pages. Rows are indexed over the whole input, with 64 bits, because one key
- * can have more rows than an int can count.
+ * The rows of one window partition at a time, read through cursors. No row is copied: a partition
+ * is a range of the input's pages. Rows are indexed over the whole input, with 64 bits, because one
+ * key can have more rows than an int can count.
  *
  * <p>A large partition takes the task's memory. If it is refused more, or another operator needs
  * some, the whole partition moves to a file, also while it is being read.

@@ -27,7 +27,9 @@ final class SortSteps(order: Seq[SortOrder], input: StructType, sortedKeys: Int)
   private val inputColumns: Seq[Expression] =
     input.zipWithIndex.map { case (field, i) => BoundReference(i, field.dataType, nullable = true) }
 
-  private val schema = StructType(input ++ computedKeys.map(key => StructField("key", key.dataType)))
+  private val schema = StructType(
+    input ++ computedKeys.map(key => StructField("key", key.dataType))
+  )
 
   private def columnOrder = {
     val keys = order.map { key =>

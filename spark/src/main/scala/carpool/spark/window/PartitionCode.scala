@@ -66,7 +66,12 @@ private final class PartitionCode(val ctx: CodegenContext, val input: Seq[Attrib
    *
    * @param pages Java for the sorted `PageSource`
    */
-  def open(pages: String, keys: Seq[Expression], rowLimit: Option[Int], startIndex: Long): String = {
+  def open(
+      pages: String,
+      keys: Seq[Expression],
+      rowLimit: Option[Int],
+      startIndex: Long
+  ): String = {
     val schema = ctx.addReferenceObj("schema", DataTypeUtils.fromAttributes(input))
     val columns = keys.collect { case key: Attribute => input.indexWhere(_.exprId == key.exprId) }
     val maxRows = rowLimit.fold(Long.MaxValue)(_.toLong)

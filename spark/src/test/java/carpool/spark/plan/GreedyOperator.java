@@ -5,13 +5,13 @@ import org.apache.spark.memory.MemoryConsumer;
 import org.apache.spark.memory.MemoryMode;
 
 /** Another operator of the running task. In Java, which can reach the task's memory manager. */
-final class GreedyOperator extends MemoryConsumer {
+public final class GreedyOperator extends MemoryConsumer {
   private GreedyOperator() {
     super(TaskContext.get().taskMemoryManager(), MemoryMode.ON_HEAP);
   }
 
   /** Makes every other operator spill, and then gives the memory back. */
-  static void takeAllMemory() {
+  public static void takeAllMemory() {
     GreedyOperator operator = new GreedyOperator();
     operator.freeMemory(operator.acquireMemory(1L << 40));
   }

@@ -76,7 +76,8 @@ class PagesTest {
     for (ascending <- Seq(true, false)) {
       val buffer = new PageBuffer(schema)
       rows.foreach(buffer.add)
-      val pages = buffer.sorted(new ColumnOrder(schema, Seq(new SortKey(0, ascending, true)).asJava))
+      val pages =
+        buffer.sorted(new ColumnOrder(schema, Seq(new SortKey(0, ascending, true)).asJava))
       val batches = Batches.fromPages(schema, pages)
       val expected = rows.sortBy(_.getUTF8String(0).numBytes * (if (ascending) 1 else -1))
       assert(RandomRows.canonical(schema, batches.flatMap(_.rowIterator.asScala)) == expected)
@@ -87,7 +88,8 @@ class PagesTest {
 object PagesTest {
   private final class Example(seed: Int, sizes: Seq[Int] = Seq(0, 1, 60, 700, 5000, 14000)) {
     val random = new Random(seed * 7919L)
-    private val fields = (if (seed % 3 == 0) RandomRows.Flat else RandomRows.Everything).fields.toSeq
+    private val fields =
+      (if (seed % 3 == 0) RandomRows.Flat else RandomRows.Everything).fields.toSeq
     private val orderable = fields.filter(field => RowOrdering.isOrderable(field.dataType))
     private val keyFields = random.shuffle(orderable).take(1 + random.nextInt(3))
     val schema: StructType =

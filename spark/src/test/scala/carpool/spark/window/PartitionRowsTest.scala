@@ -71,7 +71,13 @@ private object PartitionRowsTest {
   /** Two partitions of [[Rows]] rows. */
   private def partitions(): PartitionRows = {
     val rows = Iterator.tabulate(2 * Rows)(i => InternalRow(i / Rows, valueOf(i)))
-    new PartitionRows(Schema, new SortSteps(Nil, Schema, 0).ofRows(rows), Array(0), Long.MaxValue, 0)
+    new PartitionRows(
+      Schema,
+      new SortSteps(Nil, Schema, 0).ofRows(rows),
+      Array(0),
+      Long.MaxValue,
+      0
+    )
   }
 
   private def spilled(): PartitionRows#Cursor = {

@@ -101,7 +101,9 @@ case class SortBatchesExec(
 
   def boundFilter: Option[Expression] = conditions
     .map(bindReference(_, child.output))
-    .map(condition => if (condition.nullable) Coalesce(Seq(condition, Literal(false))) else condition)
+    .map(condition =>
+      if (condition.nullable) Coalesce(Seq(condition, Literal(false))) else condition
+    )
     .reduceOption[Expression](And)
 
   def boundColumns: Seq[Expression] = columns.map(bindReference(_, child.output))
