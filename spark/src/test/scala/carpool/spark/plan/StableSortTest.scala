@@ -54,7 +54,7 @@ class StableSortTest {
   @Test def spillsWhenRefusedMemoryAndFreesAllAfterTheLastRow(): Unit = {
     val dir = localDir
     inTask { () =>
-      val example = new Example(new Random(1), Seq(StringType, LongType), 800000)
+      val example = new Example(new Random(1), Seq(StringType, LongType), 2000000)
       val sorter = example.filledSorter()
       assertThat(spillFiles(dir).size).isGreaterThan(2)
       assert(drain(sorter) == example.expected)

@@ -16,7 +16,7 @@ import org.apache.spark.sql.vectorized.ColumnarBatch
 import org.apache.spark.unsafe.types.UTF8String
 import org.junit.jupiter.api.Test
 
-/** Compares with a stable sort by Spark's ordering: every byte of every row, of every type. */
+/** Compares with a stable sort by Spark's ordering: every bit of every value, of every type. */
 class PagesTest {
   import PagesTest._
 
@@ -30,7 +30,7 @@ class PagesTest {
         buffer.add(batch, if (seed % 2 == 0) null else wanted.toArray, wanted.size)
       wanted.map(block)
     }
-    assert(rowsOf(schema, buffer.sorted(order)) == sorted(chosen), s"seed $seed: $keys")
+    assert(areSame(rowsOf(schema, buffer.sorted(order)), sorted(chosen)), s"seed $seed: $keys")
   }
 
   @Test def mergesWithTiesToTheEarlierInput(): Unit = for (seed <- 200 until 280) {
@@ -43,7 +43,7 @@ class PagesTest {
     }
     val merged = Batches.fromPages(schema, new MergedPages(inputs.asJava, order))
     val actual = RandomRows.canonical(schema, merged.flatMap(_.rowIterator.asScala))
-    assert(actual == sorted(rows), s"seed $seed: $keys")
+    assert(areSame(actual, sorted(rows)), s"seed $seed: $keys")
   }
 
   @Test def finishesASortByAPrefixAlsoWhenItsMemoryIsTaken(): Unit =
@@ -59,7 +59,7 @@ class PagesTest {
           }
           val input = Batches.toPages(schema, blocks.flatMap(batchesOf(schema, _)))
           val actual = rowsOf(schema, new PrefixSort(TaskContext.get(), input, order, prefix))
-          assert(actual == sorted(rows), s"seed $seed: $prefix of $keys")
+          assert(areSame(actual, sorted(rows)), s"seed $seed: $prefix of $keys")
         }
       }
     }
@@ -114,6 +114,10 @@ object PagesTest {
       for ((row, id) <- drawn.zipWithIndex) row.setLong(schema.size - 1, id)
       drawn
     }
+
+    /** Blocks hold every bit of every value, but not what Spark leaves behind a null interval. */
+    def areSame(rows: Seq[UnsafeRow], others: Seq[UnsafeRow]): Boolean =
+      Blocks.encode(schema, rows).sameElements(Blocks.encode(schema, others))
 
     def sorted(rows: Vector[UnsafeRow], keyCount: Int = keys.size): Vector[UnsafeRow] =
       rows.sorted[InternalRow](RowOrdering.create(keys.take(keyCount), Nil))

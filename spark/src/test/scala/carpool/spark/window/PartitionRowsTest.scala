@@ -2,12 +2,11 @@ package carpool.spark.window
 
 import scala.util.Using
 
-import carpool.spark.common.Settings
 import carpool.spark.plan.GreedyOperator.takeAllMemory
 import carpool.spark.plan.LocalSpark
 import carpool.spark.scratch.Damage
 import carpool.spark.sort.SortSteps
-import org.apache.commons.lang3.reflect.MethodUtils
+import org.apache.commons.lang3.reflect.{FieldUtils, MethodUtils}
 import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.types.StructType
 import org.apache.spark.{TaskContext, TaskKilledException}
@@ -44,6 +43,8 @@ class PartitionRowsTest {
     val cursor = spilled()
     MethodUtils.invokeMethod(TaskContext.get(), "markInterrupted", "cancelled")
     assertThrows(classOf[TaskKilledException], () => for (i <- 0 until Rows) cursor.at(i))
+    // Spark would run a killed task again.
+    FieldUtils.writeField(TaskContext.get(), "reasonIfKilled", None, true)
   }
 
   @Test
@@ -63,7 +64,7 @@ private object PartitionRowsTest {
 
   private def inTask(body: () => Unit): Unit = {
     val memory = Seq("spark.testing.memory" -> "50000000", "spark.testing.reservedMemory" -> "0")
-    Using.resource(new LocalSpark(Settings.Engine.toSeq ++ memory: _*)) {
+    Using.resource(new LocalSpark(memory: _*)) {
       _.session.sparkContext.parallelize(Seq(0), 1).foreach(_ => body())
     }
   }
