@@ -52,7 +52,7 @@ public final class Aggregation extends MemoryConsumer {
   private boolean isReading;
 
   /** The numbers of the table's groups in the order of reading, or null if that is their own. */
-  private long[] order;
+  private int[] order;
 
   private int groupsRead;
 
@@ -72,7 +72,7 @@ public final class Aggregation extends MemoryConsumer {
     this.fold = fold;
     this.sorters = sorters;
     this.isSorted = isSorted;
-    sortBytesPerGroup = isSorted ? KeyOrder.bytesPerGroup(layout) : 0;
+    sortBytesPerGroup = isSorted ? KeyOrder.BYTES_PER_GROUP : 0;
     batch = new RowBatch(layout);
     table = new GroupTable(layout);
     task.addTaskCompletionListener((TaskCompletionListener) context -> close());
@@ -122,7 +122,7 @@ public final class Aggregation extends MemoryConsumer {
     if (order != null && groupsRead % TOUCHED_GROUPS == 0) {
       touchNextGroups();
     }
-    group = order == null ? groupsRead : (int) order[groupsRead];
+    group = order == null ? groupsRead : order[groupsRead];
     groupsRead++;
     return true;
   }
@@ -142,7 +142,7 @@ public final class Aggregation extends MemoryConsumer {
   private void touchNextGroups() {
     int count = Math.min(TOUCHED_GROUPS, order.length - groupsRead);
     for (int i = 0; i < count; i++) {
-      batch.groups[i] = (int) order[groupsRead + i];
+      batch.groups[i] = order[groupsRead + i];
     }
     table.touch(batch.groups, count);
   }
@@ -180,7 +180,7 @@ public final class Aggregation extends MemoryConsumer {
       Arrays.sort(order, groupsRead, order.length);
     }
     for (int i = groupsRead; i < table.size(); i++) {
-      int unread = order == null ? i : (int) order[i];
+      int unread = order == null ? i : order[i];
       if (i % GroupTable.PAGE_GROUPS == 0) {
         table.dropPagesBefore(unread);
         keepAtMost(table.bytes());

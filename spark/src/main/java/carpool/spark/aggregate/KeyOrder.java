@@ -1,62 +1,76 @@
 package carpool.spark.aggregate;
 
-import carpool.spark.sort.KeyWord;
 import carpool.spark.sort.RadixSort;
-import java.util.ArrayList;
 import java.util.List;
 
 /** Orders a table's groups by their keys, ascending and with nulls first. */
 final class KeyOrder {
+  /** What a {@link RadixSort} allocates, a key's values in the order of the groups, and ranks. */
+  static final int BYTES_PER_GROUP = 36;
+
   /** So many words of a string are sorted by their bits. Strings that tie there are compared. */
   private static final int PREFIX_WORDS = 4;
 
   private KeyOrder() {}
 
-  /** The most that {@link #of} allocates for each group. */
-  static int bytesPerGroup(RecordLayout layout) {
-    boolean hasStrings = layout.keys().stream().anyMatch(key -> key.kind() == Field.Kind.BYTES);
-    return Long.BYTES * (2 + layout.keys().size() + (hasStrings ? PREFIX_WORDS : 0));
-  }
-
   /** The groups' numbers, in order. */
-  static long[] of(GroupTable table, List<Field> keys) {
-    List<KeyWord> words = new ArrayList<>();
-    for (int k = 0; k < keys.size(); k++) {
-      int[] ranks = table.dictionary(k) == null ? null : ranks(table.dictionary(k));
-      words.addAll(wordsOf(table, keys.get(k), ranks));
+  static int[] of(GroupTable table, List<Field> keys) {
+    RadixSort sort = new RadixSort(table.size());
+    long[] values = new long[table.size()];
+    for (int k = 0; k < keys.size() && sort.hasTies(); k++) {
+      Field key = keys.get(k);
+      if (copyValues(table, key, table.dictionary(k), values)) {
+        sort.by(
+            (groups, from, to, out) -> {
+              for (int i = from; i < to; i++) {
+                out[i] = key.isNull(table.page(groups[i]), table.start(groups[i])) ? 0 : 1;
+              }
+            });
+      }
+      sort.by(
+          (groups, from, to, out) -> {
+            for (int i = from; i < to; i++) {
+              out[i] = values[groups[i]];
+            }
+          });
     }
-    return RadixSort.sort(table.size(), words, null);
+    return sort.order();
   }
 
-  private static List<KeyWord> wordsOf(GroupTable table, Field key, int[] ranks) {
-    KeyWord isPresent = new KeyWord(true);
-    KeyWord value = new KeyWord(true);
-    for (int group = 0; group < table.size(); group++) {
+  /**
+   * Copies one key of each group as a number, or 0 for a null. Returns whether there were nulls.
+   */
+  private static boolean copyValues(
+      GroupTable table, Field key, KeyDictionary strings, long[] values) {
+    int[] ranks = strings == null ? null : ranks(strings);
+    boolean hasNulls = false;
+    for (int group = 0; group < values.length; group++) {
       long[] page = table.page(group);
       int at = table.start(group);
       boolean isNull = key.isNull(page, at);
-      isPresent.set(group, isNull ? 0 : 1);
-      if (!isNull) {
-        value.set(group, ranks == null ? key.get(page, at) : ranks[(int) key.get(page, at)]);
-      }
+      hasNulls |= isNull;
+      long value = key.get(page, at);
+      values[group] = ranks == null || isNull ? value : ranks[(int) value];
     }
-    return List.of(isPresent, value);
+    return hasNulls;
   }
 
   /** For each handle, how many of the dictionary's values come before its own. */
   private static int[] ranks(KeyDictionary values) {
-    List<KeyWord> prefix = new ArrayList<>();
-    for (int w = 0; w < PREFIX_WORDS; w++) {
-      KeyWord word = new KeyWord(true);
-      for (int handle = 0; handle < values.size(); handle++) {
-        word.set(handle, orderedWord(values, handle, w));
-      }
-      prefix.add(word);
+    RadixSort sort = new RadixSort(values.size());
+    for (int w = 0; w < PREFIX_WORDS && sort.hasTies(); w++) {
+      int word = w;
+      sort.by(
+          (handles, from, to, out) -> {
+            for (int i = from; i < to; i++) {
+              out[i] = orderedWord(values, handles[i], word);
+            }
+          });
     }
-    long[] sorted = RadixSort.sort(values.size(), prefix, (a, b) -> compare(values, a, b));
-    int[] ranks = new int[sorted.length];
-    for (int rank = 0; rank < sorted.length; rank++) {
-      ranks[(int) sorted[rank]] = rank;
+    sort.byComparing((a, b) -> compare(values, a, b));
+    int[] ranks = new int[values.size()];
+    for (int rank = 0; rank < ranks.length; rank++) {
+      ranks[sort.order()[rank]] = rank;
     }
     return ranks;
   }

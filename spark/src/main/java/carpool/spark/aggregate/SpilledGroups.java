@@ -1,5 +1,6 @@
 package carpool.spark.aggregate;
 
+import carpool.spark.sort.PageRows;
 import carpool.spark.sort.StableSorter;
 import java.util.List;
 import java.util.stream.Stream;
@@ -26,6 +27,7 @@ public final class SpilledGroups {
 
   private final RecordLayout layout;
   private final StableSorter sorter;
+  private final PageRows sorted;
   private final int isGroupColumn;
   private final int firstBufferColumn;
   private final int firstArgumentColumn;
@@ -38,6 +40,7 @@ public final class SpilledGroups {
   SpilledGroups(RecordLayout layout, StableSorter sorter) {
     this.layout = layout;
     this.sorter = sorter;
+    sorted = sorter.rows();
     isGroupColumn = layout.keys().size();
     firstBufferColumn = isGroupColumn + 1;
     firstArgumentColumn = firstBufferColumn + layout.buffers().size();
@@ -127,8 +130,8 @@ public final class SpilledGroups {
    */
   GroupTable nextGroups(Fold fold, RowBatch batch) {
     GroupTable table = new GroupTable(layout);
-    InternalRow row = unread != null ? unread : sorter.next();
-    for (; row != null; row = sorter.next()) {
+    InternalRow row = unread != null ? unread : sorted.next();
+    for (; row != null; row = sorted.next()) {
       readKeys(row, table, batch);
       if (table.size() == 0 || !table.hasKeys(table.size() - 1, batch.rows, batch.end)) {
         if (table.size() == TABLE_GROUPS || table.size() > 0 && table.bytes() > TABLE_BYTES) {

@@ -107,6 +107,11 @@ public final class StableSorter extends MemoryConsumer implements PageSource {
     return page;
   }
 
+  /** Reads it row by row, in place of {@link #next}. Reading begins with the first row. */
+  public PageRows rows() {
+    return new PageRows(order.schema(), this);
+  }
+
   private void startReading() {
     long sortBytes = (long) buffer.size() * RadixSort.BYTES_PER_ROW;
     newest = buffer.sorted(order);

@@ -2,7 +2,8 @@ package carpool.spark.aggregate
 
 import scala.jdk.CollectionConverters._
 
-import carpool.spark.plan.rules.{Aggregates, StableSorters}
+import carpool.spark.plan.rules.Aggregates
+import carpool.spark.sort.SortSteps
 import org.apache.spark.TaskContext
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.InternalRow
@@ -14,6 +15,7 @@ import org.apache.spark.sql.catalyst.expressions.aggregate.{
   PartialMerge
 }
 import org.apache.spark.sql.catalyst.expressions.codegen.{CodegenContext, ExprCode}
+import org.apache.spark.sql.catalyst.types.DataTypeUtils
 import org.apache.spark.sql.execution._
 import org.apache.spark.sql.execution.aggregate.BaseAggregateExec
 
@@ -102,12 +104,12 @@ case class BatchedAggregateExec(
 final class Aggregations(layout: RecordLayout, isSorted: Boolean) extends Serializable {
 
   def create(fold: Fold): Aggregation =
-    new Aggregation(TaskContext.get(), layout, fold, () => sorters.create(), isSorted)
+    new Aggregation(TaskContext.get(), layout, fold, () => sort.sink().sorter, isSorted)
 
-  private def sorters = {
+  private def sort = {
     val columns =
       SpilledGroups.columns(layout).asScala.toSeq.map(AttributeReference("spilled", _)())
     val order = columns.take(layout.keys.size).map(SortOrder(_, Ascending))
-    new StableSorters(bindReferences(order, columns), columns)
+    new SortSteps(bindReferences(order, columns), DataTypeUtils.fromAttributes(columns), 0)
   }
 }

@@ -102,11 +102,8 @@ final class SortSteps(order: Seq[SortOrder], input: StructType, sortedKeys: Int)
 
   /** The rows without their computed keys. Each is valid until the next is taken. */
   def rowsOf(pages: PageSource): Iterator[InternalRow] = {
-    val (row, toUnsafe) = (new PageRow(input), UnsafeProjection.create(inputColumns))
-    Iterator
-      .continually(pages.next())
-      .takeWhile(_ != null)
-      .flatMap(page => Iterator.tabulate(page.size)(i => toUnsafe(row.at(page, i))))
+    val (rows, toUnsafe) = (new PageRows(input, pages), UnsafeProjection.create(inputColumns))
+    Iterator.continually(rows.next()).takeWhile(_ != null).map(toUnsafe)
   }
 }
 

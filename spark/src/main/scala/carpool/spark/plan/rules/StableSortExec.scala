@@ -1,6 +1,6 @@
 package carpool.spark.plan.rules
 
-import carpool.spark.sort.{Page, PageRow, PageSource, SortSteps}
+import carpool.spark.sort.{PageRow, PageRows, PageSource, SortSteps}
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.catalyst.expressions._
@@ -100,29 +100,16 @@ case class StableSortExec(sortOrder: Seq[SortOrder], child: SparkPlan)
 
   override protected def doProduce(ctx: CodegenContext): String = {
     val sort = producePages(ctx)
-    def field(javaType: String, name: String) =
-      ctx.addMutableState(javaType, name, forceInline = true)
-    val (pages, page) =
-      (field(classOf[PageSource].getName, "pages"), field(classOf[Page].getName, "page"))
-    val (index, size) = (field("int", "index"), field("int", "size"))
-    val rowClass = classOf[PageRow].getName
-    val (pointer, row) = (field(rowClass, "pointer"), ctx.freshName("sortedRow"))
+    val rowsClass = classOf[PageRows].getName
+    val rows = ctx.addMutableState(rowsClass, "sortedRows", forceInline = true)
+    val row = ctx.freshName("sortedRow")
     ctx.currentVars = null
     ctx.INPUT_ROW = row
     val columns = BindReferences.bindReferences[Expression](output, output).map(_.genCode(ctx))
-    s"""if ($pages == null) {
-       |  $pages = $sort;
-       |  $pointer = new $rowClass(${ctx.addReferenceObj("schema", schema)});
-       |}
-       |while ($limitNotReachedCond $pages != null) {
-       |  if ($index == $size) {
-       |    $page = $pages.next();
-       |    if ($page == null) break;
-       |    $pointer.at($page, 0);
-       |    $index = 0;
-       |    $size = $page.size();
-       |  }
-       |  $rowClass $row = $pointer.at($index++);
+    s"""if ($rows == null) $rows = new $rowsClass(${ctx.addReferenceObj("schema", schema)}, $sort);
+       |while ($limitNotReachedCond $rows != null) {
+       |  ${classOf[PageRow].getName} $row = $rows.next();
+       |  if ($row == null) break;
        |  ${consume(ctx, columns)}
        |  if (shouldStop()) return;
        |}""".stripMargin
