@@ -105,7 +105,10 @@ public final class Aggregation extends MemoryConsumer {
       return;
     }
     acquireMemory(Math.max(0, neededBytes - used) + Math.min(MAX_REQUEST_BYTES, neededBytes / 8));
-    if (neededBytes > used || table.size() >= MAX_GROUPS) {
+    if (spilled != null) {
+      // An operator that was asked for memory needed some to spill, and took this one's.
+      keepAtMost(0);
+    } else if (neededBytes > used || table.size() >= MAX_GROUPS) {
       spillTable();
     }
   }

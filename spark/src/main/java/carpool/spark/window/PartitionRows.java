@@ -160,7 +160,15 @@ public final class PartitionRows extends MemoryConsumer {
     return heldBytes;
   }
 
+  /** It may be there already: an operator that is asked for memory may need some to spill. */
   private void moveToFile() {
+    if (file == null) {
+      writePages();
+    }
+    freeMemory(used);
+  }
+
+  private void writePages() {
     task.taskMetrics().incMemoryBytesSpilled(pageBytes);
     file = new EncodedPages(schema, task, 0);
     fileStart = pages.get(0).start;
@@ -169,7 +177,6 @@ public final class PartitionRows extends MemoryConsumer {
       file.finish();
     }
     pages.clear();
-    freeMemory(used);
   }
 
   private void drop() {
