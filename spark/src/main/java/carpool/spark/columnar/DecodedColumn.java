@@ -146,22 +146,6 @@ public final class DecodedColumn extends ColumnVector {
     return shape;
   }
 
-  long[] values() {
-    return values;
-  }
-
-  byte[] nulls() {
-    return nulls;
-  }
-
-  byte[] bytes() {
-    return bytes;
-  }
-
-  boolean decimalsAreBytes() {
-    return decimalsAreBytes;
-  }
-
   /** Keeps only the first {@code count} of these rows, which are in ascending order. */
   void keep(int[] rows, int count) {
     long[] values = this.values;
