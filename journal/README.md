@@ -23,6 +23,8 @@ mostly taken once, on a busy machine; [BENCHMARKS.md](../BENCHMARKS.md) has the 
 - [The memory of broadcast joins](broadcast-tables.md)
 - [The block format of chunks and pieces](columnar-encoding.md)
 - [Shares: encoding an owner's partitions together](shares.md)
+- [Sorted runs: an owner sorts a shuffle once, for all its readers](sorted-runs.md)
+- [Kept runs: the next night shuffles only what is new](kept-runs.md)
 - [Codebooks: one model for all of a stage's blocks](codebooks.md)
 - [Congestion control for multicast frames](congestion-control.md)
 - [Frames on a wide pod: pacing, addresses, and multicast that stops](wide-pod-frames.md)

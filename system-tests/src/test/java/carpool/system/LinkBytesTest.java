@@ -41,7 +41,10 @@ class LinkBytesTest {
 
   @Test
   void codingAtFourShufflesAThirdOfTheBytes() {
-    Report night = pool.run(4, pool.job("coded", Parcels.job("even")));
+    // Another test may have left the kept runs of this shuffle.
+    pool.carpool("run", "--again", "--coding", 4, pool.job("coded", Parcels.job("even")))
+        .succeeds();
+    Report night = pool.report();
 
     pool.oracle().assertAnswers(pool.get("coded"), Parcels.job("even"));
     assertThat(night.ratio("uncoded_shuffle_bytes", "shuffle_bytes")).isGreaterThan(3);

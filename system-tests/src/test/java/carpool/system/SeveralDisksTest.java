@@ -222,6 +222,8 @@ class SeveralDisksTest {
   private long runJob(String name) {
     pool.carpool(
             "run",
+            // Without it, the first job's kept runs would leave the others no maps to strike.
+            "--again",
             "--coding",
             2,
             "--conf",

@@ -76,13 +76,14 @@ public record NightReport(List<JobRecord> jobs) {
 
   private static void addRow(TextTable table, StageReport stage) {
     String why = stage.uncodedReason() == null ? "" : " (uncoded: " + stage.uncodedReason() + ")";
+    String kept = stage.keptRuns() == null ? "" : " (" + stage.keptRuns().describe() + ")";
     addRow(
         table,
         "  stage",
         "r=" + stage.coding(),
         Units.seconds(stage.seconds()),
         stage.figures(),
-        stage.description() + why + taskTimes(stage.size()));
+        stage.description() + why + kept + taskTimes(stage.size()));
   }
 
   private static String taskTimes(StageSize size) {
@@ -143,6 +144,10 @@ public record NightReport(List<JobRecord> jobs) {
               .put("coding", stage.coding())
               .put("uncoded_reason", stage.uncodedReason())
               .put("shared_by", stage.sharedBy())
+              .put("kept_chunks", stage.keptRuns() == null ? 0 : stage.keptRuns().reusedChunks())
+              .put(
+                  "not_kept_reason",
+                  stage.keptRuns() == null ? null : stage.keptRuns().whyNotKept())
               .put("longest_task_seconds", size == null ? null : size.longestTaskSeconds())
               .put("median_task_seconds", size == null ? null : size.medianTaskSeconds())
               .put("seconds", stage.seconds()),

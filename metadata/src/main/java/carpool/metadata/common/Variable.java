@@ -14,6 +14,9 @@ public enum Variable {
   CARPOOL_ARCHIVE(
       "`0`: the launcher archives no classes. That saves a build 20 seconds, and slows every JVM's"
           + " start."),
+  CARPOOL_KEEP_RUNS(
+      "`0`: the drivers that `up` and `node` start keep no shuffled rows for later nights, and use"
+          + " none that were kept."),
   CARPOOL_DAEMON_OPTS(
       "JVM flags for the daemons that `up` and `node` start. With"
           + " `-Dcarpool.shuffle.buffer.bytes=N` each has N bytes of heap for sending large shuffles in passes."

@@ -10,6 +10,7 @@ import java.util.Optional;
  * @param uncodedReason why it was not coded, if it was not
  * @param sharedBy how many jobs used it
  * @param size null if it did not finish
+ * @param keptRuns null unless it shuffles a table by a key
  */
 public record StageReport(
     String id,
@@ -19,12 +20,26 @@ public record StageReport(
     int sharedBy,
     CostMetrics figures,
     double seconds,
-    StageSize size) {
+    StageSize size,
+    KeptRunsReport keptRuns) {
   /** P6 promises that a shuffle sends at most this many times its computed load. */
   public static final double P6_RATIO = 1.5;
 
   /** The excess of a smaller shuffle costs too little to warn of. */
   private static final long MIN_JUDGED_BYTES = 1_000_000;
+
+  /** For a stage that shuffles no table. */
+  public StageReport(
+      String id,
+      String description,
+      int coding,
+      String uncodedReason,
+      int sharedBy,
+      CostMetrics figures,
+      double seconds,
+      StageSize size) {
+    this(id, description, coding, uncodedReason, sharedBy, figures, seconds, size, null);
+  }
 
   /** For a coded stage that broke P6 although none of its frames had to be repaired. */
   public Optional<String> fixedCostWarning() {

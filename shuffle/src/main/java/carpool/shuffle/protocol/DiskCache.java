@@ -19,4 +19,20 @@ public interface DiskCache {
 
   /** Deletes what has been unused for longest, and releases its bytes. False if there is none. */
   boolean evictOldest();
+
+  /** Both caches as one. The other loses files only once this one has none left to lose. */
+  default DiskCache andThen(DiskCache other) {
+    DiskCache first = this;
+    return new DiskCache() {
+      @Override
+      public long evictableBytes() {
+        return first.evictableBytes() + other.evictableBytes();
+      }
+
+      @Override
+      public boolean evictOldest() {
+        return first.evictOldest() || other.evictOldest();
+      }
+    };
+  }
 }

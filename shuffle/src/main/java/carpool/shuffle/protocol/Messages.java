@@ -56,6 +56,11 @@ public final class Messages {
     return request().setEcho(Echo.newBuilder().setPadding(ByteString.copyFrom(new byte[bytes])));
   }
 
+  /** A request about the kept runs of one family. */
+  public static ShuffleRequest.Builder runs(Digest family, RunRequest.Builder body) {
+    return request().setRuns(body.setFamily(bytes(family)));
+  }
+
   public static byte[] encode(ShuffleRequest.Builder builder) {
     ShuffleRequest request = builder.build();
     byte[] bytes = new byte[1 + request.getSerializedSize()];

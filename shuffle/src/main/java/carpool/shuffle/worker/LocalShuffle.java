@@ -2,26 +2,38 @@ package carpool.shuffle.worker;
 
 import carpool.link.Digest;
 import carpool.shuffle.protocol.AdoptOutput;
+import carpool.shuffle.protocol.AdoptRun;
 import carpool.shuffle.protocol.ChecksumSum;
+import carpool.shuffle.protocol.DropRuns;
+import carpool.shuffle.protocol.KeptRun;
+import carpool.shuffle.protocol.ListRuns;
 import carpool.shuffle.protocol.LocatePartition;
 import carpool.shuffle.protocol.MapReport;
 import carpool.shuffle.protocol.Messages;
 import carpool.shuffle.protocol.PartitionHandle;
 import carpool.shuffle.protocol.PieceLocations;
+import carpool.shuffle.protocol.RunKey;
+import carpool.shuffle.protocol.RunListing;
+import carpool.shuffle.protocol.RunRequest;
 import carpool.shuffle.protocol.ScrubStage;
 import carpool.shuffle.protocol.ShuffleRequest;
 import carpool.shuffle.worker.storage.FolderSet;
 import carpool.shuffle.worker.storage.Piece;
+import carpool.shuffle.worker.storage.RunStore;
 import carpool.shuffle.worker.storage.StageFolder;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.file.FileSystemException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
 
 /**
  * The shuffle as a task sees it: the files of its own node, and blocking calls to its own daemon.
@@ -75,6 +87,11 @@ public final class LocalShuffle {
    * MissingPieceException} rather than give one byte that is not of the accepted outputs.
    */
   public InputStream open(PartitionHandle handle) throws IOException {
+    return open(handle, 0, Integer.MAX_VALUE);
+  }
+
+  /** The same for the inputs from {@code firstInput} up to, but not including, {@code endInput}. */
+  public PieceStream open(PartitionHandle handle, int firstInput, int endInput) throws IOException {
     ByteString stage = Messages.bytes(handle.stage());
     LocatePartition.Builder locate =
         LocatePartition.newBuilder()
@@ -92,12 +109,51 @@ public final class LocalShuffle {
     }
     return new PieceStream(
         new StageFolder(folders, handle.stage().hex()),
-        pieces,
+        pieces.stream().filter(it -> it.input() >= firstInput && it.input() < endInput).toList(),
         bufferBytes,
         piece -> {
           call(Messages.request().setScrubStage(ScrubStage.newBuilder().setStage(stage)));
           return new MissingPieceException(handle, "has a damaged piece of input " + piece.input());
         });
+  }
+
+  /** The files that the node keeps of this partition, by their slices. */
+  public Map<Digest, Path> keptRuns(Digest family, int partition) {
+    ListRuns.Builder list = ListRuns.newBuilder().setFirstPartition(partition).setIsForATask(true);
+    byte[] answer = call(Messages.runs(family, RunRequest.newBuilder().setList(list)));
+    return Messages.parse(RunListing.parser(), answer).getRunsList().stream()
+        .collect(
+            Collectors.toMap(
+                run -> Messages.digest(run.getKey().getSlice()),
+                run -> folders.find(RunStore.pathOf(family, run))));
+  }
+
+  /**
+   * Gives the daemon a second link to the file, to keep for later nights.
+   *
+   * @param disk the position among the node's folders of the one on the file's disk
+   */
+  public void keepRun(Digest family, KeptRun run, Path file, int disk) throws IOException {
+    long ticket = tickets.getAsLong();
+    Path link =
+        folders.all().get(disk).resolve(ShuffleWorker.INCOMING).resolve(Long.toHexString(ticket));
+    try {
+      try {
+        Files.createLink(link, file);
+      } catch (FileSystemException | UnsupportedOperationException onAnotherFileSystem) {
+        Files.copy(file, link);
+      }
+      AdoptRun.Builder adopt = AdoptRun.newBuilder().setRun(run).setTicket(ticket);
+      call(Messages.runs(family, RunRequest.newBuilder().setAdopt(adopt)));
+    } finally {
+      Files.deleteIfExists(link);
+    }
+  }
+
+  /** For a file that a task has found damaged. */
+  public void dropRun(Digest family, RunKey key) {
+    call(
+        Messages.runs(family, RunRequest.newBuilder().setDrop(DropRuns.newBuilder().addKeys(key))));
   }
 
   private List<Piece> locate(LocatePartition.Builder request) {

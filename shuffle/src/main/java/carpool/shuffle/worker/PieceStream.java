@@ -38,6 +38,7 @@ public final class PieceStream extends InputStream {
   private final Function<Piece, IOException> onDamage;
   private final OpenFiles files = new OpenFiles();
   private final byte[] buffer;
+  private final long totalBytes;
   private final long prefetchBytes;
   private PageBuffer prefetchBuffer;
   private FileReader reader = files;
@@ -58,8 +59,8 @@ public final class PieceStream extends InputStream {
     this.folder = folder;
     this.pieces = new ArrayDeque<>(pieces);
     this.onDamage = onDamage;
-    boolean isLarge = pieces.stream().mapToLong(Piece::length).sum() > MIN_PREFETCHES * bufferBytes;
-    this.prefetchBytes = isLarge ? bufferBytes : 0;
+    this.totalBytes = pieces.stream().mapToLong(Piece::length).sum();
+    this.prefetchBytes = totalBytes > MIN_PREFETCHES * bufferBytes ? bufferBytes : 0;
     long longest = pieces.stream().mapToLong(Piece::length).max().orElse(0);
     this.buffer = new byte[(int) Math.min(longest, WINDOW_BYTES)];
   }
@@ -83,6 +84,11 @@ public final class PieceStream extends InputStream {
       in.close();
       throw e;
     }
+  }
+
+  /** From its start to its end. */
+  public long totalBytes() {
+    return totalBytes;
   }
 
   @Override

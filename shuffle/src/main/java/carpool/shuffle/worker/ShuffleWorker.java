@@ -55,6 +55,7 @@ import carpool.shuffle.worker.storage.Folders;
 import carpool.shuffle.worker.storage.MapOutput;
 import carpool.shuffle.worker.storage.Piece;
 import carpool.shuffle.worker.storage.PieceBudget;
+import carpool.shuffle.worker.storage.RunStore;
 import carpool.shuffle.worker.storage.StageCache;
 import carpool.shuffle.worker.storage.StageCosts;
 import carpool.shuffle.worker.storage.StageStore;
@@ -108,6 +109,8 @@ public final class ShuffleWorker implements CallHandler, FrameHandler, Closeable
   private final PullQueue pulls;
   private final Rounds rounds = new Rounds();
   private final StageCache stages;
+  private final RunStore runs;
+  private final RunService runService;
   private final AtomicLong latestEpoch = new AtomicLong();
   private final AtomicLong pingedAtMillis = new AtomicLong();
   private volatile List<Integer> excluded = List.of();
@@ -186,10 +189,13 @@ public final class ShuffleWorker implements CallHandler, FrameHandler, Closeable
         new PullQueue(
             (node, pull, meter) -> calls.call(node, pull, new Meter(meter, traffic.pulls)),
             diskThreads);
+    this.runs = new RunStore(folders, budget, stages::isInUse, System::currentTimeMillis);
+    this.runService = new RunService(folders, runs, pulls);
     try {
+      runs.recover();
       for (Path folder : folders.all()) {
         for (Path entry : Folders.list(Folders.create(folder))) {
-          if (!entry.endsWith(INCOMING)) {
+          if (!entry.endsWith(INCOMING) && !entry.endsWith(RunStore.FOLDER)) {
             recover(entry);
           }
         }
@@ -204,9 +210,9 @@ public final class ShuffleWorker implements CallHandler, FrameHandler, Closeable
     return traffic;
   }
 
-  /** The stages that no running job uses. */
+  /** The kept runs and the stages that no running job needs, which are evicted in that order. */
   public DiskCache cache() {
-    return stages;
+    return runs.andThen(stages);
   }
 
   private void recover(Path entry) throws IOException {
@@ -271,6 +277,7 @@ public final class ShuffleWorker implements CallHandler, FrameHandler, Closeable
       case ADOPT_OUTPUT -> run(() -> adopt(request.getAdoptOutput()));
       case LOCATE_PARTITION -> now(locate(request.getLocatePartition()));
       case SCRUB_STAGE -> run(() -> stage(request.getScrubStage().getStage()).scrub());
+      case RUNS -> later(runService.handle(request.getRuns()));
       case PING -> now(ping(request.getPing()));
       case ECHO -> now(new byte[request.getEcho().getPadding().size()]);
       case PROBE -> later(probe(request.getProbe()));
@@ -480,6 +487,7 @@ public final class ShuffleWorker implements CallHandler, FrameHandler, Closeable
   private KeptStages sweep(SweepStages sweep) {
     if (sweep.getEpoch() >= latestEpoch.get()) {
       stages.sweep(sweep, System.currentTimeMillis());
+      runs.sweep(sweep.getInUseList().stream().map(Messages::digest).toList());
     }
     KeptStages.Builder kept = KeptStages.newBuilder();
     if (sweep.getListsKept()) {

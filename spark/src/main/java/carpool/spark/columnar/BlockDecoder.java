@@ -27,7 +27,7 @@ public final class BlockDecoder implements AutoCloseable {
   public static final int NO_SLOT = -1;
 
   /** In place of a slot, for all the rows of a share. */
-  static final int ALL_SLOTS = -2;
+  public static final int ALL_SLOTS = -2;
 
   private final Codecs codecs = new Codecs();
   private final BlockStream stream = new BlockStream();
@@ -74,7 +74,7 @@ public final class BlockDecoder implements AutoCloseable {
   }
 
   /** Of a row of the last batch, if it was read with {@link #ALL_SLOTS}. */
-  int slotOfRow(int row) {
+  public int slotOfRow(int row) {
     long rank = slotsByRank.length == 1 ? 0 : ranks[row];
     Input.require(rank >= 0 && rank < slotsByRank.length, "a row in no slot");
     return slotsByRank[(int) rank];

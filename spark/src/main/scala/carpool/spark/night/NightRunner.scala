@@ -4,14 +4,16 @@ import scala.collection.mutable
 import scala.concurrent.{Await, Future}
 import scala.concurrent.duration.Duration
 import scala.jdk.CollectionConverters._
+import scala.jdk.FutureConverters._
 import scala.util.{Failure, Success}
 
+import carpool.link.Digest
 import carpool.metadata.jobs.{JobRecord, Night}
 import carpool.metadata.journal.CrashMarkers.Phase
 import carpool.planner.{Limits, Prices}
 import carpool.spark.host.{ApplicationRun, ProgramTries}
-import carpool.spark.plan.JobPlan
-import carpool.spark.stage.{JobRun, Run, RunName, StageOptions, StageRuns}
+import carpool.spark.plan.{JobPlan, Stage}
+import carpool.spark.stage.{JobRun, KeptStage, Run, RunName, StageOptions, StageRuns}
 
 /**
  * Runs whatever the journal says is unfinished and posted to its pod, whoever submitted it and whether or not a client
@@ -29,6 +31,11 @@ final class NightRunner(podContext: NightContext) {
   private val latestEfforts = mutable.Map.empty[String, Double]
   private val waiting = mutable.LinkedHashMap.empty[Submission, CrashSuspicion]
   private val running = mutable.Set.empty[Submission]
+  private val disks = new DiskAdmission[Digest]
+
+  /** By job, about what its shuffles of tables put on the disks. */
+  private val diskBytes =
+    mutable.Map.empty[Submission, Map[Digest, Double]].withDefaultValue(Map.empty)
   private var isServing = false
   private val reading = new Reading(podContext)(() => read())
 
@@ -66,7 +73,10 @@ final class NightRunner(podContext: NightContext) {
     turns.onVacancy(() => podContext.loop.execute(() => startMore()))
     journal.watch(() => reading.request())
     podContext.every(ProgressMillis)(
-      podContext.loop.execute(() => running.foreach(_.showProgress()))
+      podContext.loop.execute { () =>
+        running.foreach(_.showProgress())
+        if (waiting.nonEmpty) measureDisks()
+      }
     )
     podContext.every(SweepMillis) {
       podContext.attempt.requireCurrent()
@@ -128,6 +138,7 @@ final class NightRunner(podContext: NightContext) {
   /** Finished jobs are planned too, so that a resumed night has the stages that it began with. */
   private def begin(night: Night, all: Seq[JobRecord], fresh: Seq[Submission]): Unit = {
     fresh.foreach(job => inCare(job.name) = job)
+    measureDisks()
     val started = for {
       tries <- planner.plan(night, all)
       sound = all.zip(tries).collect { case (record, Success(plan)) => record -> plan }
@@ -139,6 +150,7 @@ final class NightRunner(podContext: NightContext) {
     } yield {
       val byName = toRun.flatten.map { case (job, plan) => job.name -> (job, plan) }.toMap
       for ((name, last) <- nightPlan.lastStages; (job, plan) <- byName.get(name)) {
+        diskBytes(job) = diskBytesOf(last, night.coding)
         enqueue(job, suspicion(job.record)) {
           val stageOptions =
             (nightPlan.stageOptions(_)).andThen(_.copy(run = Some(RunName.of(job.record))))
@@ -151,7 +163,9 @@ final class NightRunner(podContext: NightContext) {
               stageOptions(last).copy(seatsBySize = false)
             )
           } else {
-            val run = new JobRun(podContext, runs, plan, last, stageOptions)
+            val keeping = Some(keepingOf(night, name, plan))
+            val options = stageOptions.andThen(_.copy(keeping = keeping))
+            val run = new JobRun(podContext, runs, plan, last, options)
             latestEfforts(name) = run.effort
             run
           }
@@ -237,9 +251,18 @@ final class NightRunner(podContext: NightContext) {
       inCare -= job.name
       waiting -= job
       running -= job
+      diskBytes -= job
       if (turns.giveBack(job)) crashLoopGuard.noteEnd(job.record)
       startMore()
       reading.request()
+  }
+
+  /** Nothing waits for the answers, since a node may never give one. */
+  private def measureDisks(): Unit = {
+    val cores = podContext.cores.toDouble
+    for (node <- podContext.nodes; stats <- podContext.store.stats(node.id).asScala)
+      disks.recordFree(node.id, stats.freeBytes, node.cores / cores)
+    podContext.loop.schedule(MeasureMillis, () => startMore())
   }
 
   /** The gravest suspects go first: they must otherwise wait until the driver has nothing else. */
@@ -247,6 +270,7 @@ final class NightRunner(podContext: NightContext) {
     for {
       (job, suspicion) <- waiting.toSeq.sortBy { case (job, its) => (-its.crashes, -job.priority) }
       if isServing && running.size < Limits.JOBS_AT_ONCE
+      if disks.admits(diskBytes(job), running.toSeq.map(diskBytes), runs.isReady(_: Digest))
       if job.isServer || turns.take(job, suspicion)
     } {
       waiting -= job
@@ -259,4 +283,23 @@ final class NightRunner(podContext: NightContext) {
 private[spark] object NightRunner {
   private val ProgressMillis = 5000L
   private val SweepMillis = 10000L
+  private val MeasureMillis = 500L
+
+  /** A shuffled row is in each of its map outputs, in an inbox and in a run. */
+  private def diskBytesOf(last: Stage, coding: Int): Map[Digest, Double] =
+    last.lineage.init
+      .filter(_.scans.nonEmpty)
+      .map { stage =>
+        val layouts =
+          stage.scans.flatMap(_.snapshot.table.segments.asScala).flatMap(_.layouts.asScala)
+        val r = if (coding > 0) coding else layouts.map(_.r).maxOption.getOrElse(1)
+        stage.id -> NightPlan.shuffledBytes(stage) * (r + 2)
+      }
+      .toMap
+
+  /** A job that is started afresh, by `--again` or after its rows were found to differ, has a new salt. */
+  private def keepingOf(night: Night, job: String, plan: JobPlan) = KeptStage.Options(
+    scope = if (night.share) "" else job,
+    mayReuse = !night.again && !plan.decisions.salt.startsWith(night.id)
+  )
 }

@@ -33,9 +33,15 @@ object Fingerprint {
    * @param extra
    *   whatever else shapes the output: expressions or a partitioning over `plan.output`, and
    *   strings. Settings and the version of the code, a UDF's included, are not in the plan.
+   * @param renamed
+   *   gives some leaves another identity than their own
    */
-  def of(plan: SparkPlan, extra: Seq[Any]): String = {
-    val walk = new PlanWalk(mutable.Map.empty)
+  def of(
+      plan: SparkPlan,
+      extra: Seq[Any],
+      renamed: PartialFunction[Identified, String] = PartialFunction.empty
+  ): String = {
+    val walk = new PlanWalk(mutable.Map.empty, leaf => renamed.lift(leaf).getOrElse(leaf.identity))
     walk.add(plan)
     walk.add(extra)
     walk.finish()
@@ -49,7 +55,10 @@ object Fingerprint {
  * @param numbers
  *   the ids met so far, numbered in the order of meeting
  */
-private[plan] final class PlanWalk(numbers: mutable.Map[Any, Int]) {
+private[plan] final class PlanWalk(
+    numbers: mutable.Map[Any, Int],
+    identity: Identified => String = _.identity
+) {
   private val digest = MessageDigest.getInstance("SHA-256")
 
   def finish(): String = HexFormat.of().formatHex(digest.digest())
@@ -58,7 +67,7 @@ private[plan] final class PlanWalk(numbers: mutable.Map[Any, Int]) {
     case null => text("null")
     case plan: SparkPlan => addPlan(plan)
     case expression: Expression => addExpression(expression)
-    case named: Identified => node("identified", named.identity)
+    case named: Identified => node("identified", identity(named))
     case dataType: DataType => addType(dataType)
     case id: ExprId => node("id", numbers.getOrElseUpdate(id, numbers.size))
     case _: QueryContext => text("a place in the query's text, for error messages")
@@ -82,7 +91,7 @@ private[plan] final class PlanWalk(numbers: mutable.Map[Any, Int]) {
   }
 
   private def addPlan(plan: SparkPlan): Unit = plan match {
-    case leaf: Identified => node("identified", leaf.identity, leaf.output)
+    case leaf: Identified => node("identified", identity(leaf), leaf.output)
     case LocalTableScanExec(output, rows, None) =>
       val slices = plan.conf.getConf(SQLConf.LEAF_NODE_DEFAULT_PARALLELISM)
       node(
@@ -172,7 +181,7 @@ private[plan] final class PlanWalk(numbers: mutable.Map[Any, Int]) {
 
   private def unordered[T](items: Iterable[T])(addItem: (PlanWalk, T) => Unit): Unit = {
     val digests = items.toSeq.map { item =>
-      val walk = new PlanWalk(numbers)
+      val walk = new PlanWalk(numbers, identity)
       addItem(walk, item)
       walk.finish()
     }

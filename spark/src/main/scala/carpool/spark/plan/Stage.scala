@@ -7,7 +7,7 @@ import carpool.metadata.common.UserError
 import carpool.metadata.spec.StoredFile
 import carpool.shuffle.tasks.Reruns
 import carpool.spark.aggregate.BatchedAggregates
-import carpool.spark.common.Settings
+import carpool.spark.common.{Identified, Settings}
 import carpool.spark.plan.rules.{
   ColumnarMaps,
   GroupSizeLimits,
@@ -69,7 +69,14 @@ class Stage(
       TodaysDate.ofStage(plan, partitioning).map("carpool.today" -> _)
   )
 
-  val id: Digest = {
+  val id: Digest = name(plan, salt, sample.map(_.id.hex).toSeq, PartialFunction.empty)
+
+  private def name(
+      of: SparkPlan,
+      salt: String,
+      more: Seq[Any],
+      renamed: PartialFunction[Identified, String]
+  ) = {
     val destination = partitioning.getOrElse(schema.json)
     val extra =
       Seq(
@@ -77,9 +84,23 @@ class Stage(
         Settings.StageGeneration,
         salt,
         destination
-      ) ++ settings.identity ++ sample.map(_.id.hex)
-    Digest.parse(Fingerprint.of(plan, extra).take(2 * Digest.BYTES))
+      ) ++ settings.identity ++ more
+    Digest.parse(Fingerprint.of(of, extra, renamed).take(2 * Digest.BYTES))
   }
+
+  /**
+   * A name that covers all that [[id]] does, but the salt and the sample. It has `standIn` in place
+   * of the plan, and `more` as well.
+   */
+  def nameWith(standIn: SparkPlan, more: Seq[Any])(
+      renamed: PartialFunction[Identified, String]
+  ): Digest = name(standIn, "", more, renamed)
+
+  /** A stage that shuffles other rows of the same columns to the same partitions. */
+  def withPlan(other: SparkPlan): Stage =
+    new Stage(other, partitioning, sample, salt, isSpreadOnPurpose)
+
+  def mayReadTheDate: Boolean = settings.values.contains("carpool.today")
 
   private val runs = TrieMap.empty[Any, AnyRef]
 

@@ -14,7 +14,8 @@ import carpool.shuffle.coordinator.JoinedStages
  *
  * @param turns by partition
  * @param joined present if tasks read its partitions together with another stage's
- * @param followsChunks whether some partitions go to the holders of chunks that are read with them
+ * @param followsChunks whether some partitions go to the holders of chunks or of kept runs that are
+ *   read with them
  */
 private[spark] final case class Destinations(
     turns: IndexedSeq[Int],

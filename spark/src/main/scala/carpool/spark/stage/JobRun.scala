@@ -173,7 +173,8 @@ private[spark] final class JobRun(
           else if (podContext.pod.pairs.isEmpty)
             all.map(_.exchange.tally.computedBytes).sum.toDouble
           else all.map(_.exchange.tally.uncodedBytes).sum
-        stageOptions(last).prices.twinsPay(outputBytes - cost, taskMillis / 1000.0)
+        stageOptions(last).prices
+          .twinsPay(outputBytes - cost - all.map(_.keptBytesToSendAgain).sum, taskMillis / 1000.0)
       }
 
     override def regroup(twins: java.util.List[Integer]): java.util.List[Integer] = {
@@ -186,7 +187,7 @@ private[spark] final class JobRun(
     }
 
     override def supply(twins: java.util.List[Integer]): CompletableFuture[java.lang.Long] = {
-      val offers = shuffles.get.map { case Shuffled(exchange, shares, _, _, _) =>
+      val offers = shuffles.get.map { case Shuffled(exchange, shares, _, _, _, _, _) =>
         val byShare = (0 until shares.count).map(share => twins.get(shares.firstPartition(share)))
         exchange.sendAgain(new PartitionAssignment(byShare.asJava))
       }

@@ -59,7 +59,8 @@ private[spark] final class ShareRules(members: Seq[Member], pairs: Seq[Seq[Int]]
     deal(2 * (capacities.sum / capacities.min).ceil.toInt).zipWithIndex.reverse.toMap
   }
 
-  private def deal(turns: Int): Array[Int] = {
+  /** By turn, the node that it is dealt to when all members are up. */
+  def deal(turns: Int): Array[Int] = {
     val all = members.map(member => Int.box(member.node)).toSet
     Ownership
       .dealToPairs(turns, members.asJava, pairs.map(_.map(Int.box).asJava).asJava, all.asJava)

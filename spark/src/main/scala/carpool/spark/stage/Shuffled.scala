@@ -3,26 +3,36 @@ package carpool.spark.stage
 import java.util.concurrent.CompletableFuture
 
 import scala.collection.mutable
+import scala.concurrent.{ExecutionContext, Future}
 import scala.jdk.CollectionConverters._
+import scala.jdk.FutureConverters._
 
 import carpool.link.Digest
 import carpool.shuffle.coordinator.Shuffle
 import carpool.spark.columnar.Shares
 import carpool.spark.columnar.codebook.Codebook
+import carpool.spark.kept.KeptPartitions
+import carpool.spark.plan.Stage
+import carpool.spark.runs.PartitionSpec
 import carpool.spark.task.{PartitionSource, ShufflePartition}
 
 /**
  * A stage whose rows have been shuffled, as the stages that read it see it. They ask by reduce
  * partition, while the exchange knows only shares.
  *
+ * @param exchange tonight's shuffle. It lacks the rows that `kept` has from earlier nights.
  * @param jobs how many read it
+ * @param sortedFor gives the columns by which a reader gets its partitions sorted
+ * @param kept present if its runs are kept for later nights
  */
 private[spark] final case class Shuffled(
     exchange: Shuffle,
     shares: Shares,
     codebook: Option[Codebook],
     jobs: Int,
-    destinations: Destinations
+    destinations: Destinations,
+    sortedFor: Stage => Seq[Int],
+    kept: Option[KeptPartitions] = None
 ) {
   private val receivers = mutable.Set.empty[(Int, Int)]
 
@@ -31,7 +41,23 @@ private[spark] final case class Shuffled(
   /** The name of its data on the nodes. */
   def id: Digest = exchange.id
 
-  val totalBytes: Long = (0 until shares.count).map(exchange.bytes).sum
+  val totalBytes: Long = (0 until shares.count).map(exchange.bytes).sum + keptBytes
+
+  /** Of the runs that earlier nights have left. */
+  def keptBytes: Long = kept.fold(0L)(_.bytes.sum)
+
+  /**
+   * What it costs a night to give replica writers the kept runs. Those that are on one node only must
+   * be copied, but the copies serve later nights too.
+   */
+  def keptBytesToSendAgain: Double = kept.fold(0.0)(_.bytesOnOneNode / Shuffled.NightsServed)
+
+  /** The nodes that kept most of the partition from earlier nights, those with most first. */
+  def keepers(partition: Int): Seq[Int] = kept.fold(Seq.empty[Int])(_.keptAtFirst(partition))
+
+  /** With the stage's id, these determine its rows, however many of them were kept. */
+  def contents: Seq[Digest] =
+    kept.fold(exchange.acceptedChecksums.asScala.toSeq)(it => Seq(it.family))
 
   /**
    * The node needs the partition whoever owns it, so one copy for it is part of the computed load.
@@ -41,8 +67,13 @@ private[spark] final case class Shuffled(
     if (!holders(partition).contains(node) && receivers.add(node -> partition))
       exchange.addReceiver(node, bytes(partition))
 
-  /** Completes when a task on the node can read these partitions' [[source]]s. */
-  def deliver(node: Int, partitions: Seq[Int]): CompletableFuture[Void] = {
+  /** Completes when a task on the node can read these partitions. */
+  def deliver(node: Int, partitions: Seq[Int]): CompletableFuture[Void] =
+    kept.fold(deliverShares(node, partitions)) {
+      _.deliver(node, partitions).asJava.toCompletableFuture.thenApply[Void](_ => null)
+    }
+
+  private def deliverShares(node: Int, partitions: Seq[Int]): CompletableFuture[Void] = {
     val wanted = partitions.map(shares.shareOf).distinct
     sharesAskedFor ++= wanted.map(node -> _)
     exchange.deliver(node, wanted.map(Int.box).asJava)
@@ -54,37 +85,57 @@ private[spark] final case class Shuffled(
     .distinct
     .filterNot(share => sharesAskedFor(node -> share) || exchange.holders(share).contains(node))
     .map(exchange.bytes)
-    .sum
+    .sum + kept.fold(0L)(it => partitions.distinct.map(it.bytesLacking(node, _)).sum)
 
   /** A task found its partition damaged or missing, so the next delivery to the node checks again. */
-  def distrust(node: Int): Unit = exchange.distrust(node)
+  def distrust(node: Int): Unit = kept.fold(exchange.distrust(node))(_.distrust(node))
 
-  def source(partition: Int): ShufflePartition = {
+  /** From any thread. By partition, what this stage reads. */
+  def sourcesFor(reader: Stage): Int => ShufflePartition = kept match {
+    case Some(partitions) => partitions.source
+    case None =>
+      val sortedBy = sortedFor(reader)
+      partition => new PartitionSource(spec(partition).copy(sortedBy = sortedBy))
+  }
+
+  private lazy val partitionsByShare = (0 until shares.partitions).groupBy(shares.shareOf)
+
+  private def spec(partition: Int) = {
     val share = shares.shareOf(partition)
-    val slot = shares.slotToRead(partition)
-    PartitionSource(
-      exchange.handle(share),
-      partition,
-      slot,
-      shares.size(share),
-      exchange.bytes(share),
-      jobs
-    )
+    val (slot, bytes) = (shares.slotToRead(partition), exchange.bytes(share))
+    PartitionSpec(exchange.handle(share), partition, slot, partitionsByShare(share), bytes, jobs)
+  }
+
+  /** Its exchange, as a source of the slices that have no kept runs. */
+  def ofSlices: KeptPartitions.Shuffle = new KeptPartitions.Shuffle {
+    override def spec(partition: Int): PartitionSpec = Shuffled.this.spec(partition)
+    override def deliver(node: Int, partitions: Seq[Int]): Future[Unit] =
+      deliverShares(node, partitions).asScala.map(_ => ())(ExecutionContext.parasitic)
+    override def distrust(node: Int): Unit = exchange.distrust(node)
   }
 
   /** An estimate, unless the partition is a share by itself. */
   def bytes(partition: Int): Long = {
     val share = shares.shareOf(partition)
-    exchange.bytes(share) / shares.size(share)
+    exchange.bytes(share) / shares.size(share) + kept.fold(0L)(_.bytes(partition))
   }
 
-  /** The nodes that were sent the partition, best first. They take a share's partitions in turn. */
+  /**
+   * The nodes that were sent the partition, best first. They take a share's partitions in turn, unless
+   * one of them keeps the partition's runs.
+   */
   def holders(partition: Int): Seq[Int] = {
     val all = exchange.holders(shares.shareOf(partition)).asScala.toSeq.map(_.toInt)
     val (before, after) = all.splitAt(shares.slotOf(partition) % all.size)
-    after ++ before
+    (after ++ before).sortBy(!keepers(partition).contains(_))
   }
 
   /** The first partition of its share. The whole share is dealt as that one is. */
   def dealtAs(partition: Int): Int = shares.firstPartition(shares.shareOf(partition))
+}
+
+private object Shuffled {
+
+  /** A cautious guess at how many nights read a second copy of a run. */
+  private val NightsServed = 4.0
 }

@@ -20,6 +20,15 @@ trait StageContext extends Timers {
 
   final def cores: Int = nodes.map(_.cores).sum
 
+  /** On the loop. What each task has for its rows while all cores are busy, on the poorest node. */
+  final def taskMemoryBytes: Long = {
+    val fraction = session.sparkContext.getConf.getDouble("spark.memory.fraction", 0.6)
+    val heapBytes = nodes.map { node =>
+      pod.heaps.bytes(node.id) / (if (pod.sharesAnExecutor) cores else node.cores)
+    }
+    heapBytes.filter(_ > 0).minOption.fold(Long.MaxValue)(least => (least * fraction).toLong)
+  }
+
   /** The node that the driver runs on. A driver with a shared executor has none. */
   def home: Option[NodeSpec]
 

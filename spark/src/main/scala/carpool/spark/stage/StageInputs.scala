@@ -20,9 +20,9 @@ import carpool.spark.task._
  */
 private[spark] final class StageInputs(
     podContext: StageContext,
-    stage: Stage,
+    val stage: Stage,
     earlier: Map[Stage, Shuffled],
-    fetched: Map[Stage, Array[Byte]],
+    val fetched: Map[Stage, Array[Byte]],
     val destinations: Destinations
 ) {
   import StageInputs._
@@ -71,12 +71,18 @@ private[spark] final class StageInputs(
   private def outputNow(output: Segment): Segment =
     output.withChunks(output.chunks.asScala.map(replicaLocator.of).asJava)
 
+  /** For a stage that needs the same earlier ones. */
+  def rebound(other: Stage, to: Destinations): StageInputs =
+    new StageInputs(podContext, other, earlier, fetched, to)
+
+  private val sourcesByStage = earlier.transform((_, from) => from.sourcesFor(stage))
+
   val bound: Stage.Bound = stage.bind(new Binder {
     // A file that was shipped with the job is no table's.
     override def chunk(file: StoredFile) =
       ChunkSource(planned.get(file).fold(replicaLocator.of(file))(_.file))
     override def partition(from: Stage, partition: Int) =
-      earlier(from).source(partition)
+      sourcesByStage(from)(partition)
     override def fetch(from: Stage) = fetched(from)
   })
 

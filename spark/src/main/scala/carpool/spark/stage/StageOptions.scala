@@ -14,6 +14,7 @@ import carpool.spark.plan.Stage
  * @param outputs those that its jobs write straight from its rows
  * @param readers the stages that read its partitions, if they were planned with it
  * @param run for a job's last stage, if a later driver of that run may adopt its finished parts
+ * @param keeping present if its runs may be kept for later nights
  */
 private[spark] final case class StageOptions(
     priority: Int,
@@ -25,7 +26,8 @@ private[spark] final case class StageOptions(
     isNeeded: Boolean = false,
     outputs: Seq[ExpectedOutput] = Seq(ExpectedOutput.Unknown),
     readers: Seq[Stage] = Nil,
-    run: Option[RunName] = None
+    run: Option[RunName] = None,
+    keeping: Option[KeptStage.Options] = None
 )
 
 /** The r that a stage runs at, and why if that is 1. */

@@ -6,24 +6,34 @@ import scala.jdk.FutureConverters._
 import scala.jdk.OptionConverters._
 
 import carpool.link.Digest
-import carpool.metadata.metrics.{CostMetrics, StageReport, StageSize}
+import carpool.metadata.metrics.{CostMetrics, KeptRunsReport, StageReport, StageSize}
 import carpool.planner.BlockSizes
 import carpool.shuffle.coordinator.{AcceptedChecksums, Audience, Shuffle, ShuffleMetrics}
 import carpool.shuffle.health.{Setback, StageFailure}
 import carpool.shuffle.health.StageFailure.FailureKind
 import carpool.shuffle.protocol.MapReport
+import carpool.spark.columnar.Shares
 import carpool.spark.columnar.codebook.Codebook
-import carpool.spark.plan.Stage
+import carpool.spark.kept.KeptPartitions
+import carpool.spark.plan.{RunOrder, Stage}
+import carpool.spark.runs.SortRule
 import carpool.spark.task.{PieceWriter, RowsBroadcast}
 import org.slf4j.LoggerFactory
 
-/** A stage that shuffles, run once for all the jobs that need it. */
+/**
+ * A stage that shuffles, run once for all the jobs that need it. If earlier nights have kept its runs,
+ * it shuffles only the rest.
+ *
+ * @param isRemake whether it stands in for kept runs that were lost. Its readers' tasks may be
+ *   submitted already, and so cannot be given a codebook.
+ */
 private[spark] final class StageRun(
     podContext: StageContext,
     stage: Stage,
     stageOptions: StageOptions,
     policy: CodingPolicy,
-    prepared: Future[(Digest, StageInputs)]
+    prepared: Future[(Digest, StageInputs)],
+    isRemake: Boolean = false
 ) {
   import StageRun.{SampledInputs, log}
   import podContext.onLoop
@@ -35,8 +45,11 @@ private[spark] final class StageRun(
   private var seconds = 0.0
   private var size = Option.empty[StageSize]
   private var charged = CostMetrics.NONE
+  private var kept = Option.empty[KeptStage]
+  private var remakes = Seq.empty[StageRun]
 
   private val result = Promise[Shuffled]()
+  private val ended = Promise[Unit]()
 
   /** Completes when later stages can read it. */
   val ready: Future[Shuffled] = result.future
@@ -44,12 +57,89 @@ private[spark] final class StageRun(
   private val sampling = new Sampling(podContext, ready, metrics.control)
 
   result.completeWith(for {
-    (name, inputs) <- prepared
+    (wholeName, whole) <- prepared
+    found <- KeptStage.find(podContext, wholeName, whole, stageOptions, metrics.control)
+    _ = kept = found
+    (name, inputs) <- found.fold(prepared)(_.fresh)
+    _ = if (inputs ne whole) ended.future.foreach(_ => unpersistBroadcasts(inputs))
     label = StageLabel(stageOptions.jobs, stage.id, stage)
-    codebook <- Codebooks.train(podContext, stage, inputs, label, sampling)
-    chosen <- policy.choose(stage, inputs, codebook, stageOptions, sampling)
+    codebook <-
+      if (isRemake) Future.successful(None)
+      else Codebooks.train(podContext, inputs.stage, inputs, label, sampling)
+    chosen <- policy.choose(inputs.stage, inputs, codebook, stageOptions, sampling)
     done <- start(codebook.fold(name)(_.qualify(name)), inputs, codebook, chosen)
-  } yield done)
+  } yield found.fold(done)(withKeptRuns(done, _)))
+
+  /** Kept runs are sorted if all the readers that were known allowed it. A later one may not. */
+  def readyFor(reader: Stage): Future[Shuffled] = ready.flatMap { done =>
+    if (done.kept.forall(_.sortedBy.isEmpty) || order.isHarmlessTo(reader)) ready
+    else if (done.kept.exists(_.reusesRuns)) inInputOrder
+    else Future.successful(done.copy(kept = None))
+  }
+
+  private lazy val order = new RunOrder(stage)
+
+  private var unsorted = Option.empty[StageRun]
+
+  private def inInputOrder: Future[Shuffled] = {
+    if (unsorted.forall(_.ready.value.exists(_.isFailure))) unsorted = Some(remake(prepared))
+    unsorted.get.ready
+  }
+
+  private def withKeptRuns(done: Shuffled, found: KeptStage): Shuffled = {
+    metrics.mapsReused += found.reusedChunks
+    // The planner wants the size of the whole stage, as a night without kept runs would have it.
+    val scale = found.chunks.toDouble / (found.chunks - found.reusedChunks).max(1)
+    size = size.map { fresh =>
+      val (bytes, cpuSeconds) = (fresh.bytes + found.reusedBytes, fresh.cpuSeconds * scale)
+      new StageSize(
+        fresh.tables,
+        fresh.alignedInputs,
+        bytes,
+        cpuSeconds,
+        fresh.longestTaskSeconds,
+        fresh.medianTaskSeconds
+      )
+    }
+    val partitions = new KeptPartitions(
+      podContext.pod,
+      found.directory,
+      found.family,
+      stage.id,
+      found.sortedBy,
+      found.parts,
+      stage.partitions,
+      done.ofSlices,
+      (slices, lacking) => {
+        log.warn(s"'$stage' lacks kept runs of ${lacking.size} partition(s), and makes them again")
+        remake(found.only(slices, lacking)).ready.map(_.ofSlices)
+      },
+      fetched => {
+        metrics.pullBytes += fetched.getWireBytes
+        metrics.pulls += fetched.getPulls
+      }
+    )
+    done.copy(kept = Some(partitions))
+  }
+
+  private def remake(inputs: Future[(Digest, StageInputs)]): StageRun = {
+    val options = stageOptions.copy(keeping = None, seatsBySize = false)
+    remakes :+= new StageRun(podContext, stage, options, policy, inputs, isRemake = true)
+    if (ended.isCompleted) remakes.last.cancel()
+    remakes.last
+  }
+
+  /** Whether a reader gets the partitions as sorted runs, if they are not kept. */
+  private def sortedFor(done: Shuffle, shares: Shares): Stage => Seq[Int] = {
+    val largestBytes = (0 until shares.count).map(it => done.bytes(it) / shares.size(it)).max
+    val memoryBytes = podContext.taskMemoryBytes
+    lazy val knownSorters = stageOptions.readers.count(order.helps)
+    reader => {
+      val sorters = if (knownSorters == 0 && order.helps(reader)) 1 else knownSorters
+      val pays = sorters > 0 && SortRule.pays(largestBytes, sorters, memoryBytes)
+      if (pays && order.isHarmlessTo(reader)) order.columns else Nil
+    }
+  }
 
   private def start(
       id: Digest,
@@ -102,7 +192,7 @@ private[spark] final class StageRun(
       // The planner starts from what ordinary blocks take, and allows for a codebook itself.
       val shrunk = if (codebook.isEmpty) 1 else BlockSizes.CODEBOOK_RELATIVE_BYTES
       size = Some(work.size(((0 until shares.count).map(started.bytes).sum / shrunk).round))
-      Shuffled(started, shares, codebook, stageOptions.jobs.size, to)
+      Shuffled(started, shares, codebook, stageOptions.jobs.size, to, sortedFor(started, shares))
     }
   }
 
@@ -127,8 +217,11 @@ private[spark] final class StageRun(
   def workDone: Double = if (ready.isCompleted) 1
   else CostEstimate.done(mapping.fold(0.0)(_.done), shuffle.fold(0.0)(_.partSent))
 
-  /** The name of its data on the nodes, once it has any. */
-  def storedAs: Option[Digest] = shuffle.map(_.id)
+  /** The names of its shuffles' data on the nodes, once they have any. */
+  def storedAs: Seq[Digest] = shuffle.map(_.id).toSeq ++ remakes.flatMap(_.storedAs)
+
+  /** What the nodes must not evict while it has users. */
+  def inUse: Seq[Digest] = storedAs ++ kept.map(_.family)
 
   def printout: Option[Printout] = prepared.value.flatMap(_.toOption).map(_._2.printout)
 
@@ -147,11 +240,19 @@ private[spark] final class StageRun(
   def cancel(): Unit = {
     result.tryFailure(StageRun.cancellation)
     shuffle.foreach(_.cancel())
-    for ((_, inputs) <- prepared) podContext.background(inputs.bound.unpersistBroadcasts())
+    ended.trySuccess(())
+    remakes.foreach(_.cancel())
+    for ((_, inputs) <- prepared) unpersistBroadcasts(inputs)
   }
 
+  private def unpersistBroadcasts(inputs: StageInputs): Unit =
+    podContext.background(inputs.bound.unpersistBroadcasts())
+
   /** One job's share of what no job has been charged yet, so that a night's jobs add up. */
-  def charge(payers: Int, sharers: Int): Option[StageReport] = shuffle.map { started =>
+  def charge(payers: Int, sharers: Int): Seq[StageReport] =
+    chargeOwn(payers, sharers).toSeq ++ remakes.flatMap(_.charge(payers, sharers))
+
+  private def chargeOwn(payers: Int, sharers: Int): Option[StageReport] = shuffle.map { started =>
     val inLargeBlocks = mapping.fold(1.0)(_.blockSizes.ratio)
     val total = StageAccounting.of(
       started.tally,
@@ -165,15 +266,23 @@ private[spark] final class StageRun(
     val reason = coding.uncodedReason.orNull
     new StageReport(
       started.id.hex,
-      s"$stage",
+      if (isRemake) s"$stage, in place of kept runs" else s"$stage",
       coding.r,
       reason,
       sharers,
       share,
       seconds,
-      size.orNull
+      size.filterNot(_ => isRemake).orNull,
+      keptRuns.orNull
     )
   }
+
+  private def keptRuns: Option[KeptRunsReport] =
+    if (isRemake || !KeptStage.isCandidate(stage)) None
+    else
+      kept
+        .map(it => new KeptRunsReport(null, it.chunks, it.reusedChunks, it.reusedBytes))
+        .orElse(KeptStage.whyNot(stage, stageOptions).map(KeptRunsReport.notKept))
 }
 
 private[spark] object StageRun {

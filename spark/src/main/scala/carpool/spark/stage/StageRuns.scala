@@ -29,7 +29,7 @@ private[spark] final class StageRuns(podContext: StageContext) {
   private val waiters = mutable.Map.empty[Digest, Int]
 
   val unusedStages =
-    new UnusedStages(podContext, () => entries.values.flatMap(_.run).flatMap(_.storedAs).toSeq)
+    new UnusedStages(podContext, () => entries.values.flatMap(_.run).flatMap(_.inUse).toSeq)
 
   /** A job says what it will need, which may be long before it starts. */
   def claim(stages: Seq[Stage], stageOptions: Stage => StageOptions): Unit = stages.foreach {
@@ -46,7 +46,8 @@ private[spark] final class StageRuns(podContext: StageContext) {
    */
   def release(stages: Seq[Stage], keepData: Boolean): (Seq[StageReport], Seq[Digest]) = {
     val mine = stages.map(stage => entries(stage.id))
-    val reports = mine.flatMap(entry => entry.run.flatMap(_.charge(entry.users, entry.mostUsers)))
+    val reports =
+      mine.flatMap(entry => entry.run.toSeq.flatMap(_.charge(entry.users, entry.mostUsers)))
     mine.foreach(_.users -= 1)
     val unwanted =
       mine.distinct.filter(entry => unusedStages.release(entry.id, keepData, entry.users))
@@ -82,7 +83,9 @@ private[spark] final class StageRuns(podContext: StageContext) {
 
   def started(stage: Stage): Option[StageRun] = entries.get(stage.id).flatMap(_.run)
 
-  def isReady(stage: Stage): Boolean = started(stage).exists(_.ready.isCompleted)
+  def isReady(stage: Stage): Boolean = isReady(stage.id)
+
+  def isReady(id: Digest): Boolean = entries.get(id).flatMap(_.run).exists(_.ready.isCompleted)
 
   /**
    * Runs all that the stage needs, and binds it. Also gives the name for its data, which covers the
@@ -97,10 +100,13 @@ private[spark] final class StageRuns(podContext: StageContext) {
     val needed = stage.fetched ++ stage.inputs
     val runs = needed.map(from => from -> run(from)).toMap
     val blocks = stage.fetched.map(runs(_).blocks)
-    StageRuns.all(needed.map(runs(_).ready)).zip(StageRuns.all(blocks)).zip(chosen).flatMap {
-      case ((shuffles, bytes), destinations) =>
+    StageRuns
+      .all(needed.map(runs(_).readyFor(stage)))
+      .zip(StageRuns.all(blocks))
+      .zip(chosen)
+      .flatMap { case ((shuffles, bytes), destinations) =>
         val name = Digest.hasher().putDigest(stage.id)
-        shuffles.foreach(_.exchange.acceptedChecksums.forEach(name.putDigest(_)))
+        shuffles.flatMap(_.contents).foreach(name.putDigest)
         val (earlier, fetched) = (needed.zip(shuffles).toMap, stage.fetched.zip(bytes).toMap)
         regroup(stage, earlier).flatMap { regrouped =>
           podContext.background {
@@ -109,7 +115,7 @@ private[spark] final class StageRuns(podContext: StageContext) {
             inputs.shares.qualify(name.finish()) -> inputs
           }
         }
-    }
+      }
   }
 
   /**

@@ -5,7 +5,7 @@ import org.apache.spark.carpool.EnterFile
 import org.apache.spark.rdd.RDD
 import org.apache.spark.scheduler.carpool.Tasks
 import org.apache.spark.sql.catalyst.InternalRow
-import org.apache.spark.sql.catalyst.expressions.Attribute
+import org.apache.spark.sql.catalyst.expressions.{Ascending, Attribute, SortOrder}
 import org.apache.spark.sql.execution.LeafExecNode
 import org.apache.spark.sql.types.StructType
 import org.apache.spark.sql.vectorized.ColumnarBatch
@@ -19,6 +19,11 @@ final case class BlockScanExec(
     isTable: Boolean = false
 ) extends LeafExecNode {
   override def supportsColumnar: Boolean = true
+
+  override def outputOrdering: Seq[SortOrder] = Option(sources).toSeq
+    .flatMap(_.headOption)
+    .flatMap(_.sortedBy.map(columns.indexOf).takeWhile(_ >= 0))
+    .map(position => SortOrder(output(position), Ascending))
 
   override protected def stringArgs: Iterator[Any] = Iterator(output)
 

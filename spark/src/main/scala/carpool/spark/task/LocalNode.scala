@@ -25,9 +25,10 @@ import carpool.shuffle.health.StageFailure
 import carpool.shuffle.health.StageFailure.FailureKind
 import carpool.shuffle.protocol.DiskBudget
 import carpool.shuffle.worker.{LocalShuffle, PieceStream}
+import carpool.spark.runs.{NodeRuns, RunHost}
 
 /** The node that a task works as: its files, and its daemon behind a Unix socket. */
-final class LocalNode private (spec: NodeSpec) {
+final class LocalNode private (override val spec: NodeSpec) extends RunHost {
   private val calls = new UnixCalls(
     sys.props.get(Jvm.SOCKET_PROPERTY).fold(spec.localSocket)(Path.of(_))
   )
@@ -44,7 +45,7 @@ final class LocalNode private (spec: NodeSpec) {
     knownFolders
   }
 
-  def exchange: LocalShuffle = new LocalShuffle(
+  override def exchange: LocalShuffle = new LocalShuffle(
     folders.stages,
     request => await(calls.call(spec.id, request, new Meter)),
     () => ThreadLocalRandom.current().nextLong(),
@@ -55,13 +56,18 @@ final class LocalNode private (spec: NodeSpec) {
     )
   )
 
-  private[task] val dividedShares =
-    new DividedShares(
-      spec,
-      () => folders,
-      () => knownFolders,
-      () => await(store.stats(spec.id)).freeBytes
-    )
+  private[task] val runs = new NodeRuns(this)
+
+  override def freeDiskBytes(): Long = await(store.stats(spec.id)).freeBytes
+
+  override def scratchFor(bytes: Long): (Path, Int) = {
+    val spills = folders.spills
+    val disk = spills.chooseIndex(bytes)
+    spills.all.get(disk) -> disk
+  }
+
+  override def holds(stage: Digest): Boolean =
+    !Files.notExists(knownFolders.stages.find(stage.hex))
 
   @volatile private var isFull = false
   private val tasks = new AtomicInteger
@@ -79,7 +85,7 @@ final class LocalNode private (spec: NodeSpec) {
     (if (tasks.get > 0) measureDisk() else CompletableFuture.completedFuture(null))
       .whenCompleteAsync(
         (_, _) =>
-          try dividedShares.sweep(isFull)
+          try runs.sweep(isFull)
           finally watchDisk(),
         CompletableFuture.delayedExecutor(500, MILLISECONDS)
       )

@@ -1,41 +1,28 @@
 package carpool.spark.task
 
-import java.io.InputStream
-
 import carpool.link.Digest
-import carpool.shuffle.protocol.PartitionHandle
-import carpool.spark.columnar.BlockDecoder
+import carpool.spark.runs.PartitionSpec
 import org.apache.spark.TaskContext
 import org.apache.spark.sql.types.StructType
 import org.apache.spark.sql.vectorized.ColumnarBatch
 
-/**
- * A reduce partition that is read from the verified pieces of its share, or from the partition's own
- * blocks if the node has divided the share.
- *
- * @param slot which of the share's partitions it is, if the share has several
- * @param jobs how many read its stage
- */
-final case class PartitionSource(
-    share: PartitionHandle,
-    partition: Int,
-    slot: Int,
-    sharePartitions: Int,
-    shareBytes: Long,
-    jobs: Int
-) extends ShufflePartition {
-  override def stage: Digest = share.stage
+/** A reduce partition that is read from its runs, or from the verified pieces of its share. */
+final class PartitionSource(first: PartitionSpec) extends ShufflePartition {
+  override val stage: Digest = first.share.stage
+  override val partition: Int = first.partition
+  override val sortedBy: Seq[Int] = first.sortedBy
+
+  @volatile private var spec = first
+
+  /** In the driver: the tasks that are launched from now on get the same rows from elsewhere. */
+  def redirect(to: PartitionSpec): Unit = {
+    require(to.partition == partition && to.sortedBy == sortedBy)
+    spec = to
+  }
 
   override def batches(
       stored: StructType,
       columns: Array[Int],
       task: TaskContext
-  ): Iterator[ColumnarBatch] = {
-    val divided = LocalNode.current.dividedShares.open(this, stored, columns, task)
-    val (in, wanted) = divided.fold(open() -> slot)(_ -> BlockDecoder.NO_SLOT)
-    BlockSource.decode(in, wanted, stored, columns, task)
-  }
-
-  /** The blocks of the whole share. */
-  private[task] def open(): InputStream = LocalNode.current.exchange.open(share)
+  ): Iterator[ColumnarBatch] = LocalNode.current.runs.batches(spec, stored, columns, task)
 }

@@ -20,6 +20,9 @@ trait RowSource extends Serializable {
    */
   def batches(stored: StructType, columns: Array[Int], task: TaskContext): Iterator[ColumnarBatch]
 
+  /** The positions in `stored` of the columns that its rows ascend by, with nulls first. */
+  def sortedBy: Seq[Int] = Nil
+
   /** With all their columns. Each is valid until the next. */
   final def rows(stored: StructType, task: TaskContext): Iterator[InternalRow] =
     batches(stored, stored.indices.toArray, task).flatMap(_.rowIterator.asScala)

@@ -69,9 +69,17 @@ class CodebookTest {
     val rows = scattered(log(5))
     def divided(codebook: Option[Codebook]) = {
       val piece = encode(Log, rows, codebook).head
-      val run = new BlockRuns(new ByteArrayInputStream(piece ++ piece), Log.size).next(1)
+      val run = new BlockCutter(new ByteArrayInputStream(piece ++ piece), Log.size).next(1)
       assertArrayEquals(piece, run)
-      ShareDivider.divide(Log, shares.size(0), run).asScala.map(_.toSeq)
+      Using.resource(new BlockDecoder(Log, Log.indices.toArray)) { decoder =>
+        val all =
+          decoder.batches(new ByteArrayInputStream(run), BlockDecoder.ALL_SLOTS).flatMap { batch =>
+            canonical(Log, batch.rowIterator.asScala).zipWithIndex.map { case (row, index) =>
+              decoder.slotOfRow(index) -> row
+            }
+          }
+        all.toVector.groupMap(_._1)(_._2)
+      }
     }
     assertTrue(divided(Some(trained)) == divided(None))
   }

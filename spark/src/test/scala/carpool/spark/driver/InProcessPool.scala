@@ -1,20 +1,25 @@
 package carpool.spark.driver
 
 import java.nio.file.{Files, Path}
+import java.util.concurrent.CyclicBarrier
 
 import scala.jdk.CollectionConverters._
 import scala.util.Using
 
+import carpool.link.Digest
 import carpool.metadata.Pool
 import carpool.metadata.jobs.{Job, JobRecord, Night, Output}
+import carpool.metadata.spec.StoredFile
 import carpool.node.TwoNodes
+import carpool.spark.Reference
 import carpool.spark.common.Settings
 import carpool.spark.load.{LoadRequest, Loads, SourceFinder, TableLoad}
 import carpool.spark.load.source.Workers
+import carpool.spark.plan.JobPlan
 import carpool.spark.process.Progress
 import carpool.spark.stage.TaskLauncher
 import carpool.spark.task.LocalNode
-import org.apache.spark.sql.SparkSession
+import org.apache.spark.sql.{classic, SparkSession}
 
 /**
  * Two real nodes and a local Spark in this JVM, with a table `t` of 100 rows: `id` counts from 1, and
@@ -43,6 +48,39 @@ private[spark] final class InProcessPool(root: Path) extends AutoCloseable {
     .config("spark.log.level", "ERROR")
     .getOrCreate()
 
+  /** As `carpool load` with these options. */
+  def load(table: String, path: Path, options: String*): String =
+    Using.resource(new Workers(1)) { workers =>
+      val request = LoadRequest.parse(List(s"$dir", table, s"$path") ++ options)
+      new TableLoad(request, pool, pool.catalog, workers, new Progress(None))
+        .runOn(
+          new SourceFinder(session.newSession().asInstanceOf[classic.SparkSession], request.origin)
+        )
+    }
+
+  /** The digests of the files that the job's last run would write in one process, by their names. */
+  def referenceOf(job: String): Map[String, Digest] = {
+    val (scratch, folder) =
+      (Files.createTempDirectory(root, ""), Files.createTempDirectory(root, ""))
+    val last = record(job)
+    val plan = JobPlan(session, last.job, pool.catalog.tables.asScala.toSeq, _ => last.decisions)
+    def copy(file: StoredFile, to: Path): Unit =
+      Files.copy(pool.spec.node(file.holders.get(0)).blob(file.digest), to)
+    onOneCore(new Reference(copy, scratch).write(plan, folder))
+    folder.toFile.listFiles.map(file => file.getName -> Digest.of(file.toPath)).toMap
+  }
+
+  /** The reference counts on Spark to run its tasks in order, so a task holds the other core. */
+  private def onOneCore(body: => Unit): Unit = {
+    val holding = session.sparkContext.parallelize(Seq(0), 1).foreachAsync(InProcessPool.holdACore)
+    InProcessPool.turns.await()
+    try body
+    finally {
+      InProcessPool.turns.await()
+      holding.get()
+    }
+  }
+
   /** Runs `body` with a new driver, which deposes the last. Throws what would have ended a real one. */
   def withDriver[T](tasks: TaskLauncher = new LocalTaskLauncher)(body: InProcessDriver => T): T =
     Using.resource(new InProcessDriver(dir, session, tasks)) { driver =>
@@ -51,11 +89,13 @@ private[spark] final class InProcessPool(root: Path) extends AutoCloseable {
     }
 
   /** Submits a night of SQL jobs, each given as its name and its query. */
-  def submit(jobs: (String, String)*): Night = {
+  def submit(jobs: (String, String)*): Night = submit(again = false, jobs)
+
+  def submit(again: Boolean, jobs: Seq[(String, String)]): Night = {
     nights += 1
     val all = jobs.map { case (name, sql) => new Job(name, Job.SQL, sql) }
     pool.journal.submit(
-      new Night(s"night-$nights", all.asJava, 1, true, false, System.currentTimeMillis)
+      new Night(s"night-$nights", all.asJava, 1, true, again, System.currentTimeMillis)
     )
     pool.journal.night(s"night-$nights").get
   }
@@ -84,4 +124,10 @@ private[spark] final class InProcessPool(root: Path) extends AutoCloseable {
     session.stop()
     nodes.close()
   }
+}
+
+private object InProcessPool {
+  private val turns = new CyclicBarrier(2)
+
+  private val holdACore: Int => Unit = _ => for (_ <- 1 to 2) turns.await()
 }

@@ -36,10 +36,8 @@ final class LoadCommands(dir: Path) extends AutoCloseable {
     () => load.runOn(new SourceFinder(loads.spark, request.origin))
   }
 
-  def drop(name: String, filter: String, isUpperBound: Boolean = false): String = {
-    val filters = Seq(new PartitionFilter(table(name), filter, isUpperBound))
-    new PartitionDrop(pool, table(name), filters, workers).run()
-  }
+  def drop(name: String, filter: String, isUpperBound: Boolean = false): String =
+    LoadCommands.drop(pool, name, filter, isUpperBound)
 
   /** The first column of the rows that the nodes store, in the table's order. */
   def firstColumn(name: String): Seq[Int] = {
@@ -62,4 +60,13 @@ final class LoadCommands(dir: Path) extends AutoCloseable {
     workers.close()
     loads.close()
   }
+}
+
+object LoadCommands {
+  def drop(pool: Pool, name: String, filter: String, isUpperBound: Boolean = false): String =
+    Using.resource(new Workers(2)) { workers =>
+      val table = pool.catalog.table(name).get
+      val filters = Seq(new PartitionFilter(table, filter, isUpperBound))
+      new PartitionDrop(pool, table, filters, workers).run()
+    }
 }

@@ -3,6 +3,7 @@ package carpool.cli.command.pool;
 import carpool.cli.command.Exit;
 import carpool.cli.command.PoolCommand;
 import carpool.cli.host.LocalPool;
+import carpool.cli.report.KeptRunSpace;
 import carpool.cli.report.PoolStatus;
 import carpool.metadata.common.Json;
 import java.io.IOException;
@@ -27,7 +28,10 @@ public final class StatusCommand extends PoolCommand {
   @Override
   public int run(LocalPool local) throws IOException, InterruptedException {
     PoolStatus status = PoolStatus.of(local);
-    System.out.print(json ? Json.pretty(status) + "\n" : status.toText());
+    System.out.print(
+        json
+            ? Json.pretty(status) + "\n"
+            : status.toText() + KeptRunSpace.describe(local.dir(), status));
     return status.quorum() ? ExitCode.OK : Exit.UNAVAILABLE;
   }
 }

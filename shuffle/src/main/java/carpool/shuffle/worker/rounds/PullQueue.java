@@ -75,7 +75,7 @@ public final class PullQueue {
   }
 
   /** Completes once {@code store} has taken the answer. */
-  CompletableFuture<Void> pull(
+  public CompletableFuture<Void> pull(
       int source, ShuffleRequest.Builder request, Meter meter, Consumer<byte[]> store) {
     Pull pull = new Pull(source, request, meter, store, new CompletableFuture<>());
     synchronized (this) {

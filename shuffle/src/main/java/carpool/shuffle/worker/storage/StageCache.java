@@ -77,6 +77,11 @@ public final class StageCache implements DiskCache {
     return Optional.ofNullable(stores.get(stage));
   }
 
+  /** Whether the node holds the stage for a running job. */
+  public synchronized boolean isInUse(Digest stage) {
+    return stores.containsKey(stage) && !unusedSinceMillis.containsKey(stage);
+  }
+
   public synchronized StageStore findOrCreate(Digest stage) throws IOException {
     if (lastSweep.getSequence() == 0) {
       unusedSinceMillis.remove(stage); // A job that outlived the earlier daemon is using it.

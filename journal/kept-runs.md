@@ -1,0 +1,37 @@
+# Kept runs: the next night shuffles only what is new
+
+## The problem
+
+After one more day of logs, every job mapped and sent all of them again. A stage is named by its fingerprint, which covers every chunk, so one new chunk changed the name.
+
+## The design
+
+[Runs](sorted-runs.md) are cut at the edges of **slices**, and a stage's **family** names all that shapes them except the chunks. Owners keep them. A later stage asks the nodes what they have of its family,
+covers its chunks with those slices (`SliceCover`), and shuffles the rest as one ordinary stage. [docs/kept-runs.md](../docs/kept-runs.md) says what users see.
+
+**What makes it safe.** A stale run would be a silent wrong answer every night, so each part of a name has a test that fails without it (`FamilyTest`).
+
+- The family is made by the same method as the stage's id, so whatever is added to one is in the other. It leaves out only the chunks, the salt and the sample's id. It adds the router, the build and the JVM's tables.
+- Broadcasts and subqueries are named by their bytes. So a small table that is loaded again unchanged spoils nothing, and nothing need be proved of the stages that made them.
+- Only operators on a list may be in the plan (`Keepable`), and no expression that Spark calls nondeterministic, which covers a row's position.
+- A condition on partition columns is taken out of the plan, and its value for each folder goes into the names of that folder's chunks (`FolderTests`). Leaving it out altogether would be wrong for a chunk that has rows of two days.
+- A slice's id covers its chunks' names in order, and it is used only where the table has exactly those. A file's checksums cover the family, the slice and the partition.
+
+**The nodes' disks are the only record.** A file's name says all that is known of it. A list in the store or in ZooKeeper would have to be kept true through evictions, lost disks and replaced nodes, and would still have to be checked.
+
+**A lost run is shuffled again for its partition alone.** When a task's node cannot get a run from any other, the driver starts one more shuffle, of the missing slices and tonight's, with a filter for the partitions that lack them (`KeptPartitions`).
+That maps those chunks once more, but sends only a lost node's part.
+
+| Option | Why not |
+|---|---|
+| Keeping the map outputs and inboxes of each slice, and recovering them as a restart does | It needs no new code for faults, but takes r + 2 copies of each row, and the daemons' heap for every piece |
+| Recording each row's slice, so that small slices can share a run and still be dropped | It costs up to 5 bits a row, and a filter in every merge. Small slices are instead joined up to 1/32 of the table, and a drop shuffles the rest of that one again |
+| Restarting the job when a run is lost | All 16 jobs of a shared shuffle would lose their finished tasks |
+| A second copy of every run | It doubles the first night's bytes, to save one night's maps after a node is lost |
+| Putting the order of the runs in the stage's id | Two jobs with the same exchange would stop sharing it if one of them needs its rows unsorted. A late reader of that kind gets a shuffle of its own instead |
+
+**Sorts by range are not kept.** Their bounds come from a sample of the whole table, so one append changes them all. Keeping them was built first, and only filled the disks with runs that no night read.
+Last night's bounds could be used again only if the reference took them from the recorded plan, where today it works them out and compares.
+
+**A wrong first guess.** A restarted job would have found the runs of the partitions that its first try had reached, planned a smaller shuffle with another name, and so mapped again what it had already mapped.
+Runs are therefore ignored while the shuffle that made them, for the very same stage, is still in the journal.

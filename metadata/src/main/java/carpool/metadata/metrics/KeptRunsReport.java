@@ -1,0 +1,24 @@
+package carpool.metadata.metrics;
+
+/**
+ * What a stage that shuffles a table had from earlier nights.
+ *
+ * @param whyNotKept null if its runs are kept. It completes "it is not kept because".
+ * @param reusedChunks those of its {@code chunks} that it did not have to shuffle
+ * @param reusedBytes of the runs that it read in their place
+ */
+public record KeptRunsReport(String whyNotKept, int chunks, int reusedChunks, long reusedBytes) {
+  public static KeptRunsReport notKept(String why) {
+    return new KeptRunsReport(why, 0, 0, 0);
+  }
+
+  /** For a reader. */
+  public String describe() {
+    if (whyNotKept != null) {
+      return "not kept: " + whyNotKept;
+    }
+    return reusedChunks == 0
+        ? "kept for the next night"
+        : "%d of %d chunks from kept runs".formatted(reusedChunks, chunks);
+  }
+}

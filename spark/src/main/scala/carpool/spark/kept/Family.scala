@@ -1,0 +1,86 @@
+package carpool.spark.kept
+
+import java.time.zone.ZoneRulesProvider
+
+import scala.jdk.CollectionConverters._
+
+import carpool.link.Digest
+import carpool.metadata.catalog.Segment
+import carpool.node.checkup.Machine
+import carpool.spark.plan.{ChunkScan, Stage, StageBroadcast, StageScan}
+import carpool.spark.task.Router
+
+/**
+ * Names a [[Keepable]] stage's runs. The rows that it sends a partition from one chunk are determined
+ * by the family's id and the chunk's name. Neither depends on the table's other chunks, on r or on
+ * memory, so a later night that arrives at the same names may read the same runs.
+ *
+ * @param chunks those that the stage reads, in the table's order
+ */
+final class Family(val id: Digest, val chunks: IndexedSeq[NamedChunk])
+
+/**
+ * @param digest of its bytes
+ * @param name also covers what the stage's [[FolderTests]] give for its rows
+ * @param origin is equal for neighbours that an append added together, and that a drop would remove
+ *   together
+ */
+final case class NamedChunk(digest: Digest, name: Digest, rows: Long, origin: Any)
+
+object Family {
+
+  /** A new build may have fixed a function, and those on text and times follow the JVM's tables. */
+  private val Software = Seq(
+    Machine.ownBuild,
+    Runtime.version.feature,
+    ZoneRulesProvider.getVersions("UTC").lastKey
+  )
+
+  /**
+   * It takes a second for a table of a million chunks.
+   *
+   * @param router of the bound stage, which has its range bounds
+   * @param fetched the rows of its broadcasts and subqueries, which are named by their contents
+   * @param sortedBy the columns that its runs are sorted by
+   * @param scope stages with different ones share no runs
+   */
+  def of(
+      stage: Stage,
+      router: Router,
+      fetched: Stage => Array[Byte],
+      sortedBy: Seq[Int],
+      scope: String
+  ): Family = stage.plan.session.withActive {
+    val scan = stage.scans.head
+    val tests = new FolderTests(stage.plan, scan)
+    def contents(of: Stage) = s"${of.schema.catalogString} ${Digest.of(fetched(of))}"
+    val id = stage.nameWith(tests.plan, Seq(Software, scope, sortedBy, router)) {
+      case ChunkScan(snapshot, columns, _) =>
+        s"table ${snapshot.table.name} ${snapshot.table.schemaJson} ${columns.mkString(",")}"
+      case StageBroadcast(from, _, _) => s"broadcast ${contents(from)}"
+      case StageScan(from, columns, _) => s"subquery ${contents(from)} ${columns.mkString(",")}"
+    }
+    val all = scan.snapshot.table.segments.asScala.iterator.flatMap(chunksOf(_, tests))
+    new Family(
+      id,
+      all.zipWithIndex.collect {
+        case (chunk, place) if scan.snapshot.places(place) => chunk()
+      }.toVector
+    )
+  }
+
+  private def chunksOf(segment: Segment, tests: FolderTests): Iterator[() => NamedChunk] = {
+    val folders = segment.folders.asScala.filter(_.rows > 0).toVector
+    val folderEnds = folders.map(_.rows).scanLeft(0L)(_ + _).tail
+    lazy val values = folders.map(folder => tests.valuesFor(folder.path))
+    def folderOf(row: Long) = folderEnds.search(row + 1).insertionPoint
+    val chunks = segment.chunks.asScala
+    chunks.iterator.zip(chunks.iterator.scanLeft(0L)(_ + _.rows)).map { case (chunk, firstRow) =>
+      () =>
+        val own = folders.indices.slice(folderOf(firstRow), folderOf(firstRow + chunk.rows - 1) + 1)
+        val name = Digest.hasher.putDigest(chunk.digest)
+        own.foreach(folder => name.putString(folders(folder).path).putString(values(folder)))
+        NamedChunk(chunk.digest, name.finish, chunk.rows, segment.id -> own)
+    }
+  }
+}

@@ -1,0 +1,51 @@
+package carpool.spark.kept
+
+import carpool.spark.plan.{ChunkScan, Stage, StageBroadcast}
+import carpool.spark.plan.rules.{StableSortExec, UserFunctions}
+import org.apache.spark.sql.catalyst.plans.InnerLike
+import org.apache.spark.sql.catalyst.plans.physical.{HashPartitioning, RangePartitioning}
+import org.apache.spark.sql.execution._
+import org.apache.spark.sql.execution.aggregate.BaseAggregateExec
+import org.apache.spark.sql.execution.joins.{BroadcastHashJoinExec, BroadcastNestedLoopJoinExec}
+import org.apache.spark.sql.execution.window.WindowGroupLimitExec
+
+/**
+ * Says whether a stage's runs may be kept for later nights. They may only if what it makes of a chunk
+ * depends on nothing but that chunk and what the [[Family]]'s name covers. Whatever is not known to be
+ * so is refused, which costs only time. See journal/kept-runs.md.
+ */
+object Keepable {
+
+  /** Whether a user could expect it to be kept: it shuffles a table by a key. */
+  def applies(stage: Stage): Boolean = stage.scans.nonEmpty && stage.partitioning.exists {
+    case _: HashPartitioning | _: RangePartitioning => true
+    case _ => false
+  }
+
+  /** For a stage that it [[applies]] to. The reason completes "it is not kept because". */
+  def whyNot(stage: Stage): Option[String] =
+    // A subclass may run something else than its plan.
+    if (stage.getClass != classOf[Stage]) Some("a program made it")
+    else if (stage.sample.nonEmpty) Some("it is a sort, whose range bounds change with the table")
+    else if (stage.scans.size > 1 || stage.inputs.nonEmpty) Some("it reads more than one table")
+    else if (stage.scans.head.snapshot.partFormat.nonEmpty) Some("it reads another job's output")
+    else if (UserFunctions.areIn(stage) || !stage.mayBeSampled)
+      Some("it runs a script, a user's function or something random")
+    else if (stage.mayReadTheDate) Some("it parses timestamps, which can read today's date")
+    else
+      stage.plan
+        .find(!keepsChunksApart(_))
+        .map(operator => s"what its ${operator.nodeName} makes of a chunk may depend on others")
+
+  /** Whether each task of the operator reads one chunk, whose position it cannot tell. */
+  private def keepsChunksApart(operator: SparkPlan): Boolean = operator match {
+    case _: ChunkScan | _: StageBroadcast => true
+    case _: ProjectExec | _: FilterExec | _: ExpandExec | _: GenerateExec => true
+    case _: BaseAggregateExec | _: StableSortExec | _: WindowGroupLimitExec => true
+    case _: BroadcastHashJoinExec => true
+    // Other kinds of it also give the broadcast's rows that no chunk has matched.
+    case join: BroadcastNestedLoopJoinExec =>
+      join.joinType.isInstanceOf[InnerLike]
+    case _ => false
+  }
+}

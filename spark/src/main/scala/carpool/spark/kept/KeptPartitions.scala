@@ -1,0 +1,166 @@
+package carpool.spark.kept
+
+import scala.collection.immutable.BitSet
+import scala.collection.mutable
+import scala.concurrent.{ExecutionContext, Future}
+
+import carpool.link.Digest
+import carpool.shuffle.health.NodeTracker
+import carpool.shuffle.protocol.FetchResult
+import carpool.spark.runs.{KeptSlices, PartitionSpec, Slice}
+import carpool.spark.task.PartitionSource
+
+/**
+ * The partitions of a stage whose runs are kept, as its readers see them. Each slice of a partition
+ * comes either from kept runs or from the partition's one shuffle. That is at first tonight's shuffle
+ * of the slices that had no runs. When a kept run turns out to be lost, the partition gets another,
+ * which also has that slice. For the loop, but for [[source]] and the values.
+ *
+ * @param stage the id of the stage
+ * @param first tonight's shuffle, of the slices that are not kept
+ * @param shuffleAgain shuffles these slices, by their positions, for at least these partitions
+ * @param onFetched is told what copying runs between nodes has cost
+ */
+final class KeptPartitions(
+    pod: NodeTracker,
+    directory: RunDirectory,
+    val family: Digest,
+    stage: Digest,
+    val sortedBy: Seq[Int],
+    parts: IndexedSeq[SliceCover.Part],
+    partitions: Int,
+    first: KeptPartitions.Shuffle,
+    shuffleAgain: (BitSet, BitSet) => Future[KeptPartitions.Shuffle],
+    onFetched: FetchResult => Unit
+)(implicit onLoop: ExecutionContext) {
+  import KeptPartitions._
+
+  private val fresh = parts.indices.filterNot(parts(_).isKept).to(BitSet)
+  private val reused = parts.filter(_.isKept).map(_.slice)
+  private val supplies = Array.fill(partitions)(Supply(fresh, Future.successful(first)))
+  private val shuffles = mutable.Buffer(first)
+
+  /** By node and partition: completes when the node has all of its kept runs that are not lost. */
+  private val checked = mutable.Map.empty[(Int, Int), Future[Unit]]
+
+  private val sources = {
+    val slices = layout(fresh)
+    IndexedSeq.tabulate(partitions)(it => new PartitionSource(specOf(first, slices, it)))
+  }
+
+  /** By partition, of the runs that earlier nights have left. */
+  val bytes: IndexedSeq[Long] =
+    IndexedSeq.tabulate(partitions)(partition => reused.map(directory.bytes(_, partition)).sum)
+
+  /** Whether tonight's shuffle has left out some slices. */
+  def reusesRuns: Boolean = reused.nonEmpty
+
+  def source(partition: Int): PartitionSource = sources(partition)
+
+  /** What the node would have to copy of the partition's kept runs. */
+  def bytesLacking(node: Int, partition: Int): Long = reused
+    .filterNot(directory.holders(_, partition).contains(node))
+    .map(directory.bytes(_, partition))
+    .sum
+
+  def bytesOnOneNode: Long = (0 until partitions).iterator.flatMap { partition =>
+    reused.filter(directory.holders(_, partition).size < 2).map(directory.bytes(_, partition))
+  }.sum
+
+  /** By partition, the nodes that kept most of it when the stage began. */
+  val keptAtFirst: IndexedSeq[Seq[Int]] =
+    IndexedSeq.tabulate(partitions)(keepers(directory, reused, _))
+
+  /** Completes when a task on the node can read these partitions' [[source]]s. */
+  def deliver(node: Int, wanted: Seq[Int]): Future[Unit] = {
+    replaceIfLost(wanted)
+    val unchecked = wanted.distinct.filterNot { partition =>
+      checked.get(node -> partition).exists(!_.value.exists(_.isFailure))
+    }
+    val runs = unchecked.flatMap(partition => keptOf(partition).map(parts(_).slice -> partition))
+    val copied = if (runs.isEmpty) Future.unit else directory.bringTo(node, runs)(onFetched)
+    unchecked.foreach(partition => checked(node -> partition) = copied)
+    def deliverShuffled() = Future.traverse(wanted.groupBy(supplies(_)).toSeq) {
+      case (supply, some) => supply.shuffle.flatMap(_.deliver(node, some))
+    }
+    for {
+      _ <- Future.sequence(wanted.map(partition => checked(node -> partition)).distinct)
+      _ = replaceIfLost(wanted)
+      _ <- deliverShuffled()
+    } yield ()
+  }
+
+  /** A task found its partition damaged or missing, so the next delivery to the node checks again. */
+  def distrust(node: Int): Unit = {
+    checked.filterInPlace((key, _) => key._1 != node)
+    shuffles.foreach(_.distrust(node))
+  }
+
+  private def keptOf(partition: Int): Seq[Int] = parts.indices.filterNot(supplies(partition).slices)
+
+  private def lostOf(partition: Int): Seq[Int] = keptOf(partition).filterNot { position =>
+    directory.holders(parts(position).slice, partition).exists(pod.isReachable)
+  }
+
+  /** One shuffle serves all the partitions that lack runs by now, such as those of a lost node. */
+  private def replaceIfLost(wanted: Seq[Int]): Unit = {
+    def needsShuffle(partition: Int) =
+      lostOf(partition).nonEmpty || supplies(partition).shuffle.value.exists(_.isFailure)
+    if (wanted.exists(needsShuffle)) {
+      val lacking = (0 until partitions).filter(needsShuffle).to(BitSet)
+      val slices =
+        lacking.foldLeft(BitSet.empty)((all, it) => all ++ supplies(it).slices ++ lostOf(it))
+      lazy val supply: Supply = Supply(
+        slices,
+        shuffleAgain(slices, lacking).map { shuffle =>
+          val all = layout(slices)
+          shuffles += shuffle
+          for (partition <- lacking if supplies(partition) eq supply)
+            sources(partition).redirect(specOf(shuffle, all, partition))
+          shuffle
+        }
+      )
+      lacking.foreach(supplies(_) = supply)
+    }
+  }
+
+  /** @param shuffled the slices whose chunks, end to end, are a shuffle's inputs */
+  private def layout(shuffled: BitSet): KeptSlices = {
+    val firstInputs = parts.indices.scanLeft(0) { (next, position) =>
+      next + (if (shuffled(position)) parts(position).slice.chunks else 0)
+    }
+    val slices =
+      parts.indices.map(it => parts(it).slice -> Option.when(shuffled(it))(firstInputs(it)))
+    KeptSlices(family, stage, slices)
+  }
+
+  private def specOf(shuffle: Shuffle, slices: KeptSlices, partition: Int) =
+    shuffle.spec(partition).copy(sortedBy = sortedBy, kept = Some(slices))
+}
+
+object KeptPartitions {
+
+  /** A shuffle of some of the stage's chunks that is ready to be read. */
+  trait Shuffle {
+    def spec(partition: Int): PartitionSpec
+    def deliver(node: Int, partitions: Seq[Int]): Future[Unit]
+    def distrust(node: Int): Unit
+  }
+
+  /** @param slices the positions of those that the shuffle has */
+  private final case class Supply(slices: BitSet, shuffle: Future[Shuffle])
+
+  /** The nodes that have over half of the partition's bytes in these slices, those with most first. */
+  def keepers(directory: RunDirectory, slices: Seq[Slice], partition: Int): Seq[Int] = {
+    val total = slices.map(directory.bytes(_, partition)).sum
+    slices
+      .flatMap(slice =>
+        directory.holders(slice, partition).map(_ -> directory.bytes(slice, partition))
+      )
+      .groupMapReduce(_._1)(_._2)(_ + _)
+      .toSeq
+      .collect { case (node, bytes) if 2 * bytes > total => (-bytes, node) }
+      .sorted
+      .map(_._2)
+  }
+}

@@ -1,0 +1,175 @@
+package carpool.spark.runs
+
+import java.io.{IOException, InputStream}
+import java.nio.file.{Files, Path}
+import java.util.concurrent.locks.ReentrantLock
+
+import scala.util.Using
+
+import carpool.link.Digest
+import carpool.shuffle.worker.storage.Folders
+import carpool.spark.columnar.BlockCutter
+import org.apache.spark.TaskContext
+import org.apache.spark.scheduler.carpool.Tasks
+
+/**
+ * Divides the blocks of one share and one slice into a [[RunFile]] for each partition. The tasks that
+ * want the runs make them together. Each takes the next range of blocks from one stream, as much as
+ * it has memory to sort, so the share is read once and in order. Thread-safe.
+ *
+ * @param folder does not exist yet
+ * @param names of the files, one for each of the cutter's outputs
+ * @param maxBytes the stream is no longer
+ * @param openBlocks gives the stream and its length
+ * @param onFinished is told the path and the digest of each file, by output, before any task reads it
+ */
+private final class Division(
+    folder: Path,
+    names: IndexedSeq[Digest],
+    fields: Int,
+    cutter: RunCutter,
+    maxBytes: Long,
+    openBlocks: () => (InputStream, Long),
+    onFinished: (Int, Path, Digest) => Unit = (_, _, _) => (),
+    maxRunBytes: Long = Division.MaxRunBytes
+) {
+  import Division._
+
+  /** Guards the stream, which is slow to read. The object's own monitor guards the rest. */
+  private val reading = new ReentrantLock
+  private var stream = Option.empty[(InputStream, BlockCutter)]
+  private var totalBytes = 0L
+  private var bytesTaken = 0L
+
+  /** Until the stream has been opened, it is only known not to be 0. */
+  @volatile private var bytesLeft = maxBytes.max(1)
+
+  /** How much memory a byte of blocks has needed lately. */
+  @volatile private var expansion = FirstExpansion
+
+  private val files = names.indices.map(it => new RunFileWriter(pathOf(it), names(it)))
+  private var rangesTaken = 0
+  private var rangesWritten = 0
+  private var isFinished = false
+  @volatile private var discarded = false
+
+  def isDiscarded: Boolean = discarded
+
+  def pathOf(output: Int): Path = folder.resolve(s"$output")
+
+  def nameOf(output: Int): Digest = names(output)
+
+  /**
+   * Returns once no blocks are left to take. A task that is stopped leaves the rest to others. Any
+   * other failure discards the division, since rows may then be lost.
+   */
+  def help(task: TaskContext): Unit =
+    while (!discarded && bytesLeft > 0) {
+      Tasks.throwIfStopped(task)
+      val wantedBytes = (bytesLeft * expansion).min(maxRunBytes.toDouble).toLong
+      Using.resource(new RunMemory(task, wantedBytes)) { memory =>
+        orDiscard(divideNextRange(memory.bytes.min(maxRunBytes)))
+      }
+    }
+
+  /** Call it after [[help]]. Returns true once the files are whole, and false if it was discarded. */
+  def await(): Boolean = synchronized {
+    while (!discarded && !isFinished) wait()
+    !discarded
+  }
+
+  /** Deletes the files. Tasks that have opened them read on. */
+  def discard(): Unit = {
+    synchronized {
+      discarded = true
+      notifyAll()
+    }
+    whileReading(closeStream())
+    // What cannot be deleted now goes when the node's scratch folder is next swept.
+    try Folders.delete(folder)
+    catch { case _: IOException => }
+  }
+
+  private def divideNextRange(memoryBytes: Long): Unit =
+    for ((number, blocks) <- takeRange((memoryBytes / expansion).min(MaxRangeBytes).toInt.max(1))) {
+      var runs = 0
+      val usedBytes = cutter.cut(blocks, memoryBytes) { (output, run) =>
+        files(output).append(number -> runs, run)
+        runs += 1
+      }
+      if (blocks.nonEmpty) expansion = Slack * (RangeCopies + usedBytes.toDouble / blocks.length)
+      if (isLastToEnd()) finish()
+    }
+
+  private def takeRange(minBytes: Int): Option[(Int, Array[Byte])] = whileReading {
+    Option.unless(bytesLeft == 0 || discarded) {
+      // A read that fails leaves the stream at an unknown place, so no other task may go on with it.
+      orDiscard {
+        if (stream.isEmpty) {
+          Files.createDirectories(folder)
+          val (in, length) = openBlocks()
+          stream = Some(in -> new BlockCutter(in, fields))
+          totalBytes = length
+        }
+        val blocks = stream.get._2.next(minBytes)
+        if (blocks.isEmpty && bytesTaken < totalBytes) throw new IOException("the share ends early")
+        bytesTaken += blocks.length
+        if (bytesTaken >= totalBytes) closeStream()
+        synchronized {
+          rangesTaken += 1
+          bytesLeft = (totalBytes - bytesTaken).max(0)
+          rangesTaken -> blocks
+        }
+      }
+    }
+  }
+
+  private def isLastToEnd(): Boolean = synchronized {
+    rangesWritten += 1
+    bytesLeft == 0 && rangesWritten == rangesTaken
+  }
+
+  private def finish(): Unit = {
+    for ((file, output) <- files.zipWithIndex if !discarded)
+      onFinished(output, file.path, file.finish())
+    synchronized {
+      isFinished = true
+      notifyAll()
+    }
+  }
+
+  private def closeStream(): Unit = {
+    stream.foreach(_._1.close())
+    stream = None
+  }
+
+  private def orDiscard[T](step: => T): T =
+    try step
+    catch {
+      case failure: Throwable =>
+        discard()
+        throw failure
+    }
+
+  private def whileReading[T](step: => T): T = {
+    reading.lock()
+    try step
+    finally reading.unlock()
+  }
+}
+
+private object Division {
+
+  /** A longer run would save the merge little, and keep other tasks from helping. */
+  private val MaxRunBytes = 1L << 30
+  private val MaxRangeBytes = (128 << 20).toDouble
+
+  /** Rows in memory take about eight times their blocks. */
+  private val FirstExpansion = 12.0
+
+  /** The range itself, and its rows once they are encoded again. */
+  private val RangeCopies = 2
+
+  /** A range that turns out too large leaves a second, short run. */
+  private val Slack = 1.1
+}

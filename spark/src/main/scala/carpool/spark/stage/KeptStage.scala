@@ -1,0 +1,166 @@
+package carpool.spark.stage
+
+import scala.collection.immutable.BitSet
+import scala.concurrent.Future
+import scala.jdk.CollectionConverters._
+import scala.jdk.OptionConverters._
+
+import carpool.link.{Digest, Meter}
+import carpool.metadata.common.Variable
+import carpool.shuffle.protocol.{KeptRun, Messages}
+import carpool.spark.kept._
+import carpool.spark.plan.{ChunkScan, RunOrder, Stage}
+import carpool.spark.runs.Slice
+import org.apache.spark.sql.catalyst.expressions.InSet
+import org.apache.spark.sql.catalyst.plans.physical.HashPartitioning
+import org.apache.spark.sql.execution.FilterExec
+
+/**
+ * A stage whose runs are kept for later nights, with what earlier nights have left of it. It says
+ * what is left to shuffle. See journal/kept-runs.md.
+ *
+ * @param name of the data of a shuffle of the whole stage
+ * @param whole the stage, bound to all its chunks
+ */
+private[stage] final class KeptStage private (
+    podContext: StageContext,
+    name: Digest,
+    whole: StageInputs,
+    val family: Digest,
+    val sortedBy: Seq[Int],
+    val parts: IndexedSeq[SliceCover.Part],
+    val directory: RunDirectory
+) {
+  private val stage = whole.stage
+  private val reused = parts.filter(_.isKept).map(_.slice)
+
+  def chunks: Int = parts.map(_.slice.chunks).sum
+
+  def reusedChunks: Int = reused.map(_.chunks).sum
+
+  val reusedBytes: Long =
+    reused.map(slice => (0 until stage.partitions).map(directory.bytes(slice, _)).sum).sum
+
+  /**
+   * New rows go to the nodes that keep the old ones. Stages that are joined need no such care: they
+   * are dealt alike every night, until the pod changes and their runs are copied once.
+   */
+  private val destinations =
+    if (reused.isEmpty || !whole.destinations.isFree) whole.destinations
+    else {
+      val rules = ShareRules.of(podContext)
+      val (usual, turns) = (whole.destinations.turns, rules.firstTurns)
+      val owners = rules.deal(usual.max + 1)
+      val pinned = usual.indices.map { partition =>
+        val keepers = KeptPartitions.keepers(directory, reused, partition).filter(turns.contains)
+        if (keepers.contains(owners(usual(partition)))) usual(partition)
+        else keepers.headOption.fold(usual(partition))(turns)
+      }
+      whole.destinations.copy(turns = pinned, followsChunks = true)
+    }
+
+  /** The name and the inputs of tonight's shuffle, which has the slices that are not kept. */
+  def fresh: Future[(Digest, StageInputs)] =
+    if (reused.isEmpty) Future.successful(name -> whole)
+    else only(parts.indices.filterNot(parts(_).isKept).to(BitSet), 0 until stage.partitions)
+
+  /** The same for a shuffle of these slices, by their positions, for at least these partitions. */
+  def only(slices: BitSet, partitions: Iterable[Int]): Future[(Digest, StageInputs)] =
+    podContext.background {
+      val all = stage.scans.head.snapshot.places.toIndexedSeq
+      val places = slices.iterator.flatMap(parts(_).chunks).map(all).to(BitSet)
+      val part = stage.plan.session.withActive {
+        val rows = stage.plan.transformUp { case scan: ChunkScan =>
+          scan.copy(snapshot = scan.snapshot.only(places))
+        }
+        stage.withPlan(stage.partitioning match {
+          case Some(hash: HashPartitioning) if partitions.size < stage.partitions =>
+            FilterExec(InSet(hash.partitionIdExpression, partitions.toSet[Any]), rows)
+          case _ => rows
+        })
+      }
+      val inputs = whole.rebound(part, destinations)
+      require(inputs.count == places.size.max(1), s"'$stage' has not one input for each chunk")
+      val own = partitions.foldLeft(Digest.hasher.putDigest(name).putDigest(part.id))(_.putLong(_))
+      inputs.shares.qualify(own.finish) -> inputs
+    }
+}
+
+private[spark] object KeptStage {
+
+  /**
+   * How a job's stages may use kept runs.
+   *
+   * @param scope stages with different ones share no runs
+   * @param mayReuse if false, the stage deletes the runs that it would have used, and makes new ones
+   */
+  final case class Options(scope: String, mayReuse: Boolean)
+
+  /** A smaller table is shuffled again in less time than a stage takes to start. */
+  private def minTableBytes: Long = java.lang.Long.getLong("carpool.kept.min.bytes", 16L << 20)
+
+  /** Slices are joined until their runs have about so many rows. */
+  private val MinRunRows = 256
+
+  private def isOn = !Variable.CARPOOL_KEEP_RUNS.value.toScala.contains("0")
+
+  /** Whether it shuffles a table that is large enough for anyone to want its runs kept. */
+  def isCandidate(stage: Stage): Boolean =
+    Keepable.applies(stage) && stage.scans.map(_.snapshot.bytes).sum >= minTableBytes.max(1)
+
+  /** For a candidate. It completes "it is not kept because". */
+  def whyNot(stage: Stage, options: StageOptions): Option[String] =
+    if (!isOn) Some("the driver was started with CARPOOL_KEEP_RUNS=0")
+    else if (options.keeping.isEmpty) Some("it belongs to a program or a recursion")
+    else Keepable.whyNot(stage)
+
+  /** Asks the nodes what they keep of the stage, and deletes what no later night will want. */
+  private[stage] def find(
+      podContext: StageContext,
+      name: Digest,
+      whole: StageInputs,
+      options: StageOptions,
+      control: Meter
+  ): Future[Option[KeptStage]] = {
+    import podContext.onLoop
+    val stage = whole.stage
+    if (!isCandidate(stage) || whyNot(stage, options).nonEmpty) Future.successful(None)
+    else {
+      val order = new RunOrder(stage)
+      val isSorted =
+        options.readers.forall(order.isHarmlessTo) && options.readers.exists(order.helps)
+      val sortedBy = if (isSorted) order.columns else Nil
+      val Options(scope, mayReuse) = options.keeping.get
+      for {
+        family <- podContext.background(
+          Family.of(stage, whole.bound.router, whole.fetched, sortedBy, scope)
+        )
+        unfinished <- podContext.background(podContext.stageJournal.stages())
+        directory = new RunDirectory(podContext.pod, family.id, control)
+        _ <-
+          if (mayReuse) directory.load(isOfAnEarlierTry(stage, unfinished)) else directory.dropAll()
+        // The other partitions of such a slice are shuffled again when they are first asked for.
+        common = directory.slices.filter(2 * directory.partitionsWith(_) >= stage.partitions)
+        (parts, outdated) <- podContext.background {
+          val parts = SliceCover.of(family.chunks, common, MinRunRows.toLong * stage.partitions)
+          parts -> isOutdated(stage, family, parts)
+        }
+        _ <- directory.drop(directory.slices.filter(outdated))
+      } yield Some(new KeptStage(podContext, name, whole, family.id, sortedBy, parts, directory))
+    }
+  }
+
+  /**
+   * An earlier try of this very stage has left its map outputs, and the runs of only some partitions.
+   * Without those runs this try arrives at the same shuffle, and maps nothing again.
+   */
+  private def isOfAnEarlierTry(stage: Stage, unfinished: Set[Digest])(run: KeptRun) =
+    Messages.digest(run.getStage) == stage.id && unfinished(Messages.digest(run.getShuffle))
+
+  /** A slice that starts in a folder that this stage does not read may still serve another job. */
+  private def isOutdated(stage: Stage, family: Family, parts: Seq[SliceCover.Part]) = {
+    val inTable = stage.scans.head.snapshot.table.chunks.asScala.map(_.digest).toSet
+    val (unread, used) = (inTable -- family.chunks.map(_.digest), parts.map(_.slice).toSet)
+    (slice: Slice) => !used(slice) && !unread(slice.firstChunk)
+  }
+}
