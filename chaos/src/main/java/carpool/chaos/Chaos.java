@@ -122,7 +122,8 @@ public final class Chaos {
         settings.nightFiles(),
         settings.python() != null || settings.jar(),
         settings.python() != null,
-        settings.changes());
+        settings.changes(),
+        true);
   }
 
   private void calmNight() throws IOException, InterruptedException {

@@ -17,6 +17,7 @@ import carpool.chaos.history.Event.Recovered;
 import carpool.chaos.history.Event.Reference;
 import carpool.chaos.history.Event.Rerun;
 import carpool.chaos.history.Event.Resumed;
+import carpool.chaos.history.Event.Retried;
 import carpool.chaos.history.Event.Saved;
 import carpool.chaos.history.Event.Scope;
 import carpool.chaos.history.Event.Visited;
@@ -103,6 +104,11 @@ public final class Checker {
                 all(Cancelled.class),
                 job -> job.state() == JobRecord.State.CANCELLED)
             .requiredIf(scope.nightFiles()),
+        judge(
+                "a run id tells a retry from new work",
+                all(Retried.class),
+                job -> job.sameRunId() == job.sameBytes())
+            .requiredIf(scope.runIds()),
         judge("a change can be finished", all(Changed.class), Changed::done)
             .requiredIf(scope.changes()),
         judge("the pool heals", all(Fault.class), fault -> fault.unhealed() == null)

@@ -20,6 +20,7 @@ import carpool.chaos.history.Event.Recovered;
 import carpool.chaos.history.Event.Reference;
 import carpool.chaos.history.Event.Rerun;
 import carpool.chaos.history.Event.Resumed;
+import carpool.chaos.history.Event.Retried;
 import carpool.chaos.history.Event.Saved;
 import carpool.chaos.history.Event.Scope;
 import carpool.chaos.history.Event.Visited;
@@ -57,6 +58,8 @@ class CheckerTest {
           new Measured("job", 3_000_000, 2_000_000, 1, 5),
           new Resumed("job", 0, 12),
           new Cancelled("job", JobRecord.State.CANCELLED),
+          new Retried("job", true, true),
+          new Retried("job", false, false),
           new Answered("job", "8 rows", "8 rows"),
           ran(false, JobRecord.State.FAILED, 1, 1, 1),
           ran(false, JobRecord.State.FAILED, 1, 0, 0),
@@ -157,6 +160,8 @@ class CheckerTest {
     assertThat(brokenBy(call("run", Ending.HUNG, true, ""))).contains("hangs");
     assertThat(brokenBy(call("load", Ending.FAILED, false, ""))).contains("completes");
     assertThat(brokenBy(new Cancelled("job", JobRecord.State.COMPLETE))).contains("cancelled");
+    assertThat(brokenBy(new Retried("job", true, false))).contains("run id");
+    assertThat(brokenBy(new Retried("job", false, true))).contains("run id");
     assertThat(brokenBy(new Changed(List.of("drain"), false))).contains("change");
     assertThat(brokenBy(new Outlasted("job", "DROP", JobRecord.State.FAILED, false)))
         .contains("keeps its tables");
@@ -178,9 +183,9 @@ class CheckerTest {
 
   @Test
   void aPromiseThatTheRunShouldHaveCheckedAndDidNotIsAViolation() {
-    assertThat(brokenBy(new Scope(true, true, true, true, true, true)))
+    assertThat(brokenBy(new Scope(true, true, true, true, true, true, true)))
         .isEqualTo("a change can be finished");
-    assertThat(new Checker(List.of(new Scope(true, true, true, true, true, true))).verdicts())
+    assertThat(new Checker(List.of(new Scope(true, true, true, true, true, true, true))).verdicts())
         .allSatisfy(verdict -> assertThat(verdict.violations()).hasSize(1));
 
     List<Event> onlyTinyShuffles =

@@ -27,6 +27,7 @@ import java.util.Set;
   @JsonSubTypes.Type(Event.Saved.class),
   @JsonSubTypes.Type(Event.Visited.class),
   @JsonSubTypes.Type(Event.Cancelled.class),
+  @JsonSubTypes.Type(Event.Retried.class),
   @JsonSubTypes.Type(Event.Changed.class)
 })
 public sealed interface Event {
@@ -63,9 +64,10 @@ public sealed interface Event {
       boolean nightFiles,
       boolean programs,
       boolean notebook,
-      boolean changes)
+      boolean changes,
+      boolean runIds)
       implements Event {
-    public static final Scope USUAL = new Scope(false, false, false, false, false, false);
+    public static final Scope USUAL = new Scope(false, false, false, false, false, false, false);
   }
 
   /**
@@ -202,6 +204,9 @@ public sealed interface Event {
    */
   record Outlasted(String job, String change, JobRecord.State state, boolean excused)
       implements Event {}
+
+  /** Two successive runs of a job that gives a random stamp. */
+  record Retried(String job, boolean sameRunId, boolean sameBytes) implements Event {}
 
   /** A job some seconds after {@code cancel} said that it had stopped it. */
   record Cancelled(String job, JobRecord.State state) implements Event {}

@@ -134,6 +134,18 @@ public final class Client {
     return command;
   }
 
+  /** Makes the table equal to a folder of partitions, which have so many rows in all. */
+  boolean sync(String table, Path source, long rows) throws IOException, InterruptedException {
+    List<String> command = new ArrayList<>(List.of("load", "--sync", "--delete"));
+    command.addAll(List.of("--format", "json", "--schema", Ledger.SCHEMA));
+    command.addAll(List.of(table, source.toString()));
+    loading = true;
+    boolean confirmed = terminal.call(command, Input.table(table)).isPresent();
+    loading = false;
+    history.add(new Event.Loaded(table, false, rows, confirmed));
+    return confirmed;
+  }
+
   boolean drop(String table) throws IOException, InterruptedException {
     boolean confirmed = terminal.call(List.of("drop", table), Input.NONE).isPresent();
     history.add(new Event.Loaded(table, false, 0, confirmed));
@@ -285,7 +297,7 @@ public final class Client {
     return files.isPresent();
   }
 
-  private Optional<Digest> fetch(String command, String job, Input input)
+  Optional<Digest> fetch(String command, String job, Input input)
       throws IOException, InterruptedException {
     Folders.delete(output);
     List<String> line = new ArrayList<>(List.of(command, job, output.toString()));

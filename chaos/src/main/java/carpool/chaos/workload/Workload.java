@@ -62,6 +62,7 @@ public final class Workload {
     routines.put("loader", this::feed);
     routines.put("reader", this::reread);
     routines.put("dropper", new Drops(chaosContext));
+    routines.put("scheduler", new DailyRun());
     if (settings.python() != null) {
       String python = chaosContext.testbed().clocks().exempt(settings.python());
       // Fewer, so that the main table stays the largest, which sizes every program.
