@@ -7,6 +7,7 @@ import carpool.system.harness.FileTree;
 import carpool.system.harness.Meanwhile;
 import carpool.system.harness.Outcome;
 import carpool.system.harness.Parcels;
+import carpool.system.harness.Report;
 import carpool.system.harness.TestNode;
 import carpool.system.harness.TestPool;
 import com.fasterxml.jackson.databind.JsonNode;
@@ -115,6 +116,7 @@ class SeveralDisksTest {
     var job = CompletableFuture.supplyAsync(() -> runJob("failed"), SeveralDisksTest::inBackground);
     Meanwhile.await("a map output on the disk", () -> hasMapOutput("d1/big1"));
     amongNodes("mkdir away && mount --bind d1/big1 away && umount --lazy d1/big1");
+    assertThat(job).isNotDone();
 
     assertFewMapsWereRepeated(job.join());
     awaitDropped("d1/big1", "failed");
@@ -137,6 +139,7 @@ class SeveralDisksTest {
     String hang =
         "cd \"$0\"; for f in identity blobs/*; do mkfifo pipe && mv pipe $f || exit; done";
     Outcome.of(List.of("sh", "-c", hang, "" + folder("d2/big2").root()), Map.of()).succeeds();
+    assertThat(load).isNotDone();
 
     assertFewMapsWereRepeated(runJob("hung"));
     load.join();
@@ -179,6 +182,7 @@ class SeveralDisksTest {
 
     pool.carpool("disks", "big2", "--remove", "../d2/big2").succeeds();
     pool.carpool("disks", "plain1", "--add", "../added").succeeds();
+    awaitExecutorOfPlainNode();
     runJob("added");
     pool.run(2, pool.job("joined", Parcels.broadcastJoin("last")));
     pool.oracle().assertAnswers(pool.get("joined"), Parcels.broadcastJoin("last"));
@@ -203,6 +207,17 @@ class SeveralDisksTest {
     assertThat(pool.carpool("doctor", "plain1").out()).contains("added has failed");
   }
 
+  /** A node whose folders change gets a new executor, and jobs do not wait for that. */
+  private void awaitExecutorOfPlainNode() {
+    Path probe = pool.job("probe", "SELECT count(seal) AS n FROM parcels");
+    Meanwhile.await(
+        "plain1 to map a chunk",
+        () -> {
+          pool.carpool("run", "--again", probe).succeeds();
+          return pool.report().json().at("/map_seconds/plain").asDouble() > 0;
+        });
+  }
+
   private void load(Path table) {
     pool.carpool("load", "--coding", 2, "--chunk-size", "1m", table.getFileName(), table)
         .succeeds();
@@ -218,8 +233,8 @@ class SeveralDisksTest {
     return "SELECT id, max(seal) OVER (PARTITION BY parcel) AS top_" + job + " FROM parcels";
   }
 
-  /** Checks the job's output, and returns how many maps it ran. */
-  private long runJob(String name) {
+  /** Checks the job's output, and returns its report. */
+  private Report runJob(String name) {
     pool.carpool(
             "run",
             // Without it, the first job's kept runs would leave the others no maps to strike.
@@ -231,12 +246,13 @@ class SeveralDisksTest {
             pool.job(name, query(name)))
         .succeeds();
     pool.oracle().assertAnswers(pool.get(name), query(name));
-    return pool.report().job(name).figure("maps_run");
+    return pool.report().job(name);
   }
 
   /** The struck node has a fifth of the maps. The rest of the allowance is for speculation. */
-  private void assertFewMapsWereRepeated(long maps) {
-    assertThat(maps).isLessThanOrEqualTo(mapsWithoutFault * 3 / 2);
+  private void assertFewMapsWereRepeated(Report job) {
+    assertThat(job.figureOfFaults("repeated_maps")).isLessThanOrEqualTo(mapsWithoutFault / 4);
+    assertThat(job.figure("maps_run")).isLessThanOrEqualTo(mapsWithoutFault * 3 / 2);
   }
 
   private void awaitDropped(String folder, String state) {
