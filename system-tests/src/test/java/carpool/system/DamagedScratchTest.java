@@ -53,6 +53,7 @@ class DamagedScratchTest {
               "stages/incoming/\\p{XDigit}+", "WorkerFuzzTest, as the map output that it becomes"),
           entry("stages/incoming/\\p{XDigit}+\\.spill", "ShuffleWorkerTest"),
           entry("scratch/(part-[^/]*|\\.draft-\\d+)", "StoreTest"),
+          entry("receipts/\\p{XDigit}{32}", "ReceiptsTest"),
           entry("zookeeper/.*", "KeeperTest"),
           entry("identity(\\.new)?", "NodeFolderTest"),
           entry("daemon\\.lock|disk-probe|logs/[^/]*", "none: no job reads them"),
