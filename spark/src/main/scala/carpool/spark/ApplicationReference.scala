@@ -65,7 +65,7 @@ private[spark] final class ApplicationReference(
     val programService = new ProgramService(session, this, job, launch, decisions.salt)
     Using.resource(programService.transcript) { transcript =>
       val child = new LocalChild(ProgramChild.Shape.of(job), poolDir, isWatched = false)
-      try new ApplicationProcess(job, programService, child).await()
+      try new ApplicationProcess(child).run(job, programService)
       catch { case failure: UserError => throw reference.outage.getOrElse(failure) }
       transcript.standardOutput.foreach(_.copyTo(folder.resolve(ApplicationSpec.PRINTED)))
     }

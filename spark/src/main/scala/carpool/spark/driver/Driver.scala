@@ -19,8 +19,8 @@ import carpool.node.client.MulticastCheck
 import carpool.node.process.ExitStatus
 import carpool.node.store.StoreClient
 import carpool.spark.common.Failures
-import carpool.spark.host.{ProgramChildren, ProgramPlaces}
-import carpool.spark.night.{CrashSuspectQueue, Leader, NightRunner}
+import carpool.spark.host.{ProgramPlaces, ProgramProcesses}
+import carpool.spark.night.{CrashSuspectQueue, Leader, NightRunner, WarmUp}
 import org.apache.spark.carpool.BlockFolders
 import org.apache.spark.internal.Logging
 import org.apache.spark.scheduler.carpool.PinnedCluster
@@ -45,7 +45,7 @@ final class Driver(
   val home: Option[NodeSpec] = Some(site).collect { case node: NodeSpec => node }
 
   private[spark] val programPlaces = new ProgramPlaces(pool, home, giveUpSeat)
-  private[spark] val programChildren = new ProgramChildren(poolDir)
+  private[spark] val programProcesses = new ProgramProcesses(poolDir)
 
   val multicast: MulticastCheck = home
     .map(MulticastCheck.inPodOf(_, () => pool.spec, pool.secret))
@@ -69,6 +69,8 @@ final class Driver(
       .lazyZip(runners)
       .map((podContext, runner) => background(PodStartup.await(podContext, runner)))
       .foreach(Await.result(_, Duration.Inf))
+    if (WarmUp.isWanted(clusters.head)) programProcesses.keepASpare(pool)
+    every(Driver.IdleCheckMillis)(programProcesses.closeUnused())
     runners.head.warmUp()
     runners.foreach(_.serve())
     new Leader(clusters.head, clusters.map(_.podId).toSet).serve()
@@ -115,5 +117,6 @@ final class Driver(
 }
 
 private[spark] object Driver {
+  private val IdleCheckMillis = 30000L
   private val ScratchCheckMillis = 500L
 }

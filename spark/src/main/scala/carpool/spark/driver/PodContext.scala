@@ -61,7 +61,7 @@ final class PodContext(val driver: Driver, val podId: Int, val attempt: Attempt)
   override def home: Option[NodeSpec] = driver.home
   override private[spark] def turns = driver.turns
   override private[spark] def programPlaces = driver.programPlaces
-  override private[spark] def programChildren = driver.programChildren
+  override private[spark] def programProcesses = driver.programProcesses
 
   override def background[T](body: => T): Future[T] = driver.background(body)
 

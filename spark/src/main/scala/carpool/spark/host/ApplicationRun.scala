@@ -43,8 +43,6 @@ private[spark] final class ApplicationRun(
       stageOptions,
       mayResume = !ApplicationSpec.isServer(record.job)
     ) {
-  import podContext.onLoop
-
   private val name = record.job.name
   private val tries = new ProgramTries(podContext)
   private val tryId = UUID.randomUUID.toString.replace("-", "")
@@ -53,6 +51,10 @@ private[spark] final class ApplicationRun(
 
   private lazy val ticket =
     podContext.programPlaces.enqueue(record, priority)(() => podContext.nodesWithExecutors)
+
+  private val processes = podContext.programProcesses
+  private lazy val kind = ProcessKind.of(record.job)
+  @volatile private var mayStay = false
 
   /** As this try found it. Until it has begun, nothing may ask for [[desk]] or [[launch]]. */
   @volatile private var found = ProgramState.NONE
@@ -68,7 +70,8 @@ private[spark] final class ApplicationRun(
     pins = None,
     Some(mandate),
     functionSalt = functionSalt,
-    neededOutputs = record.identity.neededOutputs.asScala.toSeq.sorted.mkString
+    neededOutputs = record.identity.neededOutputs.asScala.toSeq.sorted.mkString,
+    mayStay = mayStay
   )
   private lazy val programService =
     new ProgramService(podContext.session, host, job, launch, s"${decided.salt} $name")
@@ -128,16 +131,15 @@ private[spark] final class ApplicationRun(
       podContext.programPlaces.run(record, ticket, ended.future, waiting) { remote =>
         requireWanted() // It may have been cancelled while it waited.
         obstacle = None
-        val children = podContext.programChildren
         val shape = ProgramChild.Shape.of(record.job)
-        remote
-          .fold[Option[ProgramChild]](Some(children.here(shape)))(children.on(_, shape, podContext))
-          .map { child =>
-            Using.Manager { closeLater =>
-              val repair = runProcess(child, remote, closeLater)
-              confirm(repair, programService.transcript.standardOutput.map(store))
-            }.get
-          }
+        val started =
+          remote.fold(Option(processes.here(shape, kind)))(processes.on(_, shape, podContext))
+        started.map { process =>
+          Using.Manager { closeLater =>
+            val repair = runProcess(process, remote, closeLater)
+            confirm(repair, programService.transcript.standardOutput.map(store))
+          }.get
+        }
       }
     val files =
       try
@@ -156,22 +158,26 @@ private[spark] final class ApplicationRun(
   }
 
   private def runProcess(
-      child: ProgramChild,
+      process: ApplicationProcess,
       remote: Option[NodeSpec],
       closeLater: Using.Manager
   ): OutputRepair = {
-    closeLater.acquire[AutoCloseable](() => child.close())
-    found = tries.begin(record, tryId, remote.nonEmpty)
+    def letGo() = if (remote.isEmpty) processes.giveBack(process, kind) else process.close()
+    mayStay = remote.isEmpty && kind.nonEmpty && process.runs + 1 < ProgramProcesses.MaxRuns
+    try found = tries.begin(record, tryId, remote.nonEmpty)
+    catch { case refusal: Throwable => letGo(); throw refusal }
     try {
-      remote.foreach(node => host.log(s"its process runs on ${node.name}"))
-      closeLater.acquire(programService.transcript)
-      val repair = closeLater(
-        new OutputRepair(podContext, () => programService.output.files.asScala.toSeq)
-      )
-      val process = new ApplicationProcess(job, programService, child)
-      output.failed.foreach(_ => podContext.background(process.kill()))
-      process.await()
-      repair
+      try {
+        closeLater.acquire(programService.transcript)
+        remote.foreach(node => host.log(s"its process runs on ${node.name}"))
+        val repair = closeLater(
+          new OutputRepair(podContext, () => programService.output.files.asScala.toSeq)
+        )
+        // Its process will not come back, so the next is prepared meanwhile.
+        if (ApplicationSpec.of(job).form != ApplicationSpec.Form.SQL) kind.foreach(processes.startSpare)
+        process.run(job, programService, unwanted = output.failed)
+        repair
+      } finally letGo()
     } finally {
       tries.undoUnfinishedSaves(record.job, tryId)
       if (!podContext.pool.journal.under(mandate).end()) throw new ProgramTries.Superseded

@@ -22,7 +22,7 @@ trait HostContext extends StageContext {
   def nodesWithExecutors: Set[Int]
 
   private[spark] def programPlaces: ProgramPlaces
-  private[spark] def programChildren: ProgramChildren
+  private[spark] def programProcesses: ProgramProcesses
 
   final override def spec: PoolSpec = pool.spec
 }

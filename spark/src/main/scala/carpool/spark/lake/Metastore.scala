@@ -15,6 +15,7 @@ import org.apache.hadoop.conf.Configuration
 import org.apache.hadoop.hive.conf.HiveConf
 import org.apache.hadoop.hive.conf.HiveConf.ConfVars
 import org.apache.hadoop.hive.metastore.HiveMetaStoreClient
+import org.apache.hadoop.hive.ql.metadata.Hive
 
 /** A Hive metastore that a program uses. Spark's own Hive catalog does all the work with it. */
 sealed trait Metastore {
@@ -55,6 +56,12 @@ object Metastore {
   @volatile var current: Option[Metastore] = None
 
   def isInUse: Boolean = current.nonEmpty
+
+  /** For a process that outlives its program. Hive keeps a connection for each thread. */
+  def disconnect(): Unit = {
+    if (isInUse) Hive.closeCurrent()
+    current = None
+  }
 
   def namedIn(settings: Configuration): Option[Metastore] = {
     def valueOf(key: String) = Option(settings.getTrimmed(key)).filter(_.nonEmpty)

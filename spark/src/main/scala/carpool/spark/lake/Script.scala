@@ -44,6 +44,8 @@ final class Script(session: SparkSession, val file: String, text: String, basis:
   /** Spark's errors for this text name the file's lines. */
   def sql(index: Int): String = statements(index).atItsLine
 
+  def callsJava: Boolean = substituted.exists(JavaCall.findFirstIn(_).nonEmpty)
+
   def parsed(index: Int): LogicalPlan = plans(index)
 
   /** Changes with the basis and with the first `count` statements. Empty if there are fewer. */
@@ -68,6 +70,7 @@ final class Script(session: SparkSession, val file: String, text: String, basis:
 }
 
 object Script {
+  private val JavaCall = "(?i)java_method|reflect".r
   private val MaxShownChars = 100
   private val MaxReasonLines = 8
 

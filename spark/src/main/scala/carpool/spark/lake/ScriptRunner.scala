@@ -27,8 +27,14 @@ final class ScriptRunner(
   /** Those of the finished statements. None once they are too large for the journal. */
   private var memos = Option(Vector.empty[Memo])
 
+  private var hasUsersCode = false
+
+  /** Such code may have left anything in this JVM. */
+  def mayHaveRunUsersCode: Boolean = hasUsersCode
+
   def run(session: SparkSession): Unit = {
     val found = recorder.state
+    hasUsersCode = script.callsJava || found.script != null
     val first = new ScriptSession(script, session, print)
     Option(found.script).filterNot(_ => found.writes.isEmpty) match {
       case None => runFrom(0, first)
@@ -80,6 +86,7 @@ final class ScriptRunner(
     }
     val memo = session.run(index)
     unseen.foreach(_.confirm())
+    hasUsersCode ||= session.hasUsersCode
     memos = memos
       .map(_ ++ memo)
       .filter(_.iterator.flatMap(_.values).map(_.length.toLong).sum < MaxMemoChars)

@@ -4,7 +4,7 @@ import java.util.Base64
 
 import carpool.metadata.common.UserError
 import org.apache.spark.sql.catalyst.InternalRow
-import org.apache.spark.sql.catalyst.analysis.{ResolvedIdentifier, UnresolvedExecuteImmediate}
+import org.apache.spark.sql.catalyst.analysis.{FunctionRegistry, ResolvedIdentifier, UnresolvedExecuteImmediate}
 import org.apache.spark.sql.catalyst.catalog.TemporaryViewRelation
 import org.apache.spark.sql.catalyst.expressions.{
   Literal,
@@ -44,6 +44,14 @@ private final class ScriptSession(
     else if (changedViews.nonEmpty || changesTheSession(query.analyzed))
       Some(Memo(index, Memo.Session, changedViews))
     else Option.when(rows.nonEmpty)(Memo(index, Memo.Printed, rows))
+  }
+
+  /** Whether it has added files, or knows a function whose class is not Spark's or Hive's. */
+  def hasUsersCode: Boolean = {
+    val (functions, context) = (session.sessionState.functionRegistry, session.sparkContext)
+    val added = functions.listFunction().toSet -- FunctionRegistry.builtin.listFunction()
+    added.flatMap(functions.lookupFunction).exists(!_.getClassName.startsWith("org.apache.")) ||
+    (context.listJars() ++ context.listFiles() ++ context.listArchives()).nonEmpty
   }
 
   /** Throws if the session cannot be made as it was. It prints nothing, and writes nothing. */

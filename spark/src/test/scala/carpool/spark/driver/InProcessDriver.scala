@@ -14,7 +14,7 @@ import carpool.metadata.spec.{NodeSpec, SparkSite}
 import carpool.node.TwoNodes
 import carpool.node.store.StoreClient
 import carpool.shuffle.health.{Loop, NodeTracker}
-import carpool.spark.host.{ProgramChildren, ProgramPlaces}
+import carpool.spark.host.{ProgramPlaces, ProgramProcesses}
 import carpool.spark.night.{
   CrashLoopGuard,
   CrashSuspectQueue,
@@ -77,7 +77,7 @@ private[spark] final class InProcessDriver(
   override private[spark] val turns = new CrashSuspectQueue
   override private[spark] val crashLoopGuard = new CrashLoopGuard(this)
   override private[spark] val programPlaces = new ProgramPlaces(pool, home, sys.error)
-  override private[spark] lazy val programChildren = new ProgramChildren(poolDir)
+  override private[spark] lazy val programProcesses = new ProgramProcesses(poolDir)
 
   ask(nodes.foreach(node => pod.setHasExecutor(node.id, true)))
   TwoNodes.await(() => ask(pod.availableMembers.size) == nodes.size)

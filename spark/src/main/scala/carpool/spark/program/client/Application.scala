@@ -8,6 +8,7 @@ import scala.util.Using
 
 import carpool.metadata.Pool
 import carpool.metadata.common.Json
+import carpool.metadata.jobs.ApplicationSpec.Form
 import carpool.metadata.jobs.{ApplicationSpec, Job, Redactor}
 import carpool.metadata.spec.{LocalMetastore, StoredFile}
 import carpool.node.store.{SharedFolders, StoreClient}
@@ -26,18 +27,35 @@ import carpool.spark.stream.ShippedFiles
 import carpool.spark.task.BlockSource
 import org.apache.spark.carpool.AddedFiles
 
-/** The parts of the one application that this process runs. */
-private final class Application {
+/**
+ * The parts of the application that this process runs. Making it waits until the host has one.
+ *
+ * @param inherited the files of the script that ran here before, with their classes
+ */
+private final class Application(inherited: Option[(Job, Workspace)]) {
   val host = new HostLine
   val launch: Launch = host(Request.Begin)
   val job: Job = Json.fromBytes(launch.job, classOf[Job])
   val spec: ApplicationSpec = ApplicationSpec.of(job)
   val pool: Pool = Pool.connect(LocalChild.poolDir)
-  val store = new StoreClient(pool.newCalls(null))
+  private val calls = pool.newCalls(null)
+  val store = new StoreClient(calls)
 
   private val cache = ShippedFileCache.ofParent
 
-  val workspace =
+  val workspace: Workspace = inherited
+    .collect { case (earlier, its) if spec.form == Form.SQL && hasFilesOf(earlier) => its }
+    .getOrElse(newWorkspace)
+
+  def close(): Unit = {
+    calls.close()
+    pool.close()
+  }
+
+  private def hasFilesOf(other: Job) =
+    Seq(job, other).map(_.files.asScala.map(file => file.name -> file.digest)).distinct.size == 1
+
+  private def newWorkspace =
     new Workspace(
       ShippedFiles(job.files.asScala.toSeq, file => cache.source(file, download(file))),
       NodeJars.ofThisNode(),
@@ -114,5 +132,5 @@ private final class Application {
 private object Application {
 
   /** Spark makes plug-ins, rules and catalogs from their class names, and they start from here. */
-  lazy val current = new Application
+  @volatile var current: Application = _
 }

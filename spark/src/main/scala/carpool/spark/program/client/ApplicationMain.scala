@@ -3,13 +3,14 @@ package carpool.spark.program.client
 import java.io.IOException
 import java.lang.reflect.InvocationTargetException
 
+import scala.annotation.tailrec
 import scala.jdk.CollectionConverters._
 import scala.util.Try
 
 import carpool.link.RefusedException
 import carpool.metadata.common.{UnavailableException, UserError}
 import carpool.metadata.jobs.ApplicationSpec.Form
-import carpool.metadata.jobs.Redactor
+import carpool.metadata.jobs.{Job, Redactor}
 import carpool.node.process.ExitStatus
 import carpool.spark.common.{Settings, ZstdLibrary}
 import carpool.spark.lake.{Metastore, MetastoreCalls, Script, ScriptRunner}
@@ -20,17 +21,22 @@ import carpool.spark.program.compat.{
   MapReduceRefusal,
   PortableEnums,
   ProgramThreads,
+  Rehearsal,
   TryLease,
   WriteRecorder
 }
-import carpool.spark.program.protocol.NodeFault
+import carpool.spark.program.protocol.{LocalChild, NodeFault, Workspace}
 import carpool.spark.scratch.DamagedFileException
 import carpool.spark.security.ProgramSecurity
+import org.apache.hadoop.fs.FileSystem
 import org.apache.spark.SparkConf
 import org.apache.spark.carpool.{AddedFiles, TransportGuard}
 import org.apache.spark.sql.classic.SparkSession
 
-/** Runs one application, and exits with its status. Its host says which. */
+/**
+ * Runs the application that its host names, and exits with its status. After an SQL script that has
+ * left nothing behind in this JVM, it may run another instead.
+ */
 object ApplicationMain {
   def main(args: Array[String]): Unit = {
     PortableEnums.install()
@@ -39,7 +45,10 @@ object ApplicationMain {
     Settings.neutraliseJvm()
     TransportGuard.install()
     val status =
-      try run(Application.current)
+      try {
+        if (sys.props.get(LocalChild.SpareProperty).contains("true")) rehearse()
+        runInTurn(inherited = None)
+      }
       catch {
         // What the program itself throws comes wrapped, so these are ours.
         case e @ (_: NodeFault | _: IOException | _: RefusedException | _: UnavailableException) =>
@@ -51,8 +60,35 @@ object ApplicationMain {
     sys.exit(status)
   }
 
-  private def run(application: Application): Int = {
-    import application.{spec, workspace}
+  private def rehearse(): Unit = {
+    ZstdLibrary.load()
+    patches
+    Rehearsal.run(LocalChild.poolDir, ProgramSecurity.Fixed)
+  }
+
+  @tailrec private def runInTurn(inherited: Option[(Job, Workspace)]): Int = {
+    val application = new Application(inherited)
+    Application.current = application
+    val properties = sys.props.toMap
+    val lease = prepare(application, hasNewClasses = !inherited.exists(_._2 eq application.workspace))
+    val (status, isClean) = run(application, lease)
+    if (status != 0 || !isClean || !application.launch.mayStay) status
+    else {
+      SparkSession.getDefaultSession.foreach(_.stop())
+      Metastore.disconnect()
+      FileSystem.closeAll() // They may hold the credentials that a script has set.
+      WriteRecorder.current = None
+      lease.foreach(_.close())
+      sys.props --= sys.props.keySet.filter(_.startsWith("spark.")).toSeq
+      sys.props ++= properties
+      application.close()
+      application.host.finish()
+      runInTurn(Some(application.job -> application.workspace))
+    }
+  }
+
+  private def prepare(application: Application, hasNewClasses: Boolean): Option[TryLease] = {
+    import application.workspace
     ZstdLibrary.load().foreach(why => throw new NodeFault(why))
     System.setOut(application.host.newStandardOutput())
     Thread.currentThread.setContextClassLoader(workspace.classLoader)
@@ -60,9 +96,15 @@ object ApplicationMain {
     application.settings.checkSubmitted(application.job.settings.asScala.toMap)
     sys.props ++= application.initialSettings
     application.catalogChoice.checkSubmitted(new SparkConf)
+    patches
+    if (hasNewClasses) DeltaOptimizedWrites.leaveOutShuffle(workspace.classLoader)
+    watchWrites(application)
+  }
+
+  /** Hadoop reads its security settings here, so only a plain job's process may do this in advance. */
+  private lazy val patches: Unit = {
     MetastoreCalls.install()
     MapReduceRefusal.install()
-    DeltaOptimizedWrites.leaveOutShuffle(workspace.classLoader)
     LibrarySorts.makeStable()
     PoolCatalog.install()
     SaveAsTable.install()
@@ -71,39 +113,37 @@ object ApplicationMain {
     ListedColumns.install()
     PartialReads.install()
     ProgramSecurity.enforce()
-    val lease = watchWrites(application)
+    HadoopWrites.install()
     CachedFrames.install()
     ProgramThreads.setDefaultCatalog("carpool", classOf[PoolCatalog], () => !Metastore.isInUse)
+  }
+
+  /** Gives its status, and whether none of its user's own code can have run in this process. */
+  private def run(application: Application, lease: Option[TryLease]): (Int, Boolean) = {
+    import application.{spec, workspace}
     val arguments = spec.arguments.asScala.toSeq
-    val script = new PythonProgram(workspace)
     // A jar may end with System.exit.
     val atExit = sys.addShutdownHook(haltIfDamaged(application))
-    val status = spec.form match {
-      case Form.PYTHON => script.run(spec.main, arguments, lease)
-      case Form.JAR => runClass(workspace.classLoader, spec.main, arguments)
-      case Form.SQL =>
-        runScript(application); 0
-      case Form.CONNECT => ConnectServer.serve(application); 0
+    val (status, isClean) = spec.form match {
+      case Form.PYTHON => new PythonProgram(workspace).run(spec.main, arguments, lease) -> false
+      case Form.JAR => runClass(workspace.classLoader, spec.main, arguments) -> false
+      case Form.SQL => 0 -> runScript(application)
+      case Form.CONNECT => ConnectServer.serve(application); 0 -> false
     }
     Try(atExit.remove()) // It throws if another of the program's threads is exiting already.
     application.requireIntactFiles()
     if (status == 0) application.fileTables.dropUnused()
-    status
+    status -> isClean
   }
 
-  private def runScript(application: Application): Unit = {
-    import application.{job, launch, spec}
+  private def runScript(application: Application): Boolean = {
+    import application.{job, launch, spec, tell}
     val session = SparkSession.builder().getOrCreate()
     val basis = Metastore.current.fold("")(_.address) + launch.neededOutputs
     val script = new Script(session, spec.main, spec.sql, basis)
-    new ScriptRunner(
-      script,
-      job.name,
-      WriteRecorder.current.get,
-      System.out.println,
-      application.tell
-    )
-      .run(session)
+    val runner = new ScriptRunner(script, job.name, WriteRecorder.current.get, System.out.println, tell)
+    runner.run(session)
+    !runner.mayHaveRunUsersCode
   }
 
   private def haltIfDamaged(application: Application): Unit =
@@ -116,7 +156,7 @@ object ApplicationMain {
 
   private def watchWrites(application: Application): Option[TryLease] = {
     import application.{host, pool}
-    val lease = application.launch.mandate.map { mandate =>
+    application.launch.mandate.map { mandate =>
       val journal = pool.journal.under(mandate)
       val lease = new TryLease(journal, mandate.job)
       lease.watch { reason =>
@@ -133,8 +173,6 @@ object ApplicationMain {
       WriteRecorder.current = Some(recorder)
       lease
     }
-    HadoopWrites.install()
-    lease
   }
 
   private def runClass(loader: ClassLoader, name: String, arguments: Seq[String]): Int = {

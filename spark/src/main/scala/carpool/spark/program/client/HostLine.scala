@@ -2,33 +2,28 @@ package carpool.spark.program.client
 
 import java.io.{BufferedOutputStream, FileInputStream, FileOutputStream, OutputStream, PrintStream}
 import java.nio.charset.StandardCharsets.UTF_8
-import java.util.concurrent.{CompletableFuture, ConcurrentHashMap, Executors, TimeUnit}
 import java.util.concurrent.atomic.AtomicLong
+import java.util.concurrent.{CompletableFuture, ConcurrentHashMap, Executors, TimeUnit}
 
 import carpool.metadata.common.UserError
 import carpool.spark.program.protocol.{Channel, Refusal, Request}
 import org.apache.spark.scheduler.carpool.RunningAction
 
-/** Calls the host that started this process, and ends the process when the host has gone. */
+/** One program's calls to the host that started this process. The process ends when the host has gone. */
 private final class HostLine {
-  private val channel =
-    new Channel(new FileInputStream("/dev/fd/3"), new FileOutputStream("/dev/fd/4"))
-  private val numbers = new AtomicLong
-  private val waiting = new ConcurrentHashMap[Long, CompletableFuture[AnyRef]]
-  private val threads = Executors.newScheduledThreadPool(2)
+  import HostLine._
 
-  threads.execute { () =>
-    try
-      Iterator.continually(channel.receive()).takeWhile(_.nonEmpty).flatten.foreach {
-        case (number, reply) => waiting.remove(number).complete(reply)
-      }
-    finally halt(1)
-  }
+  private var isFinished = false
+  private var endOutput = () => ()
 
-  /** Ends this process and its descendants at once. None of the program's own code runs again. */
-  def halt(status: Int): Unit = {
-    ProcessHandle.current.descendants.forEach(_.destroyForcibly())
-    Runtime.getRuntime.halt(status)
+  def halt(status: Int): Unit = HostLine.halt(status)
+
+  /** Tells the host that the program has ended well, and that this process can take another. */
+  def finish(): Unit = {
+    endOutput()
+    System.err.print(Request.Finish.EndOfErrors)
+    System.err.flush()
+    apply(Request.Finish)
   }
 
   /** Blocks. From any thread. */
@@ -56,7 +51,10 @@ private final class HostLine {
   private def valueOf[A](reply: AnyRef): A =
     reply.asInstanceOf[Either[Refusal, A]].fold(refusal => throw refusal.toException, identity)
 
-  private def send(request: Request[_]): (Long, CompletableFuture[AnyRef]) = {
+  private def send(request: Request[_]): (Long, CompletableFuture[AnyRef]) = synchronized {
+    // The next program has the same numbers for its stages.
+    if (isFinished) throw new IllegalStateException("the program has finished")
+    isFinished = request == Request.Finish
     val (number, reply) = (numbers.incrementAndGet(), new CompletableFuture[AnyRef])
     waiting.put(number, reply)
     if (!channel.send(number, request)) {
@@ -86,11 +84,38 @@ private final class HostLine {
       }
     }
     val out = new PrintStream(buffer, false, UTF_8)
-    threads.scheduleWithFixedDelay(() => out.flush(), 1, 1, TimeUnit.SECONDS)
-    sys.addShutdownHook {
+    val flushing = threads.scheduleWithFixedDelay(() => out.flush(), 1, 1, TimeUnit.SECONDS)
+    val atExit = sys.addShutdownHook {
       isExiting = true
       out.flush()
     }
+    endOutput = () => {
+      flushing.cancel(false)
+      atExit.remove()
+      out.flush()
+    }
     out
+  }
+}
+
+private object HostLine {
+  private val channel =
+    new Channel(new FileInputStream("/dev/fd/3"), new FileOutputStream("/dev/fd/4"))
+  private val numbers = new AtomicLong
+  private val waiting = new ConcurrentHashMap[Long, CompletableFuture[AnyRef]]
+  private val threads = Executors.newScheduledThreadPool(2)
+
+  threads.execute { () =>
+    try
+      Iterator.continually(channel.receive()).takeWhile(_.nonEmpty).flatten.foreach {
+        case (number, reply) => waiting.remove(number).complete(reply)
+      }
+    finally halt(1)
+  }
+
+  /** Ends this process and its descendants at once. None of the program's own code runs again. */
+  def halt(status: Int): Unit = {
+    ProcessHandle.current.descendants.forEach(_.destroyForcibly())
+    Runtime.getRuntime.halt(status)
   }
 }

@@ -29,10 +29,19 @@ final class TryLease(journal: ProgramTry, job: String) {
   val file: Path = Files.write(Files.createTempFile("lease", ""), new Array[Byte](8))
   private val published = new RandomAccessFile(file.toFile, "rw")
 
+  @volatile private var isClosed = false
+
+  /** For a process that outlives its program. */
+  def close(): Unit = {
+    synchronized { isClosed = true }
+    published.close()
+  }
+
   /** @param stop ends this process, and is told why */
   def watch(stop: String => Unit): Unit = {
-    Threads.start("try-lease-renewal", () => keepRenewing(stop))
-    Threads.start("try-lease-expiry", () => awaitExpiry(stop))
+    def unlessClosed(reason: String) = synchronized(if (!isClosed) stop(reason))
+    Threads.start("try-lease-renewal", () => keepRenewing(unlessClosed))
+    Threads.start("try-lease-expiry", () => awaitExpiry(unlessClosed))
   }
 
   /**
@@ -53,7 +62,7 @@ final class TryLease(journal: ProgramTry, job: String) {
     }
   }
 
-  private def keepRenewing(stop: String => Unit): Unit = while (true) {
+  private def keepRenewing(stop: String => Unit): Unit = while (!isClosed) {
     try renew()
     catch {
       case deposed: DeposedException => stop(deposed.getMessage)
@@ -65,7 +74,7 @@ final class TryLease(journal: ProgramTry, job: String) {
   /** Counts second by second, so that a pause of this process is not taken for silence. */
   private def awaitExpiry(stop: String => Unit): Unit = {
     var silence = Duration.Zero
-    while (silence < Length) {
+    while (silence < Length && !isClosed) {
       val before = renewedAtNanos
       Thread.sleep(1000)
       silence = if (renewedAtNanos == before) silence + 1.second else Duration.Zero

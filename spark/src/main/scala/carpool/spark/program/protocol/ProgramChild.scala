@@ -38,8 +38,10 @@ object ProgramChild {
   final case class Shape(heapBytes: Long, folder: String)
 
   object Shape {
+    val DefaultHeapBytes: Long = 1L << 30
+
     def of(job: Job): Shape = Shape(
-      JavaUtils.byteStringAsBytes(job.settings.getOrDefault(HeapKey, "1g")),
+      Option(job.settings.get(HeapKey)).fold(DefaultHeapBytes)(JavaUtils.byteStringAsBytes),
       ApplicationSpec.of(job).folder
     )
   }

@@ -70,7 +70,7 @@ final class ProgramService(
       val published = done(stage)(host.publish(_, cancelled))
       if (!ApplicationSpec.isServer(job)) synchronized(written(name) = stage -> published.value)
       published
-    case Cancel(_) => ()
+    case Cancel(_) | Finish => ()
     case Withdraw(name) => synchronized[Unit](written -= name)
     case Forget(number) =>
       for (stage <- Option(stages.remove(number))) {

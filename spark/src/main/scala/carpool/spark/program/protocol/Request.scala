@@ -16,6 +16,13 @@ object Request {
 
   case object Begin extends Request[Launch]
 
+  /** The program has ended well, and its process will ask to [[Begin]] another. */
+  case object Finish extends Request[Unit] {
+
+    /** It comes first, on standard error, so that the host knows when it has read all of that. */
+    val EndOfErrors: Char = 0
+  }
+
   /** Runs nothing yet. The application calls the stage by `number` from then on. */
   final case class Define(number: Long, stage: StageSpec) extends Request[Unit]
 
@@ -75,6 +82,7 @@ final case class Update(ids: IndexedSeq[Long], values: Array[Byte])
  * @param replay for the reference alone
  * @param functionSalt is the same only for the tries that resume each other's work
  * @param neededOutputs changes when a job that it needs has another result
+ * @param mayStay whether the host has use for the process afterwards: see [[Request.Finish]]
  */
 final case class Launch(
     job: Array[Byte],
@@ -85,7 +93,8 @@ final case class Launch(
     mandate: Option[FencingToken],
     replay: Option[ReplayInputs] = None,
     functionSalt: String = "",
-    neededOutputs: String = ""
+    neededOutputs: String = "",
+    mayStay: Boolean = false
 ) {
 
   /** Begins the id of each segment that this try saves. The reference knows them by it. */

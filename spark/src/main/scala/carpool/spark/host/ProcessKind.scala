@@ -1,0 +1,51 @@
+package carpool.spark.host
+
+import java.nio.file.{Files, Path}
+
+import scala.jdk.CollectionConverters._
+import scala.util.Try
+
+import carpool.link.Digest
+import carpool.metadata.jobs.ApplicationSpec.Form
+import carpool.metadata.jobs.{ApplicationSpec, Job}
+import carpool.spark.program.protocol.{NodeJars, ProgramChild}
+import org.apache.spark.sql.internal.SQLConf
+
+/**
+ * All of a job that a JVM may go on remembering, in the static state of Spark, Hadoop and Hive. Only
+ * jobs of the same kind take turns in one process.
+ *
+ * @param settings all but those that a session can change at any time
+ */
+private[spark] final case class ProcessKind(
+    shape: ProgramChild.Shape,
+    settings: Map[String, String],
+    files: Seq[(String, Digest)],
+    nodeJars: NodeJars
+) {
+
+  /** Whether a process can be prepared for it without knowing a job. */
+  def isPlain: Boolean = this == ProcessKind.plain(shape)
+}
+
+private[spark] object ProcessKind {
+  private val OnTheClassPath = """(?i)META-INF/.*|.*\.(jar|class|xml|properties)""".r
+
+  def plain(shape: ProgramChild.Shape): ProcessKind =
+    ProcessKind(shape, Map.empty, Nil, NodeJars(Nil))
+
+  /** None if it needs a new process. Only a script can take over another job's classes. */
+  def of(job: Job): Option[ProcessKind] = Try {
+    val (shape, form) = (ProgramChild.Shape.of(job), ApplicationSpec.of(job).form)
+    val sql = new SQLConf
+    val settings = job.settings.asScala.toMap.filterNot { case (key, _) =>
+      sql.isModifiable(key) || key == ProgramChild.HeapKey
+    }
+    val (files, nodeJars) = (job.files.asScala.toSeq, NodeJars.ofThisNode())
+    val bringsClasses = files.exists(it => OnTheClassPath.matches(it.name)) || nodeJars.jars.nonEmpty
+    Option.when(Files.isDirectory(Path.of(shape.folder)) && (form == Form.SQL || !bringsClasses)) {
+      val own = if (bringsClasses) files.map(file => file.name -> file.digest) else Nil
+      ProcessKind(shape, settings, own, nodeJars)
+    }
+  }.toOption.flatten
+}
