@@ -41,6 +41,10 @@ public final class NightFile {
       @JsonPropertyDescription("Spark settings for all its jobs, which `run --conf` overrides.")
           Map<String, String> conf,
       @JsonPropertyDescription(
+              "The lake's tables that the pool keeps copies of: `db.table`, `db.*` or a path. `run"
+                  + " --cache` overrides it.")
+          List<String> cache,
+      @JsonPropertyDescription(
               "Parameters whose `--set` values are pasted as they are, and so can be SQL or shell"
                   + " code. Others are quoted or refused.")
           List<String> verbatim,
@@ -53,6 +57,7 @@ public final class NightFile {
     Contents {
       parameters = requireNonNullElse(parameters, Map.of());
       conf = requireNonNullElse(conf, Map.of());
+      cache = requireNonNullElse(cache, List.of());
       verbatim = requireNonNullElse(verbatim, List.of());
       include = requireNonNullElse(include, List.of());
       jobs = requireNonNullElse(jobs, Map.of());
@@ -76,6 +81,9 @@ public final class NightFile {
     this.contents = contents;
     this.parameters = parameters;
     common = new HashMap<>(contents.conf());
+    if (!contents.cache().isEmpty()) {
+      common.put(SparkSettings.CACHE, String.join(",", contents.cache()));
+    }
     common.replaceAll((key, value) -> parameters.fill(value));
     this.metastore = metastore.inNightWith(common, parameters.chosen());
   }

@@ -19,6 +19,9 @@ public final class Names {
   /** Begins the names of the tables that hold a copy of the files that a program reads. */
   public static final String CACHED_FILES_PREFIX = "_files_";
 
+  /** Begins the names of those of them that hold a lake's partitions for all jobs. */
+  public static final String LAKE_CACHE_PREFIX = CACHED_FILES_PREFIX + "lake_";
+
   private Names() {}
 
   /**

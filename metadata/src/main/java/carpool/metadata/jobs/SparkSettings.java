@@ -12,6 +12,9 @@ import java.util.TreeMap;
  * takes Spark itself.
  */
 public final class SparkSettings {
+  /** The lake's tables and paths that the pool keeps copies of, separated by commas. */
+  public static final String CACHE = "spark.carpool.cache";
+
   public static final String TIME_ZONE = "spark.sql.session.timeZone";
   public static final String PARTITIONS = "spark.sql.shuffle.partitions";
 
@@ -53,6 +56,10 @@ public final class SparkSettings {
         "only a Python script, a jar or a notebook server takes it",
         "app.name checkpoint.dir connect default.parallelism driver.maxResultSize driver.memory"
             + " files hadoop kryo kryoserializer log.level redaction serializer");
+    add(
+        Scope.PROGRAMS,
+        "only a job that names a Hive metastore has tables to cache (see docs/lake.md)",
+        "carpool.cache");
     add(
         Scope.PYTHON_SCRIPTS,
         "only a Python script takes it",

@@ -7,7 +7,7 @@ import scala.util.Try
 
 import carpool.link.Digest
 import carpool.metadata.jobs.ApplicationSpec.Form
-import carpool.metadata.jobs.{ApplicationSpec, Job}
+import carpool.metadata.jobs.{ApplicationSpec, Job, SparkSettings}
 import carpool.spark.program.protocol.{NodeJars, ProgramChild}
 import org.apache.spark.sql.internal.SQLConf
 
@@ -39,7 +39,7 @@ private[spark] object ProcessKind {
     val (shape, form) = (ProgramChild.Shape.of(job), ApplicationSpec.of(job).form)
     val sql = new SQLConf
     val settings = job.settings.asScala.toMap.filterNot { case (key, _) =>
-      sql.isModifiable(key) || key == ProgramChild.HeapKey
+      sql.isModifiable(key) || key == ProgramChild.HeapKey || key == SparkSettings.CACHE
     }
     val (files, nodeJars) = (job.files.asScala.toSeq, NodeJars.ofThisNode())
     val bringsClasses = files.exists(it => OnTheClassPath.matches(it.name)) || nodeJars.jars.nonEmpty

@@ -108,6 +108,15 @@ public final class RunCommand extends PoolCommand {
               + " taken effect.")
   private Map<String, Integer> skip = new HashMap<>();
 
+  @Option(
+      names = "--cache",
+      split = ",",
+      paramLabel = "TABLE",
+      description =
+          "The lake's tables that the pool keeps copies of, so that their shuffles are coded:"
+              + " DB.TABLE, DB.* or a path. All others are read in place.")
+  private List<String> cache = List.of();
+
   @Parameters(
       arity = "1..*",
       paramLabel = "JOB",
@@ -124,6 +133,7 @@ public final class RunCommand extends PoolCommand {
     if (paths.isEmpty()) {
       throw new UserError("name the job before --, and its arguments after.");
     }
+    settings.cache(cache);
     var programs = options.programs(mainClass, arguments);
     var order = settings.applyTo(choice.read(paths, programs, settings.metastore(local)));
     return submitting.run(

@@ -4,6 +4,7 @@ import carpool.cli.host.LocalPool;
 import carpool.cli.night.JobOrder;
 import carpool.cli.night.MetastoreChoice;
 import carpool.cli.night.NightOrder;
+import carpool.metadata.jobs.SparkSettings;
 import carpool.metadata.spec.LocalMetastore;
 import java.util.List;
 import java.util.Map;
@@ -19,6 +20,13 @@ final class SettingsOption {
           "A Spark setting, such as spark.sql.session.timeZone=Europe/Oslo or"
               + " spark.sql.shuffle.partitions=64. One that would have no effect is refused.")
   private Map<String, String> settings = new TreeMap<>();
+
+  /** The value of {@code --cache}, for the commands that have it. */
+  void cache(List<String> tables) {
+    if (!tables.isEmpty()) {
+      settings.put(SparkSettings.CACHE, String.join(",", tables));
+    }
+  }
 
   MetastoreChoice metastore(LocalPool local) {
     return new MetastoreChoice(new LocalMetastore(local.dir()).exists(), settings);

@@ -60,10 +60,20 @@ public final class SqlCommand extends PoolCommand {
       description = "Jars and files to ship with the statements, such as a hive-site.xml.")
   private List<Path> files = new ArrayList<>();
 
+  @Option(
+      names = "--cache",
+      split = ",",
+      paramLabel = "TABLE",
+      description =
+          "The lake's tables that the pool keeps copies of, so that their shuffles are coded:"
+              + " DB.TABLE, DB.* or a path. All others are read in place.")
+  private List<String> cache = List.of();
+
   @Override
   public int run(LocalPool local) throws IOException, InterruptedException {
     String shown = source.file == null ? "the SQL" : source.file.toString();
     String text = source.file == null ? source.text : read(source.file);
+    settings.cache(cache);
     var programs = new Programs(List.of(), files, null, null);
     List<JobOrder> script =
         settings.applyTo(List.of(ListedJobs.script("sql", shown, text, programs, parameters)));

@@ -9,10 +9,10 @@ import scala.util.Using
 import carpool.metadata.Pool
 import carpool.metadata.common.Json
 import carpool.metadata.jobs.ApplicationSpec.Form
-import carpool.metadata.jobs.{ApplicationSpec, Job, Redactor}
+import carpool.metadata.jobs.{ApplicationSpec, Job, Redactor, SparkSettings}
 import carpool.metadata.spec.{LocalMetastore, StoredFile}
 import carpool.node.store.{SharedFolders, StoreClient}
-import carpool.spark.lake.CatalogChoice
+import carpool.spark.lake.{CachedPartitions, CatalogChoice, LakeCache}
 import carpool.spark.plan.rules.TodaysDate
 import carpool.spark.program.compat.{LocalSaves, ProgramSettings}
 import carpool.spark.program.protocol.{
@@ -73,6 +73,14 @@ private final class Application(inherited: Option[(Job, Workspace)]) {
 
   val tables = new Tables(pool, job, launch, reads, () => requireIntactFiles())
   val fileTables = new FileTables(this)
+  val lakeCache = new LakeCache(
+    Option(job.settings.get(SparkSettings.CACHE)).toSeq.flatMap(_.split(',')).map(_.trim).filter(_.nonEmpty),
+    new CachedPartitions(pool, LocalChild.poolDir),
+    (session, hadoop) =>
+      FileTables.readersSettings(hadoop) ++
+        Shipper.settingsOf(session).filter(setting => LakeCache.mayChangeRows(setting._1)),
+    note => host(Request.Note(note))
+  )
   val shipper = new Shipper(host, job, () => fileTables.standIns())
   val actions = new Actions(this)
   val writes = new Writes(this)

@@ -136,6 +136,8 @@ private object Extensions {
           "was made, or another table has taken its place: make it again"
       )
     }
-    Application.current.fileTables.substitute(plan)
+    // A lake may be far larger than the pool's disks, so only what is listed is copied.
+    val cached = Application.current.lakeCache.substitute(plan)
+    if (Metastore.isInUse || isScript) cached else Application.current.fileTables.substitute(cached)
   }
 }

@@ -9,7 +9,6 @@ import carpool.metadata.common.{Names, UnavailableException, UserError}
 import carpool.metadata.jobs.ApplicationSpec
 import carpool.spark.hadoop.FileContents
 import carpool.spark.hadoop.FileContents.Content
-import carpool.spark.lake.Metastore
 import carpool.spark.load.{SourceSplits, TableLoad}
 import carpool.spark.load.source.{Source, Workers}
 import carpool.spark.plan.{Snapshot, StoredTable}
@@ -155,8 +154,6 @@ private final class FileTables(application: Application) extends PredicateHelper
       showsPartitions: Boolean
   ): LogicalPlan =
     scan.relation match {
-      // A metastore's table may be far larger than the pool's disks, so it is read in place.
-      case _ if Metastore.isInUse && scan.catalogTable.nonEmpty => scan
       case files: HadoopFsRelation if isLoadable(files) && scan.output.size == files.schema.size =>
         val folderColumns = AttributeSet(
           scan.output.filter(c => files.partitionSchema.names.contains(c.name))

@@ -10,7 +10,7 @@ import scala.jdk.CollectionConverters._
 
 import carpool.link.Digest
 import carpool.metadata.catalog.Table
-import carpool.metadata.common.Json
+import carpool.metadata.common.{Json, Names}
 import carpool.metadata.jobs.{ApplicationSpec, Job, Output, ProgramReads, Redactor}
 import carpool.metadata.spec.StoredFile
 import carpool.spark.plan.{BroadcastCost, Snapshot}
@@ -213,7 +213,8 @@ final class ProgramService(
   private def noteRead(table: String, segmentIds: Seq[String]): Unit = synchronized {
     val (own, others) = segmentIds.partition(launch.owns)
     if (!ApplicationSpec.isServer(job)) ownSegmentsRead ++= own
-    if (others.nonEmpty) read(table) = others
+    // A job on a lake has no reference, and may read thousands of its cached partitions.
+    if (others.nonEmpty && !table.startsWith(Names.LAKE_CACHE_PREFIX)) read(table) = others
   }
 
   /** An action's tasks may write, and each try of the program needs all of those writes. */
