@@ -1,5 +1,7 @@
 package carpool.spark.host
 
+import java.lang.management.ManagementFactory
+
 import scala.concurrent.Future
 import scala.jdk.CollectionConverters._
 
@@ -7,6 +9,7 @@ import carpool.metadata.Pool
 import carpool.metadata.jobs.{ApplicationSpec, JobRecord}
 import carpool.metadata.spec.NodeSpec
 import carpool.spark.program.protocol.ProgramChild
+import com.sun.management.OperatingSystemMXBean
 
 /**
  * Decides when and where a program's process may start. A program ends with the driver's
@@ -21,7 +24,7 @@ private[spark] final class ProgramPlaces(
     home: Option[NodeSpec],
     giveUpSeat: String => Unit
 ) {
-  private val slots = new ProgramSlots(home.map(_.host))
+  private val slots = new ProgramSlots(home.map(_.host), () => unclaimedBytes)
 
   // Each completes when the journal has the outcome of one that was let in.
   private var programs = List.empty[Future[Unit]]
@@ -123,6 +126,13 @@ private[spark] final class ProgramPlaces(
       place = takeASlot()
     }
     place
+  }
+
+  /** Of this machine or container, less a quarter for whatever else runs there. */
+  private def unclaimedBytes: Long = {
+    val system = ManagementFactory.getPlatformMXBean(classOf[OperatingSystemMXBean])
+    val here = pool.spec.nodes.asScala.filter(node => home.forall(_.host == node.host))
+    system.getTotalMemorySize / 4 * 3 - here.map(_.memoryBytes).sum
   }
 
   private def takesPrograms(node: NodeSpec) =

@@ -7,13 +7,14 @@ import carpool.planner.Limits
 
 /**
  * Shares out the memory that programs' processes may take, by priority and then in order of arrival.
- * The driver's node takes four of any size. Each other node takes those that fit in what its executor
+ * The driver's node takes four of any size, and more if its machine has memory that no node claims. Each other node takes those that fit in what its executor
  * and its daemon leave, and one for each of its cores at most. Thread-safe.
  *
  * @param driverHost the driver's machine. It is given no more than it has processors, or four.
  */
 private[spark] final class ProgramSlots(
     driverHost: Option[String],
+    unclaimedBytes: () => Long,
     processors: Int = Runtime.getRuntime.availableProcessors
 ) {
   import ProgramSlots._
@@ -84,7 +85,9 @@ private[spark] final class ProgramSlots(
     def takes(node: NodeSpec) =
       freeBytes(node) >= ticket.bytes && guestsOf(node).size < node.cores &&
         (if (isOnDriversMachine(node)) !hereIsBusy else ticket.mayLeave)
-    if (seated.values.count(_.isEmpty) < BesideTheDriver) Some(None)
+    val besideTheDriver = seated.toSeq.collect { case (it, None) => it.bytes }
+    def fitsUnclaimed = !hereIsBusy && besideTheDriver.sum + ticket.bytes <= unclaimedBytes()
+    if (besideTheDriver.size < BesideTheDriver || fitsUnclaimed) Some(None)
     else nodes.filter(takes).maxByOption(freeBytes).map(Some(_))
   }
 }

@@ -6,7 +6,8 @@ import org.junit.jupiter.api.Test
 
 class ProgramSlotsTest {
   private val GiB = 1L << 30
-  private val slots = new ProgramSlots(Some("here"), processors = 5)
+  private var unclaimedBytes = 0L
+  private val slots = new ProgramSlots(Some("here"), () => unclaimedBytes, processors = 5)
 
   /** A quarter of 12 GiB has room for two programs of the default size. */
   private def node(id: Int, host: String, cores: Int = 4) =
@@ -34,6 +35,12 @@ class ProgramSlotsTest {
     fillTheDriversNode()
     val neighbour = node(1, "here")
     assertEquals(Seq("node1", "waits"), Seq.fill(2)(placeOf(enqueue(neighbour)(mayLeave = false))))
+  }
+
+  @Test def memoryThatNoNodeClaimsIsUsedFirst(): Unit = {
+    unclaimedBytes = 100 * GiB
+    fillTheDriversNode()
+    assertEquals(Seq("driver", "node1"), Seq.fill(2)(placeOf(enqueue(node(1, "a"))())))
   }
 
   @Test def aFreedSlotGoesToTheHighestPriorityAndThenToTheEarliest(): Unit = {

@@ -1,0 +1,151 @@
+package carpool.system.lake;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import carpool.system.harness.FileTree;
+import carpool.system.harness.Meanwhile;
+import carpool.system.harness.Outcome;
+import carpool.system.harness.TestNode;
+import carpool.system.harness.TestPool;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** The pool's copies of a lake's tables follow whatever upstream does to their partitions. */
+class LakeCacheTest {
+  private static final String IN_PLACE = "from outside the pool";
+
+  private final TestPool pool = new TestPool("lake-cache");
+  private final FileTree warehouse = pool.folder().resolve("pool/metastore/warehouse");
+
+  @BeforeAll
+  void start() {
+    pool.up("--nodes", "0,3,0", "--metastore", "local");
+  }
+
+  @BeforeEach
+  void emptyTheCache() {
+    pool.tables().forEach(table -> pool.carpool("drop", table).succeeds());
+  }
+
+  @AfterAll
+  void stop() {
+    pool.close();
+  }
+
+  @Test
+  void aPartitionIsNeverReadStale() throws IOException {
+    String sums = "SELECT day, count(*), sum(n) FROM scans GROUP BY day ORDER BY day";
+    upstream(
+        """
+        CREATE TABLE scans (n BIGINT) PARTITIONED BY (day STRING) STORED AS ORC;
+        INSERT INTO scans SELECT id, concat('d', id % 4) FROM range(0, 40, 1, 2);
+        CREATE TABLE swap STORED AS ORC AS SELECT 7L AS n FROM range(0, 1, 1, 1)
+        """);
+    assertThat(cached("scans", "SELECT sum(n) FROM scans WHERE day = 'd1'")).isEqualTo("190");
+    assertThat(cachedRows()).isEqualTo(10);
+    assertThat(cached("scans", sums)).isEqualTo("d0 10 180, d1 10 190, d2 10 200, d3 10 210");
+    String stored = pool.carpool("tables", pool.tables().get(0), "--json").succeeds().out();
+    assertThat(cached("scans", sums)).isEqualTo("d0 10 180, d1 10 190, d2 10 200, d3 10 210");
+    assertThat(pool.carpool("tables", pool.tables().get(0), "--json").out()).isEqualTo(stored);
+
+    upstream(
+        """
+        INSERT OVERWRITE scans PARTITION (day = 'd0') VALUES (5); -- Restated.
+        CREATE TABLE compacted STORED AS ORC AS SELECT /*+ COALESCE(1) */ n FROM scans WHERE day = 'd1';
+        INSERT OVERWRITE scans PARTITION (day = 'd1') FROM compacted SELECT n;
+        INSERT INTO scans PARTITION (day = 'd2') VALUES (1000); -- Extended.
+        ALTER TABLE scans DROP PARTITION (day = 'd3');
+        INSERT INTO scans PARTITION (day = 'd4') VALUES (4)
+        """);
+    assertThat(cached("scans", sums)).isEqualTo("d0 1 5, d1 10 190, d2 11 1200, d4 1 4");
+    assertThat(cachedRows()).isEqualTo(23);
+
+    // Another tool rewrites a file under its old name, and with its old time.
+    Path file = dataFileIn("scans/day=d0");
+    var time = Files.getLastModifiedTime(file);
+    Files.write(file, Files.readAllBytes(dataFileIn("swap")));
+    Files.setLastModifiedTime(file, time);
+    Files.delete(file.resolveSibling("." + file.getFileName() + ".crc"));
+    upstream("ALTER TABLE scans PARTITION (day = 'd4') RENAME TO PARTITION (day = 'd5')");
+    assertThat(cached("scans", sums)).isEqualTo("d0 1 7, d1 10 190, d2 11 1200, d5 1 4");
+
+    upstream("ALTER TABLE scans ADD COLUMNS (note STRING); INSERT INTO scans VALUES (1, 'x', 'd5')");
+    assertThat(cached("scans", "SELECT count(*), count(note) FROM scans")).isEqualTo("24 1");
+    assertThat(cachedRows()).isEqualTo(24);
+
+    String ownWrite = "INSERT OVERWRITE scans PARTITION (day = 'd2') VALUES (2, NULL)";
+    Outcome changing = sql("--cache", "scans", "-e", sums + ";" + ownWrite + ";" + sums);
+    assertThat(rowsOf(changing)).contains("d2 11 1200").endsWith("d2 1 2, d5 2 5");
+  }
+
+  @Test
+  void theScriptsOfANightFillItTogetherAndAllElseIsReadInPlace() {
+    upstream(
+        """
+        CREATE DATABASE dw;
+        CREATE TABLE dw.orders USING parquet PARTITIONED BY (day) AS SELECT id, id % 5 AS day FROM range(0, 100, 1, 1);
+        CREATE TABLE dw.notes STORED AS TEXTFILE AS SELECT 1 AS n
+        """);
+    String path = warehouse.root().resolve("dw.db/orders").toString();
+    sql("-e", "SELECT * FROM parquet.`%s` LIMIT 5; FROM dw.orders".formatted(path));
+    assertThat(pool.tables()).isEmpty();
+
+    String night =
+        """
+        cache = ["dw.*", "dw.oders"]
+        jobs.one.sql = "SELECT assert_true(sum(id) = 4950) FROM dw.orders"
+        jobs.two.sql = "SELECT assert_true(count(DISTINCT id) = 100) FROM dw.orders"
+        jobs.text.sql = "FROM dw.notes"
+        jobs.last.sql = "SELECT assert_true(count(*) = 20) FROM dw.orders WHERE day = (SELECT 4 FROM range(1))"
+        """;
+    String notes = pool.carpool("run", pool.folder().write("night.toml", night)).succeeds().err();
+
+    assertThat(cachedRows()).isEqualTo(100);
+    assertThat(notes)
+        .contains("text: spark_catalog.dw.notes was read in place", "last: spark_catalog.dw.orders was")
+        .contains("dw.oders is listed for the cache, but there is no such table")
+        .doesNotContain("one: the nodes read", "two: the nodes read");
+  }
+
+  /** Returns once the new files are old enough for their times to tell them from later ones. */
+  private void upstream(String statements) {
+    sql("-e", statements);
+    long settledAtMillis = System.currentTimeMillis() + 2100;
+    Meanwhile.await("the files to age", () -> System.currentTimeMillis() > settledAtMillis);
+  }
+
+  private String cached(String table, String query) {
+    Outcome run = pool.carpool("run", "--cache", table, pool.job("query", query)).succeeds();
+    assertThat(run.err()).doesNotContain(IN_PLACE);
+    return rowsOf(run);
+  }
+
+  private Outcome sql(Object... arguments) {
+    return pool.carpool("sql", arguments).succeeds();
+  }
+
+  private static String rowsOf(Outcome run) {
+    return run.out().strip().replace('\t', ' ').replace("\n", ", ");
+  }
+
+  private long cachedRows() {
+    List<String> rows =
+        pool.carpool("tables", "--json").json().findValuesAsText("rows");
+    return rows.stream().mapToLong(Long::parseLong).sum();
+  }
+
+  private Path dataFileIn(String folder) {
+    return warehouse.resolve(folder).files().stream()
+        .filter(file -> file.getFileName().toString().startsWith("part-"))
+        .findFirst()
+        .orElseThrow();
+  }
+}
