@@ -174,7 +174,8 @@ private[spark] final class ApplicationRun(
           new OutputRepair(podContext, () => programService.output.files.asScala.toSeq)
         )
         // Its process will not come back, so the next is prepared meanwhile.
-        if (ApplicationSpec.of(job).form != ApplicationSpec.Form.SQL) kind.foreach(processes.startSpare)
+        if (ApplicationSpec.of(job).form != ApplicationSpec.Form.SQL)
+          kind.foreach(processes.startSpare)
         process.run(job, programService, unwanted = output.failed)
         repair
       } finally letGo()

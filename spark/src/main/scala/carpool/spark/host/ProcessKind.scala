@@ -42,7 +42,8 @@ private[spark] object ProcessKind {
       sql.isModifiable(key) || key == ProgramChild.HeapKey || key == SparkSettings.CACHE
     }
     val (files, nodeJars) = (job.files.asScala.toSeq, NodeJars.ofThisNode())
-    val bringsClasses = files.exists(it => OnTheClassPath.matches(it.name)) || nodeJars.jars.nonEmpty
+    val bringsClasses =
+      files.exists(it => OnTheClassPath.matches(it.name)) || nodeJars.jars.nonEmpty
     Option.when(Files.isDirectory(Path.of(shape.folder)) && (form == Form.SQL || !bringsClasses)) {
       val own = if (bringsClasses) files.map(file => file.name -> file.digest) else Nil
       ProcessKind(shape, settings, own, nodeJars)

@@ -55,7 +55,8 @@ private[spark] final class ProgramProcesses(poolDir: Path) extends Logging {
 
   /** For a process from [[here]], once its program has ended in any way. */
   def giveBack(process: ApplicationProcess, kind: Option[ProcessKind]): Unit = {
-    if (process.isIdle && kind.nonEmpty) synchronized(idle :+= Idle(process, kind.get, Deadline.now))
+    if (process.isIdle && kind.nonEmpty)
+      synchronized(idle :+= Idle(process, kind.get, Deadline.now))
     else process.close()
     kind.foreach(startSpare)
   }

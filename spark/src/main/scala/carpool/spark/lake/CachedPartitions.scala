@@ -103,7 +103,8 @@ final class CachedPartitions(pool: Pool, poolDir: Path) {
       room -= bytesOf(segment)
       room >= 0
     }
-    for ((table, ids) <- evicted.groupMap(_._1)(_._2.id)) dropSegments(table)(it => ids.contains(it.id))
+    for ((table, ids) <- evicted.groupMap(_._1)(_._2.id))
+      dropSegments(table)(it => ids.contains(it.id))
   }
 
   private def cachedTables: Seq[Table] =
@@ -137,7 +138,12 @@ object CachedPartitions {
   }
 
   /** @param versions of each of its files, with their paths */
-  final case class Wanted(folder: String, values: Seq[String], versions: Seq[String], fileBytes: Long)(
+  final case class Wanted(
+      folder: String,
+      values: Seq[String],
+      versions: Seq[String],
+      fileBytes: Long
+  )(
       val source: () => Source
   ) {
     private val valuesText = values.map(value => s"${value.length}:$value").mkString

@@ -68,11 +68,14 @@ final class LakeCache(
       val catalog = session.sessionState.catalog
       val exists = name.size == 2 && catalog.databaseExists(name.head) &&
         (name.last == "*" || catalog.tableExists(TableIdentifier(name.last, Some(name.head))))
-      if (!exists) note(s"${name.mkString(".")} is listed for the cache, but there is no such table")
+      if (!exists)
+        note(s"${name.mkString(".")} is listed for the cache, but there is no such table")
     }
 
   private def isListed(table: CatalogTable) = names.exists { name =>
-    Seq(table.identifier.table, "*").exists(it => name == Seq(table.database, it).map(_.toLowerCase(Locale.ROOT)))
+    Seq(table.identifier.table, "*").exists(it =>
+      name == Seq(table.database, it).map(_.toLowerCase(Locale.ROOT))
+    )
   }
 
   private def read(scan: LogicalRelation, conditions: Seq[Expression], seesPlaces: => Boolean) = {
@@ -102,30 +105,43 @@ final class LakeCache(
     files.location.rootPaths == Seq(path.getFileSystem(confOf(files)).makeQualified(path))
   }
 
-  private def cached(scan: LogicalRelation, files: HadoopFsRelation, conditions: Seq[Expression]) = {
+  private def cached(
+      scan: LogicalRelation,
+      files: HadoopFsRelation,
+      conditions: Seq[Expression]
+  ) = {
     val conf = confOf(files)
     val folders = files.location
       .listFiles(onPartitions(scan, files, conditions), Nil)
-      .map(folder => folder.copy(files = folder.files.filter(_.getLen > 0).sortBy(_.getPath.toString)))
+      .map(folder =>
+        folder.copy(files = folder.files.filter(_.getLen > 0).sortBy(_.getPath.toString))
+      )
       .filter(_.files.nonEmpty)
       .sortBy(_.files.head.getPath.toString)
-    if (folders.size > MaxPartitions) throw new UserError(s"a scan has over $MaxPartitions partitions")
+    if (folders.size > MaxPartitions)
+      throw new UserError(s"a scan has over $MaxPartitions partitions")
     val wanted = Using.resource(new Workers(StatThreads))(_.map(folders.toIndexedSeq) { folder =>
       val versions = versionsOf(folder, conf)
       val values = folder.values.toSeq(files.partitionSchema).map(valueText)
-      CachedPartitions.Wanted(folderOf(folder), values, versions, folder.files.map(_.getLen).sum) { () =>
-        val source = Source.of(files, Seq(folder))
-        // The source holds each file to the version that it sees first, which must be this one.
-        source.slices.foreach(source.whileUnchanged(_)(()))
-        if (versionsOf(folder, conf) != versions) throw new UserError(Changing)
-        source
+      CachedPartitions.Wanted(folderOf(folder), values, versions, folder.files.map(_.getLen).sum) {
+        () =>
+          val source = Source.of(files, Seq(folder))
+          // The source holds each file to the version that it sees first, which must be this one.
+          source.slices.foreach(source.whileUnchanged(_)(()))
+          if (versionsOf(folder, conf) != versions) throw new UserError(Changing)
+          source
       }
     })
     if (wanted.isEmpty) scan
     else {
       val session = files.sparkSession
-      val reading = Seq(files.fileFormat, files.options.toSeq.sorted) ++ readersSettings(session, conf)
-      val name = CachedPartitions.Name(files.location.rootPaths.mkString("\n"), files.schema.json, reading.mkString("\n"))
+      val reading =
+        Seq(files.fileFormat, files.options.toSeq.sorted) ++ readersSettings(session, conf)
+      val name = CachedPartitions.Name(
+        files.location.rootPaths.mkString("\n"),
+        files.schema.json,
+        reading.mkString("\n")
+      )
       val snapshot = Internals.withSpareIds(session.sparkContext) {
         store.snapshotOf(name, wanted, () => allFoldersOf(scan, files))
       }
@@ -141,7 +157,11 @@ final class LakeCache(
       .filter(_.deterministic)
       .flatMap(extractPredicatesWithinOutputSet(_, AttributeSet(columns)))
       .filter(_.references.nonEmpty)
-    if (conditions.exists(_.exists(it => it.isInstanceOf[PlanExpression[_]] || it.isInstanceOf[PythonUDF])))
+    if (
+      conditions.exists(
+        _.exists(it => it.isInstanceOf[PlanExpression[_]] || it.isInstanceOf[PythonUDF])
+      )
+    )
       throw new UserError("a subquery or a Python function chooses its partitions")
     conditions.map(_.transform { case column: Attribute => spelt(column) })
   }
@@ -163,11 +183,17 @@ object LakeCache {
   def mayChangeRows(sqlSetting: String): Boolean = !NotOfReaders.matches(sqlSetting)
 
   /** Exactly these classes. A table format such as Delta Lake extends them, and hides some rows. */
-  private def requireCacheable(scan: LogicalRelation, files: HadoopFsRelation, seesPlaces: => Boolean): Unit = {
+  private def requireCacheable(
+      scan: LogicalRelation,
+      files: HadoopFsRelation,
+      seesPlaces: => Boolean
+  ): Unit = {
     def isOneOf(it: AnyRef, kinds: Class[_]*) = kinds.contains(it.getClass)
     val obstacle =
-      if (!isOneOf(files.fileFormat, classOf[ParquetFileFormat], classOf[OrcFileFormat])) Some(OtherFormat)
-      else if (!isOneOf(files.location, classOf[CatalogFileIndex], classOf[InMemoryFileIndex])) Some(OtherFormat)
+      if (!isOneOf(files.fileFormat, classOf[ParquetFileFormat], classOf[OrcFileFormat]))
+        Some(OtherFormat)
+      else if (!isOneOf(files.location, classOf[CatalogFileIndex], classOf[InMemoryFileIndex]))
+        Some(OtherFormat)
       else if (files.bucketSpec.nonEmpty) Some("it has buckets")
       else if (scan.output.map(_.name) != files.schema.names.toSeq || seesPlaces)
         Some("the query samples, is not deterministic, or asks which files its rows are in")
@@ -184,7 +210,8 @@ object LakeCache {
       val files = listed.getPath.getFileSystem(conf)
       val status = files.getFileStatus(listed.getPath)
       val version = FileVersion.of(files, status)
-      if (!version.isMarked) throw new UserError("its file system cannot tell whether a file has changed")
+      if (!version.isMarked)
+        throw new UserError("its file system cannot tell whether a file has changed")
       if (!version.isReliable || status.getLen != listed.getLen) throw new UserError(Changing)
       s"${listed.getPath} ${version.hash}"
     }
@@ -195,7 +222,9 @@ object LakeCache {
     case other => s"'$other"
   }
 
-  private def folderOf(folder: PartitionDirectory): String = keyOf(folder.files.head.getPath.getParent)
+  private def folderOf(folder: PartitionDirectory): String = keyOf(
+    folder.files.head.getPath.getParent
+  )
 
   private def keyOf(folder: Path): String = folder.toUri.getPath
 
@@ -204,6 +233,11 @@ object LakeCache {
       case Some(table) if table.partitionColumnNames.nonEmpty =>
         val partitions = files.sparkSession.sessionState.catalog.listPartitions(table.identifier)
         partitions.map(it => keyOf(new Path(it.location))).toSet
-      case _ => files.location.listFiles(Nil, Nil).flatMap(_.files).map(it => keyOf(it.getPath.getParent)).toSet
+      case _ =>
+        files.location
+          .listFiles(Nil, Nil)
+          .flatMap(_.files)
+          .map(it => keyOf(it.getPath.getParent))
+          .toSet
     }
 }

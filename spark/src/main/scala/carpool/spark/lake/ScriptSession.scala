@@ -4,7 +4,11 @@ import java.util.Base64
 
 import carpool.metadata.common.UserError
 import org.apache.spark.sql.catalyst.InternalRow
-import org.apache.spark.sql.catalyst.analysis.{FunctionRegistry, ResolvedIdentifier, UnresolvedExecuteImmediate}
+import org.apache.spark.sql.catalyst.analysis.{
+  FunctionRegistry,
+  ResolvedIdentifier,
+  UnresolvedExecuteImmediate
+}
 import org.apache.spark.sql.catalyst.catalog.TemporaryViewRelation
 import org.apache.spark.sql.catalyst.expressions.{
   Literal,

@@ -5,14 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import carpool.system.harness.FileTree;
 import carpool.system.harness.Meanwhile;
 import carpool.system.harness.Outcome;
-import carpool.system.harness.TestNode;
 import carpool.system.harness.TestPool;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Set;
-import java.util.stream.Collectors;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -77,7 +74,8 @@ class LakeCacheTest {
     upstream("ALTER TABLE scans PARTITION (day = 'd4') RENAME TO PARTITION (day = 'd5')");
     assertThat(cached("scans", sums)).isEqualTo("d0 1 7, d1 10 190, d2 11 1200, d5 1 4");
 
-    upstream("ALTER TABLE scans ADD COLUMNS (note STRING); INSERT INTO scans VALUES (1, 'x', 'd5')");
+    upstream(
+        "ALTER TABLE scans ADD COLUMNS (note STRING); INSERT INTO scans VALUES (1, 'x', 'd5')");
     assertThat(cached("scans", "SELECT count(*), count(note) FROM scans")).isEqualTo("24 1");
     assertThat(cachedRows()).isEqualTo(24);
 
@@ -110,7 +108,8 @@ class LakeCacheTest {
 
     assertThat(cachedRows()).isEqualTo(100);
     assertThat(notes)
-        .contains("text: spark_catalog.dw.notes was read in place", "last: spark_catalog.dw.orders was")
+        .contains(
+            "text: spark_catalog.dw.notes was read in place", "last: spark_catalog.dw.orders was")
         .contains("dw.oders is listed for the cache, but there is no such table")
         .doesNotContain("one: the nodes read", "two: the nodes read");
   }
@@ -137,8 +136,7 @@ class LakeCacheTest {
   }
 
   private long cachedRows() {
-    List<String> rows =
-        pool.carpool("tables", "--json").json().findValuesAsText("rows");
+    List<String> rows = pool.carpool("tables", "--json").json().findValuesAsText("rows");
     return rows.stream().mapToLong(Long::parseLong).sum();
   }
 

@@ -43,7 +43,8 @@ class ProgramOnAnotherMachineTest {
       pool.folder().write("held.py", PROGRAM);
       Path night = pool.folder().write("night.toml", night(started.root()));
       var run =
-          CompletableFuture.supplyAsync(() -> pool.carpool("run", night), it -> new Thread(it).start());
+          CompletableFuture.supplyAsync(
+              () -> pool.carpool("run", night), it -> new Thread(it).start());
 
       Meanwhile.await("six to start", () -> started.files().size() >= 6 || run.isDone());
       List<TestNode> nodes = pool.nodes();
@@ -80,7 +81,9 @@ class ProgramOnAnotherMachineTest {
     int network = ThreadLocalRandom.current().nextInt(2, 255);
     String node = "[[nodes]]\nname = 'n%1$d'\nclass = 'any'\naddress = '127.77.%2$d.%1$d'\n";
     return "[classes.any]\ncores = 1\nmemory = '6g'\n"
-        + IntStream.rangeClosed(1, 3).mapToObj(n -> node.formatted(n, network)).collect(Collectors.joining());
+        + IntStream.rangeClosed(1, 3)
+            .mapToObj(n -> node.formatted(n, network))
+            .collect(Collectors.joining());
   }
 
   /** The last in the file has the highest priority. */

@@ -20,7 +20,8 @@ class SqlCommandTest {
   void start() {
     pool.allowWarmUp();
     pool.up("--nodes", "3,0,0");
-    pool.carpool("load", "rates", pool.folder().write("rates.csv", "zone,rate\na,7\nb,\n")).succeeds();
+    pool.carpool("load", "rates", pool.folder().write("rates.csv", "zone,rate\na,7\nb,\n"))
+        .succeeds();
   }
 
   @AfterAll
@@ -35,7 +36,8 @@ class SqlCommandTest {
 
     assertThat(run.out()).isEqualTo("zone\tdue\na\t14\nb\tNULL\n");
     assertThat(run.err()).isEmpty();
-    Outcome typo = sql("SELECT 1; SELECT nope FROM rates").failsSaying("statement 2 of 2", "`nope`");
+    Outcome typo =
+        sql("SELECT 1; SELECT nope FROM rates").failsSaying("statement 2 of 2", "`nope`");
     assertThat(typo.err()).startsWith("carpool: error in the SQL");
     assertThat(pool.carpool("sql").status()).isEqualTo(2);
   }
@@ -45,7 +47,9 @@ class SqlCommandTest {
     List<CompletableFuture<Outcome>> runs =
         IntStream.range(0, 3)
             .mapToObj(n -> "SELECT %d + count(*) FROM rates".formatted(n))
-            .map(query -> CompletableFuture.supplyAsync(() -> sql(query), it -> new Thread(it).start()))
+            .map(
+                query ->
+                    CompletableFuture.supplyAsync(() -> sql(query), it -> new Thread(it).start()))
             .toList();
 
     assertThat(runs.stream().map(run -> run.join().succeeds().out()))
@@ -61,7 +65,8 @@ class SqlCommandTest {
         SET answer=42; CACHE TABLE kept AS FROM carpool.default.rates;
         """;
     Outcome first =
-        pool.carpool("sql", "--conf", "spark.sql.session.timeZone=Asia/Tokyo", "-e", session + epoch);
+        pool.carpool(
+            "sql", "--conf", "spark.sql.session.timeZone=Asia/Tokyo", "-e", session + epoch);
     assertThat(first.succeeds().out()).isEqualTo("1970-01-01 09:00:00\n");
     List<Long> waiting = programProcesses();
 
@@ -78,7 +83,11 @@ class SqlCommandTest {
         print(os.getppid(), spark.conf.get("spark.app.name"), spark.table("rates").count())
         """;
     String[] printed =
-        pool.carpool("run", pool.folder().write("tiny.py", program)).succeeds().out().strip().split(" ");
+        pool.carpool("run", pool.folder().write("tiny.py", program))
+            .succeeds()
+            .out()
+            .strip()
+            .split(" ");
     assertThat(printed).endsWith("tiny", "2");
     assertThat(waiting).contains(Long.valueOf(printed[0]));
     assertThat(programProcesses()).doesNotContain(Long.valueOf(printed[0]));
@@ -88,7 +97,8 @@ class SqlCommandTest {
   void aProcessInWhichUsersCodeHasRunIsNotHandedOn() {
     sql("SELECT java_method('java.lang.System', 'setProperty', 'left', 'over')").succeeds();
 
-    assertThat(sql("SELECT java_method('java.lang.System', 'getProperty', 'left')").succeeds().out())
+    assertThat(
+            sql("SELECT java_method('java.lang.System', 'getProperty', 'left')").succeeds().out())
         .isEqualTo("null\n");
   }
 

@@ -74,7 +74,10 @@ private final class Application(inherited: Option[(Job, Workspace)]) {
   val tables = new Tables(pool, job, launch, reads, () => requireIntactFiles())
   val fileTables = new FileTables(this)
   val lakeCache = new LakeCache(
-    Option(job.settings.get(SparkSettings.CACHE)).toSeq.flatMap(_.split(',')).map(_.trim).filter(_.nonEmpty),
+    Option(job.settings.get(SparkSettings.CACHE)).toSeq
+      .flatMap(_.split(','))
+      .map(_.trim)
+      .filter(_.nonEmpty),
     new CachedPartitions(pool, LocalChild.poolDir),
     (session, hadoop) =>
       FileTables.readersSettings(hadoop) ++

@@ -48,8 +48,7 @@ object ApplicationMain {
       try {
         if (sys.props.get(LocalChild.SpareProperty).contains("true")) rehearse()
         runInTurn(inherited = None)
-      }
-      catch {
+      } catch {
         // What the program itself throws comes wrapped, so these are ours.
         case e @ (_: NodeFault | _: IOException | _: RefusedException | _: UnavailableException) =>
           System.err.println(e.getMessage); ExitStatus.TRY_ELSEWHERE
@@ -70,7 +69,8 @@ object ApplicationMain {
     val application = new Application(inherited)
     Application.current = application
     val properties = sys.props.toMap
-    val lease = prepare(application, hasNewClasses = !inherited.exists(_._2 eq application.workspace))
+    val lease =
+      prepare(application, hasNewClasses = !inherited.exists(_._2 eq application.workspace))
     val (status, isClean) = run(application, lease)
     if (status != 0 || !isClean || !application.launch.mayStay) status
     else {
@@ -144,7 +144,8 @@ object ApplicationMain {
     val session = SparkSession.builder().getOrCreate()
     val basis = Metastore.current.fold("")(_.address) + launch.neededOutputs
     val script = new Script(session, spec.main, spec.sql, basis)
-    val runner = new ScriptRunner(script, job.name, WriteRecorder.current.get, System.out.println, tell)
+    val runner =
+      new ScriptRunner(script, job.name, WriteRecorder.current.get, System.out.println, tell)
     runner.run(session)
     !runner.mayHaveRunUsersCode
   }

@@ -54,7 +54,8 @@ final class ApplicationProcess(val child: ProgramChild) {
     val over = Promise[Any]().completeWith(mine.finished.future).completeWith(ending).future
     try {
       turn.complete(mine)
-      unwanted.foreach(_ => if (mine.finished.trySuccess(false)) child.kill())(ExecutionContext.global)
+      unwanted
+        .foreach(_ => if (mine.finished.trySuccess(false)) child.kill())(ExecutionContext.global)
       while (Try(Await.ready(over, LogInterval)).isFailure) {
         service.transcript.flushLog()
         service.transcript.requireWhole()
