@@ -1,0 +1,2 @@
+name: parcels
+profile: carpool

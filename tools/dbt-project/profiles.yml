@@ -1,0 +1,4 @@
+carpool:
+  target: pool
+  outputs:
+    pool: {type: spark, method: session, host: unused, schema: shop, threads: 4}
