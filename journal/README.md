@@ -6,6 +6,8 @@ mostly taken once, on a busy machine; [BENCHMARKS.md](../BENCHMARKS.md) has the 
 - [Users' own Spark programs](applications.md)
 - [Working on a Hive metastore](metastore.md)
 - [Resuming SQL scripts](resuming-scripts.md)
+- [Starting programs sooner, and more at once](starting-programs.md)
+- [Caching a lake](lake-cache.md)
 - [Starting a program again after it has written](restarting-programs.md)
 - [A retry says that it is one](run-ids.md)
 - [A night does not succeed while one of its outputs is lost](lost-outputs.md)

@@ -64,4 +64,4 @@ The script is first parsed whole in a scratch session: Spark replaces an unknown
 
 Two nights of ten scripts, over 300,000 scans, left all 19 tables equal to stock Spark's. Measured once, on a heavily loaded host, the nights took 163 and 138 s on four nodes,
 where one warm local Spark took 35 and 18 s. Each script starts a process and a Hive client of its own. The nights sent 854 and 806 MB. Each of the ten jobs shipped Iceberg's
-jar of 48 MB, which is probably most of that, but its share was not measured.
+jar of 48 MB. [Starting programs](starting-programs.md) says what became of both costs.
