@@ -21,11 +21,10 @@ import carpool.spark.program.compat.{
   MapReduceRefusal,
   PortableEnums,
   ProgramThreads,
-  Rehearsal,
   TryLease,
   WriteRecorder
 }
-import carpool.spark.program.protocol.{LocalChild, NodeFault, Workspace}
+import carpool.spark.program.protocol.{LocalChild, NodeFault, Rehearsal, Workspace}
 import carpool.spark.scratch.DamagedFileException
 import carpool.spark.security.ProgramSecurity
 import org.apache.hadoop.fs.FileSystem

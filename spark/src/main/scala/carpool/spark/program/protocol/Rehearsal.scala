@@ -1,4 +1,4 @@
-package carpool.spark.program.compat
+package carpool.spark.program.protocol
 
 import java.nio.file.{Files, Path}
 
