@@ -70,7 +70,8 @@ class SqlCommandTest {
     assertThat(first.succeeds().out()).isEqualTo("1970-01-01 09:00:00\n");
     List<Long> waiting = programProcesses();
 
-    String check = "; SELECT sum(rate) FROM rates; CREATE GLOBAL TEMP VIEW left_over AS SELECT 2; SET answer";
+    String check =
+        "; SELECT sum(rate) FROM rates; CREATE GLOBAL TEMP VIEW left_over AS SELECT 2; SET answer";
     assertThat(sql(epoch + check).succeeds().out())
         .isEqualTo("1970-01-01 00:00:00\n7\nanswer\t<undefined>\n");
     assertThat(programProcesses()).isEqualTo(waiting);
@@ -96,10 +97,13 @@ class SqlCommandTest {
   @Test
   void aProcessInWhichUsersCodeHasRunIsNotHandedOn() {
     // Spark evaluates a query over VALUES in the script's own process.
-    sql("SELECT java_method('java.lang.System', 'setProperty', 'left', 'over') FROM VALUES 1").succeeds();
+    sql("SELECT java_method('java.lang.System', 'setProperty', 'left', 'over') FROM VALUES 1")
+        .succeeds();
 
     assertThat(
-            sql("SELECT java_method('java.lang.System', 'getProperty', 'left') FROM VALUES 1").succeeds().out())
+            sql("SELECT java_method('java.lang.System', 'getProperty', 'left') FROM VALUES 1")
+                .succeeds()
+                .out())
         .isEqualTo("null\n");
   }
 
