@@ -24,6 +24,8 @@ mostly taken once, on a busy machine; [BENCHMARKS.md](../BENCHMARKS.md) has the 
 - [Counts have 64 bits](64-bit-counts.md)
 - [The memory of broadcast joins](broadcast-tables.md)
 - [The block format of chunks and pieces](columnar-encoding.md)
+- [Maps that keep their columns](columnar-maps.md)
+- [Reading only a scan's columns](column-reads.md)
 - [Shares: encoding an owner's partitions together](shares.md)
 - [Sorted runs: an owner sorts a shuffle once, for all its readers](sorted-runs.md)
 - [Kept runs: the next night shuffles only what is new](kept-runs.md)
