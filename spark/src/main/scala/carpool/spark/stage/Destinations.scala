@@ -16,11 +16,13 @@ import carpool.shuffle.coordinator.JoinedStages
  * @param joined present if tasks read its partitions together with another stage's
  * @param followsChunks whether some partitions go to the holders of chunks or of kept runs that are
  *   read with them
+ * @param feedsOutput whether a job's last stage reads its partitions, and no table
  */
 private[spark] final case class Destinations(
     turns: IndexedSeq[Int],
     joined: Option[JoinedStages],
-    followsChunks: Boolean = false
+    followsChunks: Boolean = false,
+    feedsOutput: Boolean = false
 ) {
 
   /** Whether its partitions need meet nothing else, so that the shuffle may choose other owners. */

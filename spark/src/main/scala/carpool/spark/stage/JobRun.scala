@@ -1,7 +1,5 @@
 package carpool.spark.stage
 
-import java.util.concurrent.CompletableFuture
-
 import scala.collection.concurrent.TrieMap
 import scala.concurrent.{Future, Promise}
 import scala.jdk.CollectionConverters._
@@ -11,7 +9,7 @@ import carpool.link.Digest
 import carpool.metadata.jobs.{Decisions, Output}
 import carpool.metadata.metrics.{StageReport, StageSize}
 import carpool.metadata.spec.StoredFile
-import carpool.shuffle.coordinator.{OutputCommitter, Part, PartitionAssignment, ReplicaWriterInput}
+import carpool.shuffle.coordinator.{OutputCommitter, Part}
 import carpool.shuffle.health.{Setback, StageFailure}
 import carpool.shuffle.health.StageFailure.FailureKind
 import carpool.spark.plan.{Choices, JobPlan, Stage}
@@ -131,7 +129,7 @@ private[spark] final class JobRun(
         new OutputCommitter(
           podContext.pod,
           work,
-          twinning(inputs),
+          new ReplicaRows(podContext.pod, inputs, plan.isRepeatable, stageOptions(last).prices),
           podContext.files,
           receipts,
           stageOptions(last).isNeeded
@@ -155,44 +153,6 @@ private[spark] final class JobRun(
     val bound = last.lineage.init.flatMap(s => runs.started(s).flatMap(_.bound).map(s -> _))
     val choices = Choices.of(plan, bound :+ (last -> lastBound))
     new Output(plan.stages.id.hex, files.asJava, plan.format.columns.json, totals.asJava, choices)
-  }
-
-  private def twinning(inputs: StageInputs): ReplicaWriterInput = new ReplicaWriterInput {
-    private val shuffles = inputs.alignedShuffles.filter(_ => plan.isRepeatable)
-
-    override def holders(input: Int): java.util.List[Integer] = shuffles
-      .fold(Seq.empty[Int])(_.map(_.holders(input)).reduce(_ intersect _))
-      .map(Int.box)
-      .asJava
-
-    override def pays(outputBytes: Long, taskMillis: Long, isSent: Boolean): Boolean =
-      shuffles.exists { all =>
-        // A mirrored table's code serves only its pairs, so other nodes would get the rows uncoded.
-        val cost =
-          if (isSent) 0.0
-          else if (podContext.pod.pairs.isEmpty)
-            all.map(_.exchange.tally.computedBytes).sum.toDouble
-          else all.map(_.exchange.tally.uncodedBytes).sum
-        stageOptions(last).prices
-          .twinsPay(outputBytes - cost - all.map(_.keptBytesToSendAgain).sum, taskMillis / 1000.0)
-      }
-
-    override def regroup(twins: java.util.List[Integer]): java.util.List[Integer] = {
-      val coarsest = shuffles.get.minBy(_.shares.count)
-      val chosen = twins.asScala.toIndexedSeq.map(_.toInt)
-      ShareWriters
-        .regroup(chosen, coarsest.shares, coarsest.holders, podContext.pod.areApart)
-        .map(Int.box)
-        .asJava
-    }
-
-    override def supply(twins: java.util.List[Integer]): CompletableFuture[java.lang.Long] = {
-      val offers = shuffles.get.map { case Shuffled(exchange, shares, _, _, _, _, _) =>
-        val byShare = (0 until shares.count).map(share => twins.get(shares.firstPartition(share)))
-        exchange.sendAgain(new PartitionAssignment(byShare.asJava))
-      }
-      CompletableFuture.allOf(offers: _*).thenApply(_ => offers.map(_.join.measuredBytes).sum)
-    }
   }
 
   private def file(name: String, part: Part, holders: java.util.List[Integer]) =

@@ -71,7 +71,8 @@ private[spark] final class StageReaders(podContext: StageContext) {
       // A reader that cannot be planned will fail by itself, and must not fail other jobs' stages.
       .recover { case _ => partitions.map { case (id, count) => id -> Destinations.usual(count) } }
     for ((id, entry) <- open) {
-      entry.chosen = Some(chosen.map(_(id)))
+      val feedsOutput = entry.readers.values.exists(it => it.partitions == 0 && it.scans.isEmpty)
+      entry.chosen = Some(chosen.map(_(id).copy(feedsOutput = feedsOutput)))
       entry.readers.clear()
     }
   }

@@ -8,7 +8,7 @@ import scala.jdk.OptionConverters._
 import carpool.link.Digest
 import carpool.metadata.metrics.{CostMetrics, KeptRunsReport, StageReport, StageSize}
 import carpool.planner.BlockSizes
-import carpool.shuffle.coordinator.{AcceptedChecksums, Audience, Shuffle, ShuffleMetrics}
+import carpool.shuffle.coordinator.{AcceptedChecksums, Shuffle, ShuffleMetrics}
 import carpool.shuffle.health.{Setback, StageFailure}
 import carpool.shuffle.health.StageFailure.FailureKind
 import carpool.shuffle.protocol.MapReport
@@ -164,7 +164,7 @@ private[spark] final class StageRun(
         stage.partitions == 1 && to.isFree,
         to.joined.toJava,
         maxGatheredBytes(inputs),
-        Audience.OWNERS
+        Audiences.of(inputs, stageOptions)
       )
     val sampled = inputs.spread(SampledInputs).toSet
     val writer = PieceWriter(id, stage.schema, inputs.bound.router, shares, codebook, sampled)

@@ -1,0 +1,70 @@
+package carpool.spark.stage
+
+import java.util.concurrent.CompletableFuture
+
+import scala.jdk.CollectionConverters._
+import scala.jdk.OptionConverters._
+
+import carpool.planner.Prices
+import carpool.shuffle.coordinator.{PartitionAssignment, ReplicaWriterInput}
+import carpool.shuffle.health.NodeTracker
+
+/**
+ * Gets the rows of a job's last stage to the nodes that write its files a second time.
+ *
+ * @param isRepeatable false if a second writer might write other bytes
+ */
+private[spark] final class ReplicaRows(
+    pod: NodeTracker,
+    inputs: StageInputs,
+    isRepeatable: Boolean,
+    prices: Prices
+) extends ReplicaWriterInput {
+  private val shuffles = inputs.alignedShuffles.filter(_ => isRepeatable)
+
+  override def holders(input: Int): java.util.List[Integer] = shuffles
+    .fold(Seq.empty[Int])(_.map(_.holders(input)).reduce(_ intersect _))
+    .map(Int.box)
+    .asJava
+
+  override def pays(outputBytes: Long, taskMillis: Long, isSent: Boolean): Boolean =
+    shuffles.exists { all =>
+      val cost = if (isSent) 0.0 else all.map(bytesToSendAgain).sum
+      prices.twinsPay(outputBytes - cost, taskMillis / 1000.0)
+    }
+
+  private def bytesToSendAgain(from: Shuffled): Double = {
+    val tally = from.exchange.tally
+    // Listeners lack only the rows that never left their owners.
+    if (from.exchange.hasListeners) math.max(0, from.totalBytes - tally.uncodedBytes)
+    // A mirrored table's code serves only its pairs, so other nodes would get the rows uncoded.
+    else if (pod.pairs.isEmpty) tally.computedBytes.toDouble
+    else tally.uncodedBytes
+  }
+
+  override def regroup(writers: java.util.List[Integer]): java.util.List[Integer] = {
+    val coarsest = shuffles.get.minBy(_.shares.count)
+    val overheard = shuffles.get.filter(_.exchange.hasListeners).maxByOption(_.totalBytes)
+    val chosen = writers.asScala.toIndexedSeq.map(_.toInt)
+    ShareWriters
+      .regroup(chosen, coarsest.shares, coarsest.holders, pod.areApart)
+      .zipWithIndex
+      .map { case (writer, input) => overheard.flatMap(listener(_, input)).getOrElse(writer) }
+      .map(Int.box)
+      .asJava
+  }
+
+  private def listener(from: Shuffled, input: Int): Option[Int] = from.exchange
+    .listener(from.shares.shareOf(input))
+    .toScala
+    .map(_.toInt)
+    .filter(node => pod.isAvailable(node) && pod.areApart(inputs.candidates(input).head, node))
+
+  override def supply(writers: java.util.List[Integer]): CompletableFuture[java.lang.Long] = {
+    val sent = shuffles.get.map { from =>
+      val firstPartitions = (0 until from.shares.count).map(from.shares.firstPartition)
+      from.exchange.sendAgain(new PartitionAssignment(firstPartitions.map(writers.get).asJava))
+    }
+    CompletableFuture.allOf(sent: _*).thenApply(_ => sent.map(_.join.measuredBytes).sum)
+  }
+}
