@@ -92,6 +92,9 @@ mostly taken once, on a busy machine; [BENCHMARKS.md](../BENCHMARKS.md) has the 
 - [Streaming jobs](streaming.md)
 - [Queries that nobody here wrote: TPC-H and TPC-DS](tpc.md)
 - [The output's second copy](twins.md)
+- [Replica writers listen to the last uncoded shuffle](listeners.md)
+- [Fewer and narrower exchanges](fewer-exchanges.md)
+- [Requests and replies](replies.md)
 - [Mirrored pairs: can a partner listen?](mirrored-pairs.md)
 - [What one wide pod costs, outside its shuffle](wide-pod-costs.md)
 - [Mirrored tables: pairs, chunks, appends and replacement](mirrored-tables.md)

@@ -103,9 +103,11 @@ class LinkBytesTest {
 
     long sent = pool.linkBytesOf(() -> pool.carpool("run", job).succeeds());
 
-    Report report = pool.report();
-    assertThat((double) sent / report.figure("shuffle_bytes")).isBetween(0.9, 1.25);
-    assertThat(report.ratio("shuffle_bytes", "computed_shuffle_bytes")).isBetween(1.0, 1.5);
+    Report report = pool.report().job("fetching");
+    assertThat((double) sent / report.figure("fetched_chunk_bytes")).isBetween(0.9, 1.25);
+    assertThat(report.figure("computed_shuffle_bytes")).isLessThan(1_000);
+    assertThat(report.figure("shuffle_bytes"))
+        .isLessThan(report.maxShuffleBytes(pool.nodes().size()));
   }
 
   /** It runs last, because a mirrored table makes the pod deal all its partitions to pairs. */

@@ -56,9 +56,17 @@ public record NightReport(List<JobRecord> jobs) {
                 Units.count(total.mapsReused()),
                 total.nodesUsed(),
                 Units.bytes(total.outputCopyBytes()))
+        + fetchedChunks(total)
         + countedOnce(total)
         + remarks
         + new FaultReport(jobs).toText();
+  }
+
+  private static String fetchedChunks(CostMetrics total) {
+    return total.fetchedChunkBytes() == 0
+        ? ""
+        : "Tasks also fetched %s of chunks that their nodes do not hold.\n"
+            .formatted(Units.bytes(total.fetchedChunkBytes()));
   }
 
   private static String countedOnce(CostMetrics total) {
@@ -165,6 +173,7 @@ public record NightReport(List<JobRecord> jobs) {
         .put("theory_shuffle_bytes", figures.theoryShuffleBytes())
         .put("uncoded_shuffle_bytes", figures.uncodedShuffleBytes())
         .put("output_copy_bytes", figures.outputCopyBytes())
+        .put("fetched_chunk_bytes", figures.fetchedChunkBytes())
         .put("frame_bytes", figures.frameBytes())
         .put("frame_header_bytes", figures.frameHeaderBytes())
         .put("pull_bytes", figures.pullBytes())

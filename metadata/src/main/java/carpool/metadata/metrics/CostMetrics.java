@@ -20,6 +20,8 @@ import java.util.TreeSet;
  * @param frameHeaderBytes all that was not coded rows in the datagrams of frames, from Ethernet up
  * @param repairPulls the pulls of what should have come by multicast
  * @param mapMillis by class of node: the time that its cores spent mapping chunks, on average
+ * @param fetchedChunkBytes of chunks that tasks read on nodes that do not hold them. Like the
+ *     copies of outputs, they are no part of the shuffle's figures.
  */
 public record CostMetrics(
     long shuffleBytes,
@@ -37,11 +39,12 @@ public record CostMetrics(
     Map<String, Long> mapMillis,
     Set<Integer> mappedOn,
     Set<Integer> reducedOn,
-    UnicastCopies unicastCopies) {
+    UnicastCopies unicastCopies,
+    long fetchedChunkBytes) {
 
   public static final CostMetrics NONE =
       new CostMetrics(
-          0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, Map.of(), Set.of(), Set.of(), UnicastCopies.NONE);
+          0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, Map.of(), Set.of(), Set.of(), UnicastCopies.NONE, 0);
 
   public CostMetrics {
     unicastCopies = requireNonNullElse(unicastCopies, UnicastCopies.NONE);
@@ -67,7 +70,8 @@ public record CostMetrics(
         sum(mapMillis, other.mapMillis),
         union(mappedOn, other.mappedOn),
         union(reducedOn, other.reducedOn),
-        unicastCopies.plus(other.unicastCopies));
+        unicastCopies.plus(other.unicastCopies),
+        fetchedChunkBytes + other.fetchedChunkBytes);
   }
 
   /** For work that will be done again. Its bytes were sent, but no uncoded run needed them. */
@@ -88,7 +92,8 @@ public record CostMetrics(
         mapMillis,
         mappedOn,
         reducedOn,
-        unicastCopies);
+        unicastCopies,
+        fetchedChunkBytes);
   }
 
   /** The shuffle's bytes with each frame counted once. Without multicast, no meter shows this. */

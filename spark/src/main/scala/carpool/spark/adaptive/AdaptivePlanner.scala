@@ -11,7 +11,8 @@ import org.apache.spark.sql.execution.exchange.{EnsureRequirements, Exchange}
  * the stages beneath an operator only as far as a rule asks for their rows. See journal/skew.md.
  */
 object AdaptivePlanner {
-  private val Rules: Seq[AdaptiveRule] = Seq(SplitJoins, SmallSides)
+  private val Rules: Seq[AdaptiveRule] =
+    Seq(SplitJoins, SmallSides, KeptPartitions, FiltersAtHolders)
 
   /**
    * The stage to run in place of `last`. The stages that no rule changes keep their ids.

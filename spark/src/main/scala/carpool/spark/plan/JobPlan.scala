@@ -13,6 +13,7 @@ import carpool.spark.output.ParquetPart
 import carpool.spark.plan.rules.{
   DistinctsInQueryOrder,
   HiddenRandomness,
+  LateColumns,
   Repeatable,
   TodaysDate,
   UserFunctions
@@ -181,6 +182,7 @@ object JobPlan {
     session.conf.set(SQLConf.SHUFFLE_PARTITIONS.key, count.toLong)
     val executed =
       if (isHinted && revision == 0) SkewedJoins.executedPlan(query, count)
+      else if (revision > 0) Replies(withoutCodegen(query.executedPlan))
       else query.executedPlan
     val names = query.analyzed.output.map(_.name)
     val physical = named(prepare(executed), names)
@@ -198,7 +200,8 @@ object JobPlan {
 
   /** Carpool's own, after Spark's. */
   def optimizations(revision: Int = Choices.Revision): Seq[Rule[LogicalPlan]] =
-    Seq(DistinctsInQueryOrder, PruneFolders) ++ Option.when(revision > 0)(SmallerJoinsFirst)
+    Seq(DistinctsInQueryOrder, PruneFolders) ++
+      (if (revision > 0) Seq(SmallerJoinsFirst, EarlyLookups) else Nil)
 
   /** The optimiser drops a projection that only changes the case of names, as `SELECT ID` does. */
   private def named(plan: SparkPlan, names: Seq[String]): SparkPlan =
@@ -272,7 +275,8 @@ object JobPlan {
     plan.deterministic && !plan.containsAnyPattern(CURRENT_LIKE, EXPRESSION_WITH_RANDOM_SEED) &&
       !HiddenRandomness.isIn(plan)
 
-  private[plan] def prepare(executed: SparkPlan): SparkPlan = Repeatable(withoutCodegen(executed))
+  private[plan] def prepare(executed: SparkPlan): SparkPlan =
+    LateColumns(Repeatable(withoutCodegen(executed)))
 
   /** Code is generated for each stage once it is bound, so Spark's own arrangements are undone. */
   private[plan] def withoutCodegen(executed: SparkPlan): SparkPlan = executed.transformUp {

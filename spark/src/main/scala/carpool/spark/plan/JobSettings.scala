@@ -72,6 +72,9 @@ private[spark] object JobSettings {
     else if (key == MinRowsToSplitKey) {
       session.conf.set(key, value)
       session.conf.set(Mark + key, s"${minRowsToSplit(session)}")
+    } else if (key == RepliesKey) {
+      session.conf.set(key, value)
+      session.conf.set(Mark + key, repliesFromRows(session).fold("never")(_.toString))
     } else if (key.startsWith("spark.")) SparkSettings.ruleFor(key).scope match {
       case Scope.SQL => setSql(session, key, value)
       case Scope.USER_DEFINED =>
@@ -93,6 +96,26 @@ private[spark] object JobSettings {
       value.trim.toLongOption.filter(_ >= 0).getOrElse {
         throw SparkSettings.refusal(MinRowsToSplitKey, s"it takes a number of rows, not '$value'")
       }
+    }
+
+  val RepliesKey = "spark.carpool.replies.minRows"
+
+  /** Below this, the two stages that a reply adds take longer than the bytes that it saves. */
+  private val DefaultRepliesFromRows = 500000L
+
+  /**
+   * The rows that a table needs for [[Replies]], if the job may have any. One that has chosen its
+   * number of partitions gets so many files, which a reply would change.
+   */
+  def repliesFromRows(session: SparkSession): Option[Long] =
+    session.conf.getOption(RepliesKey).map(_.trim) match {
+      case None => Option.when(chosenPartitions(session).isEmpty)(DefaultRepliesFromRows)
+      case Some("never") => None
+      case Some(value) =>
+        value.toLongOption.filter(_ >= 0).orElse {
+          throw SparkSettings
+            .refusal(RepliesKey, s"it takes a number of rows or never, not '$value'")
+        }
     }
 
   /** The number of partitions of every shuffle, if the job has chosen it. */

@@ -11,6 +11,9 @@ import org.apache.spark.sql.execution.joins.CartesianProductExec
  */
 private[plan] object PartitionsRead {
   def by(plan: SparkPlan): IndexedSeq[Seq[Either[StoredFile, (Digest, Int)]]] = plan match {
+    // A reply goes to its chunk's holders, whatever else is read with it.
+    case StageScan(stage, _, _) if ToHolders.of(stage).nonEmpty =>
+      Vector.fill(stage.partitions)(Nil)
     case StageScan(stage, _, _) => (0 until stage.partitions).map(p => Seq(Right(stage.id -> p)))
     case scan: ChunkScan => scan.snapshot.chunks.toVector.map(chunk => Seq(Left(chunk)))
     case _: StageBroadcast => Vector.empty

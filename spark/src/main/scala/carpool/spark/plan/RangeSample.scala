@@ -1,6 +1,12 @@
 package carpool.spark.plan
 
-import carpool.spark.task.{CountedRowSampleExec, InputCountExec, KeySampleExec, RowSampleExec}
+import carpool.spark.task.{
+  AttachExec,
+  CountedRowSampleExec,
+  InputCountExec,
+  KeySampleExec,
+  RowSampleExec
+}
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.plans.physical.{IdentityBroadcastMode, RangePartitioning}
 import org.apache.spark.sql.execution.{FilterExec, ProjectExec, SparkPlan, UnionExec}
@@ -55,6 +61,7 @@ private[plan] object RangeSample {
     case ProjectExec(columns, child) =>
       val kept = columns.filter(column => wanted.contains(column.toAttribute))
       ProjectExec(kept, pruned(child, AttributeSet(kept.flatMap(_.references))))
+    case attach: AttachExec => HeldRows.pruned(attach, wanted)
     case functions: EvalPythonExec if wanted.subsetOf(functions.child.outputSet) =>
       pruned(functions.child, wanted)
     case _ => plan

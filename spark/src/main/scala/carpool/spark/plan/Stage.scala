@@ -170,6 +170,7 @@ class Stage(
       case hash: HashPartitioning => hash.expressions.map(shown).mkString("hash(", ", ", ")")
       case range: RangePartitioning =>
         range.ordering.map(key => shown(key.child)).mkString("range(", ", ", ")")
+      case ToHolders(_, table) => s"the holders of ${table.snapshot}, as a reply"
       case other =>
         plan
           .collectFirst { case spread: SpreadExec => spread.keys.map(shown) }
@@ -238,6 +239,11 @@ class Stage(
       case Some(range: RangePartitioning) =>
         val order = BindReferences.bindReferences(range.ordering, plan.output)
         Router.byRange(partitions, order, samples.get)
+      case Some(direct: DirectPartitioning) =>
+        Router.ByExpression(
+          partitions,
+          BindReferences.bindReference(direct.partitionId, plan.output)
+        )
       case Some(SinglePartition | _: RoundRobinPartitioning) | None => Router.InTurn(partitions)
       case Some(_) if keepsPartitions => Router.ByExpression(partitions, SparkPartitionID())
       case Some(other) => throw new UserError(s"Carpool can't shuffle by $other")

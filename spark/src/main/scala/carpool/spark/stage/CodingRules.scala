@@ -5,7 +5,7 @@ import scala.jdk.CollectionConverters._
 import carpool.coding.{Batch, Family, Layout, MirroredPadding}
 import carpool.metadata.spec.NodeSpec
 import carpool.planner.Prices
-import carpool.spark.plan.Stage
+import carpool.spark.plan.{Stage, ToHolders}
 
 /** Which r suits a stage in a pod of these nodes. See journal/choosing-r.md. */
 private[spark] final class CodingRules(nodes: Seq[NodeSpec]) {
@@ -31,7 +31,8 @@ private[spark] final class CodingRules(nodes: Seq[NodeSpec]) {
       prices: Prices
   ): Option[Coding] = {
     def uncoded(reason: String) = Some(Coding.uncoded(reason))
-    if (layout.isEmpty) uncoded(whyNoCopies(stage))
+    if (ToHolders.of(stage).nonEmpty) uncoded(Reply)
+    else if (layout.isEmpty) uncoded(whyNoCopies(stage))
     else if (stage.partitions == 1) uncoded("all its rows go to one node")
     else if (forced == 1) uncoded("--coding 1")
     else if (layout.get.r == 1) uncoded("its table was loaded with --coding 1")
@@ -69,6 +70,9 @@ private[spark] object CodingRules {
   /** A third copy of a mirrored table's map output would serve nobody. */
   private def choices(layout: Layout): Seq[Int] =
     if (layout.family == Family.MIRRORED) Seq(1, 2, 4) else 1 to layout.r
+
+  private val Reply = "it returns only the new columns, in one multicast to all holders, so that " +
+    "the other columns need not travel and the next shuffle can be coded"
 
   private val Small = "the link would carry its whole table in a moment"
 

@@ -23,23 +23,25 @@ private[spark] final class ReplicaRows(
   private val shuffles = inputs.alignedShuffles.filter(_ => isRepeatable)
 
   override def holders(input: Int): java.util.List[Integer] = shuffles
-    .fold(Seq.empty[Int])(_.map(_.holders(input)).reduce(_ intersect _))
+    .fold(if (isRepeatable) inputs.holdersOfAll(input) else Nil)(
+      _.map(_.holders(input)).reduce(_ intersect _)
+    )
     .map(Int.box)
     .asJava
 
   override def pays(outputBytes: Long, taskMillis: Long, isSent: Boolean): Boolean =
-    shuffles.exists { all =>
-      val cost = if (isSent) 0.0 else all.map(bytesToSendAgain).sum
-      prices.twinsPay(outputBytes - cost, taskMillis / 1000.0)
-    }
+    (if (isSent) Some(0.0) else shuffles.map(_.map(bytesToSendAgain).sum))
+      .exists(cost => prices.twinsPay(outputBytes - cost, taskMillis / 1000.0))
 
   private def bytesToSendAgain(from: Shuffled): Double = {
     val tally = from.exchange.tally
     // Listeners lack only the rows that never left their owners.
-    if (from.exchange.hasListeners) math.max(0, from.totalBytes - tally.uncodedBytes)
-    // A mirrored table's code serves only its pairs, so other nodes would get the rows uncoded.
-    else if (pod.pairs.isEmpty) tally.computedBytes.toDouble
-    else tally.uncodedBytes
+    val ofTonight =
+      if (from.exchange.hasListeners) (from.totalBytes - from.keptBytes - tally.uncodedBytes).max(0)
+      // A mirrored table's code serves only its pairs, so other nodes would get the rows uncoded.
+      else if (pod.pairs.isEmpty) tally.computedBytes.toDouble
+      else tally.uncodedBytes
+    ofTonight + from.keptBytesToSendAgain
   }
 
   override def regroup(writers: java.util.List[Integer]): java.util.List[Integer] = {
@@ -49,7 +51,13 @@ private[spark] final class ReplicaRows(
     ShareWriters
       .regroup(chosen, coarsest.shares, coarsest.holders, pod.areApart)
       .zipWithIndex
-      .map { case (writer, input) => overheard.flatMap(listener(_, input)).getOrElse(writer) }
+      .map { case (writer, input) =>
+        val keepers = shuffles.get.maxBy(_.keptBytes).keepers(input)
+        val first = inputs.candidates(input).head
+        (keepers ++ overheard.flatMap(listener(_, input)))
+          .find(node => pod.isAvailable(node) && pod.areApart(first, node))
+          .getOrElse(writer)
+      }
       .map(Int.box)
       .asJava
   }
@@ -58,7 +66,6 @@ private[spark] final class ReplicaRows(
     .listener(from.shares.shareOf(input))
     .toScala
     .map(_.toInt)
-    .filter(node => pod.isAvailable(node) && pod.areApart(inputs.candidates(input).head, node))
 
   override def supply(writers: java.util.List[Integer]): CompletableFuture[java.lang.Long] = {
     val sent = shuffles.get.map { from =>

@@ -197,7 +197,7 @@ private[spark] final class SparkWork[W, R](
         val decoded = outcome.copy(results = outcome.results.map(read))
         val task = tasks(index)
         Future {
-          stage.noteFetches(task.node, task.inputs.asScala.map(_.toInt), outcome.fetchedChunks)
+          stage.noteFetches(outcome.fetchedChunks)
           report(task, decoded)
         }.failed.foreach(onLoop.reportFailure)
       }

@@ -10,12 +10,11 @@ import scala.jdk.CollectionConverters._
  * What a stage's tasks brought across the link besides shuffled rows: broadcasts, and chunks that
  * their nodes do not hold.
  *
- * @param neededBytes the part that any run needs. No code makes it smaller, so it is part of the
- *   computed and uncoded loads alike.
+ * @param broadcastBytes no code makes them smaller, so they are part of every load alike
  */
-private[spark] final case class InputTraffic(sentBytes: Long, neededBytes: Long) {
-  def plus(sent: Long, needed: Long): InputTraffic =
-    InputTraffic(sentBytes + sent, neededBytes + needed)
+private[spark] final case class InputTraffic(broadcastBytes: Long, chunkBytes: Long) {
+  def plus(broadcasts: Long = 0, chunks: Long = 0): InputTraffic =
+    InputTraffic(broadcastBytes + broadcasts, chunkBytes + chunks)
 }
 
 private[spark] object InputTraffic {
@@ -38,10 +37,10 @@ private[spark] object StageAccounting {
   ): CostMetrics = {
     val nobody = java.util.Set.of[Integer]()
     new CostMetrics(
-      tally.total(_.measuredBytes) + inputs.sentBytes,
-      tally.total(_.computedBytes) + inputs.neededBytes,
-      (tally.theoryBytes * tally.countedPart).round + inputs.neededBytes,
-      (tally.uncodedBytes * tally.countedPart * inLargeBlocks).round + inputs.neededBytes,
+      tally.total(_.measuredBytes) + inputs.broadcastBytes,
+      tally.total(_.computedBytes) + inputs.broadcastBytes,
+      (tally.theoryBytes * tally.countedPart).round + inputs.broadcastBytes,
+      (tally.uncodedBytes * tally.countedPart * inLargeBlocks).round + inputs.broadcastBytes,
       tally.copyBytes,
       tally.total(_.frameBytes),
       tally.total(_.frameHeaderBytes),
@@ -53,7 +52,8 @@ private[spark] object StageAccounting {
       if (stage.scans.nonEmpty) millisByClass(tally, nodes) else java.util.Map.of(),
       if (stage.scans.nonEmpty) tally.ranOn else nobody,
       if (stage.inputs.nonEmpty) tally.ranOn else nobody,
-      new UnicastCopies(tally.total(_.extraCopyBytes), tally.total(_.computedExtraCopyBytes))
+      new UnicastCopies(tally.total(_.extraCopyBytes), tally.total(_.computedExtraCopyBytes)),
+      inputs.chunkBytes
     )
   }
 
@@ -87,7 +87,8 @@ private[spark] object StageAccounting {
       }.asJava,
       total.mappedOn,
       total.reducedOn,
-      new UnicastCopies(part(_.unicastCopies.shuffleBytes), part(_.unicastCopies.computedBytes))
+      new UnicastCopies(part(_.unicastCopies.shuffleBytes), part(_.unicastCopies.computedBytes)),
+      part(_.fetchedChunkBytes)
     )
   }
 
@@ -110,7 +111,8 @@ private[spark] object StageAccounting {
       tally.mapMillis,
       tally.mappedOn,
       tally.reducedOn,
-      tally.unicastCopies
+      tally.unicastCopies,
+      0
     )
   }
 }

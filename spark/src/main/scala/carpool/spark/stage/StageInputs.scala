@@ -11,7 +11,8 @@ import carpool.metadata.spec.StoredFile
 import carpool.shuffle.tasks.Reruns
 import carpool.spark.columnar.Shares
 import carpool.spark.columnar.codebook.Codebook
-import carpool.spark.plan.{Binder, Stage}
+import carpool.spark.plan.{Binder, Snapshot, Stage, ToHolders}
+import carpool.spark.plan.rules.UserFunctions
 import carpool.spark.task._
 
 /**
@@ -88,30 +89,20 @@ private[spark] final class StageInputs(
 
   private val shuffles = earlier.values.map(from => from.id -> from).toMap
 
+  private val replies = stage.inputs.filter(ToHolders.of(_).nonEmpty).map(earlier(_).id).toSet
+
   private val reads: IndexedSeq[Seq[RowSource]] =
     bound.rows.partitions.indices.map(BlockPartition.sourcesOf(bound.rows, _))
 
   val printout = new Printout(describe)
 
   private var trafficSoFar = InputTraffic.None
-  private val chargedChunks = mutable.Set.empty[(Int, Digest)]
 
   def traffic: InputTraffic = trafficSoFar
 
-  /**
-   * An input needs each chunk once. What a retry or a copy of its task fetches is waste, and so is
-   * the repair of a holder's own copy. Shipped files and stored broadcasts are not counted here.
-   */
-  def noteFetches(node: Int, inputs: Iterable[Int], fetched: Map[Digest, Long]): Unit =
-    if (fetched.nonEmpty) {
-      val readers = inputs.toSeq.flatMap(input => chunksOf(input).map(_.file -> input))
-      for ((digest, same) <- readers.groupBy(_._1.digest); sentBytes <- fetched.get(digest)) {
-        val isFirst = same.count { case (_, input) => chargedChunks.add(input -> digest) } > 0
-        val file = same.head._1
-        val isNeeded = isFirst && !file.holders.contains(node)
-        trafficSoFar = trafficSoFar.plus(sentBytes, if (isNeeded) file.bytes else 0)
-      }
-    }
+  /** Shipped files and stored broadcasts are not counted here. */
+  def noteFetches(fetched: Map[Digest, Long]): Unit =
+    trafficSoFar = trafficSoFar.plus(chunks = fetched.filter(it => chunkDigests(it._1)).values.sum)
 
   /**
    * A crew has one executor for all its nodes. The one on the driver's own machine fetches nothing
@@ -122,7 +113,7 @@ private[spark] final class StageInputs(
     if (!home.exists(own => own.id == node && !own.isOnLoopback)) {
       val executor = if (home.isEmpty) DriverAddress.CREW else node
       val bytes = bound.broadcasts.map(_.ofTaskIn(executor)).sum
-      trafficSoFar = trafficSoFar.plus(bytes, bytes)
+      trafficSoFar = trafficSoFar.plus(broadcasts = bytes)
     }
   }
 
@@ -143,7 +134,7 @@ private[spark] final class StageInputs(
   private def holdersHere(file: StoredFile): Seq[Int] =
     file.holders.asScala.toSeq.map(_.toInt).filter(podContext.spec.node(_).pod == podContext.podId)
 
-  /** The layouts of the inputs that are chunks of one batch of this pod's and nothing else. Only they can be coded. */
+  /** The layouts of the inputs that are chunks of one batch of this pod's, with their replies and nothing else. Only they can be coded. */
   val layouts: Map[Int, Layout] = reads.zipWithIndex.flatMap {
     case (Seq(ChunkSource(file), rest @ _*), input)
         if holdersHere(file).nonEmpty && rest.forall(isBeside(file)) =>
@@ -153,8 +144,31 @@ private[spark] final class StageInputs(
 
   private def isBeside(file: StoredFile)(source: RowSource): Boolean = source match {
     case ChunkSource(other) => holdersHere(other).toSet == holdersHere(file).toSet
+    case read: ShufflePartition =>
+      replies(read.stage) && shuffles(read.stage).holders(read.partition).size > 1
     case _ => false
   }
+
+  /** By chunk, its holders in this pod as they are now. */
+  def holdersOf(table: Snapshot): IndexedSeq[Seq[Int]] = {
+    val now = segmentsThenAndNow(table.table).flatMap { case (before, after) =>
+      before.chunks.asScala.zip(after.chunks.asScala)
+    }.toMap
+    table.chunks.map(chunk => holdersHere(now.getOrElse(chunk, chunk)))
+  }
+
+  /**
+   * The nodes that can run an input of a stage over tables without fetching anything. There are none
+   * if a second run might be noticed.
+   */
+  def holdersOfAll(input: Int): Seq[Int] =
+    if (!mayRunTwice || chunksOf(input).isEmpty) Nil
+    else {
+      val ofPartitions = partitionsOf(input).map { case (from, p) => from.holders(p) }
+      (chunksOf(input).map(chunk => holdersHere(chunk.file)) ++ ofPartitions).reduce(_ intersect _)
+    }
+
+  private val mayRunTwice = stage.mayBeSampled && !UserFunctions.areIn(stage)
 
   val readsPartitions: Boolean = reads.exists(_.exists(_.isInstanceOf[ShufflePartition]))
 

@@ -164,7 +164,7 @@ private[spark] final class StageRun(
         stage.partitions == 1 && to.isFree,
         to.joined.toJava,
         maxGatheredBytes(inputs),
-        Audiences.of(inputs, stageOptions)
+        Audiences.of(podContext, stage, inputs, stageOptions)
       )
     val sampled = inputs.spread(SampledInputs).toSet
     val writer = PieceWriter(id, stage.schema, inputs.bound.router, shares, codebook, sampled)

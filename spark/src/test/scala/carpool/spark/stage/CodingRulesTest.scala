@@ -77,7 +77,8 @@ class CodingRulesTest {
         none.mapMillis,
         none.mappedOn,
         none.reducedOn,
-        new UnicastCopies(copies, 0)
+        new UnicastCopies(copies, 0),
+        0
       )
       new StageReport("", "", r, null, 1, figures, 0, null).fixedCostWarning.isPresent
     }

@@ -1,0 +1,115 @@
+package carpool.spark.plan
+
+import scala.annotation.tailrec
+
+import carpool.spark.task.AttachExec
+import org.apache.spark.sql.execution.{FilterExec, SparkPlan}
+import org.apache.spark.sql.execution.exchange.ShuffleExchangeExec
+import org.apache.spark.sql.execution.joins.BaseJoinExec
+import org.apache.spark.sql.execution.window.{WindowExecBase, WindowGroupLimitExec}
+
+/**
+ * Chooses the windows and joins that get a narrow [[Request]] and answer it with a reply. The choice
+ * follows from the query and the catalog alone, so every attempt and the reference make the same.
+ * See journal/replies.md.
+ */
+private[plan] object Replies {
+
+  /** Each reply doubles the plan, since the next request and the holders both read it. */
+  private val MaxReplies = 5
+
+  /** A reply has a piece for each partition and chunk, of which the daemons must keep track. */
+  private val MaxPieces = 4000000L
+
+  /** A projection has one chunk stand for a whole table, so pieces are also counted by its size. */
+  private val ChunkBytes = 128L << 20
+
+  /** A reply costs a stage and a second scan, so it must save at least this part of the bytes. */
+  private val MinSaving = 0.15
+
+  /** @param plan with its exchanges, and without code generation */
+  def apply(plan: SparkPlan): SparkPlan =
+    JobSettings.repliesFromRows(plan.session) match {
+      case Some(minRows) if mayChange(plan) && (minRows == 0 || !isBetterShared(plan)) =>
+        new Search(plan, minRows).improve(plan, MaxReplies)
+      case _ => plan
+    }
+
+  /**
+   * Every holder must compute the same rows. And ties may fall otherwise after a reply, so no other
+   * copy of an operator may have to agree with it, as the readers of a cached query do.
+   */
+  private def mayChange(plan: SparkPlan): Boolean =
+    HeldRows.isSameOnAllHolders(plan) && !Recursion.isIn(plan) &&
+      !plan.exists(CachedTables.isRoot) && !plan.subqueriesAll.exists(_.exists {
+        case _: BaseJoinExec | _: WindowExecBase => true
+        case _ => false
+      })
+
+  /**
+   * A job that searches one window's results writes little, and its one shuffle is often sent for other
+   * jobs anyway. No job could share its request.
+   */
+  private def isBetterShared(plan: SparkPlan): Boolean =
+    plan.collect { case exchange: ShuffleExchangeExec => exchange }.size == 1 &&
+      !plan.exists(_.isInstanceOf[WindowGroupLimitExec]) && plan.exists {
+        case FilterExec(_, rows) => rows.exists(_.isInstanceOf[WindowExecBase])
+        case _ => false
+      }
+
+  private final case class Candidate(plan: SparkPlan, replies: Int)
+
+  private final class Search(original: SparkPlan, minRows: Long) {
+    private val isReliedOn = AskedLayouts.reliedOnBy(original)
+    private val limits = LinkForecast.Extremes.map(it => it -> it.bytes(original))
+    private val minSavedBytes = MinSaving * LinkForecast.Likely.bytes(original)
+
+    /** With no lower limit, as in tests, every reply that is possible is made. */
+    private val isForced = minRows == 0
+
+    @tailrec def improve(plan: SparkPlan, most: Int): SparkPlan = {
+      val candidates = chains(plan, most, _ => true)
+      val best =
+        if (isForced) candidates.maxByOption(_.replies)
+        else {
+          val maxBytes = LinkForecast.Likely.bytes(plan) - minSavedBytes
+          candidates
+            .map(it => it -> LinkForecast.Likely.bytes(it.plan))
+            .filter(_._2 <= maxBytes)
+            .sortBy(_._2)
+            .map(_._1)
+            .find(it =>
+              limits.forall { case (forecast, bytes) => forecast.bytes(it.plan) <= bytes }
+            )
+        }
+      best match {
+        case Some(chosen) => improve(chosen.plan, most - chosen.replies)
+        case None => plan
+      }
+    }
+
+    /** One reply often pays only because it makes the next one possible, so they are tried in series. */
+    private def chains(plan: SparkPlan, most: Int, isNext: Request => Boolean): Seq[Candidate] =
+      if (most == 0) Nil
+      else
+        Request.in(plan).distinct.filter(it => isNext(it) && isAllowed(it)).flatMap { request =>
+          val answered = request.withReply
+          val reply = answered.collectFirst { case attach: AttachExec => attach.right }.get
+          val changed = plan.transformDown { case step if step == request.top => answered }
+          val longer = chains(changed, most - 1, _.held.exists(_ == reply))
+          Candidate(changed, 1) +: longer.map(it => it.copy(replies = it.replies + 1))
+        }
+
+    private def isAllowed(request: Request): Boolean = {
+      val scan = HeldRows.scanOf(request.held).get
+      val table = scan.snapshot
+      // Other rows may leave out folders later, and a reply names its chunks by their places.
+      val mayBePruned = scan.columns.map(table.schema(_).name).exists(table.folderColumns) &&
+        original.exists(step => step.isInstanceOf[BaseJoinExec] || step.subqueries.nonEmpty)
+      val chunks = (table.plannedBytes / ChunkBytes).max(table.chunks.size)
+      val pieces = chunks * request.top.outputPartitioning.numPartitions
+      table.chunks.nonEmpty && !mayBePruned && table.plannedRows >= minRows && pieces <= MaxPieces &&
+      !request.steps.exists { case (step, _) => isReliedOn(step) }
+    }
+  }
+}

@@ -1,0 +1,179 @@
+package carpool.spark.plan
+
+import carpool.spark.plan.rules.Aggregates
+import carpool.spark.task.{AttachExec, ReplyExec, RowNumbersExec}
+import org.apache.spark.sql.catalyst.expressions._
+import org.apache.spark.sql.catalyst.plans.{InnerLike, LeftExistence, LeftOuter, RightOuter}
+import org.apache.spark.sql.catalyst.plans.physical.HashPartitioning
+import org.apache.spark.sql.execution._
+import org.apache.spark.sql.execution.aggregate.HashAggregateExec
+import org.apache.spark.sql.execution.exchange.{ENSURE_REQUIREMENTS, Exchange, ShuffleExchangeExec}
+import org.apache.spark.sql.execution.joins.{BroadcastHashJoinExec, ShuffledJoin}
+import org.apache.spark.sql.execution.window.{WindowExec, WindowGroupLimitExec}
+
+/**
+ * A shuffle of [[HeldRows]] with the operators above it, each of which only adds columns to those
+ * rows, drops them or repeats them. The shuffle can then carry just the columns that these operators
+ * read, and their results can go back to the rows' holders.
+ *
+ * @param steps from the top down, each with the position of the child that the rows come from
+ * @param held the rows beneath the last step
+ */
+private[plan] final case class Request(steps: List[(SparkPlan, Int)], held: SparkPlan) {
+  private def operators = steps.map(_._1)
+
+  def top: SparkPlan = operators.head
+
+  /** A plan with the same rows as [[top]], which are themselves held. */
+  def withReply: SparkPlan = {
+    // The last projection stays with the holders, and only tells which columns are of use.
+    val (lastProjection, atOwners) = steps match {
+      case (project: ProjectExec, _) :: rest => (Some(project), rest)
+      case _ => (None, steps)
+    }
+    val needed =
+      atOwners.head._1.output.filter(it => lastProjection.forall(_.references.contains(it)))
+    val local = computedByHolders(atOwners.map(_._1))
+    val added = needed.filterNot(column => local.contains(column))
+    val (answered, numbers, requested) = narrowed(atOwners, AttributeSet(added))
+    val reply = ReplyExec(
+      numbers.input,
+      numbers.number,
+      requested,
+      added,
+      sorted(answered, numbers.input, numbers.number)
+    )
+    val table = ToHolders.Chunks(HeldRows.scanOf(held).get.snapshot)
+    val returned = ShuffleExchangeExec(ToHolders(numbers.input, table), reply, ENSURE_REQUIREMENTS)
+
+    val columns = needed.map { column =>
+      local
+        .get(column)
+        .filterNot(_.isInstanceOf[Attribute] && held.outputSet.contains(column)) match {
+        case Some(value) =>
+          Alias(value, column.name)(column.exprId, column.qualifier, Some(column.metadata))
+        case None => column
+      }
+    }
+    val carried = AttributeSet(columns.flatMap(_.references))
+    val attached = AttachExec(
+      held.output.filter(carried.contains) ++ added,
+      requested,
+      operators.forall(Request.keepsRows),
+      HeldRows.pruned(held, carried ++ AttributeSet(requested)),
+      sorted(returned, numbers.number)
+    )
+    val whole = ProjectExec(columns, attached)
+    lastProjection.fold(whole)(project => ProjectExec(project.projectList, whole))
+  }
+
+  private def sorted(rows: SparkPlan, keys: Attribute*) =
+    SortExec(keys.map(SortOrder(_, Ascending)), global = false, rows)
+
+  /** The columns that follow from the held rows alone, each as an expression over those. */
+  private def computedByHolders(above: Seq[SparkPlan]): AttributeMap[Expression] = {
+    val start = held.output.map[(Attribute, Expression)](column => column -> column)
+    above.foldRight(AttributeMap(start)) {
+      case (ProjectExec(columns, _), known) =>
+        known ++ AttributeMap(columns.collect {
+          case alias @ Alias(value, _) if value.references.forall(known.contains) =>
+            alias.toAttribute -> value.transformUp { case column: Attribute => known(column) }
+        })
+      case (_, known) => known
+    }
+  }
+
+  /** These steps over a request, with its numbering and its columns, which all of them pass on. */
+  private def narrowed(
+      rest: List[(SparkPlan, Int)],
+      wanted: AttributeSet
+  ): (SparkPlan, RowNumbersExec, Seq[Attribute]) = rest match {
+    case Nil =>
+      val requested = held.output.filter(wanted.contains).distinctBy(_.exprId)
+      val numbers = RowNumbersExec(ProjectExec(requested, HeldRows.pruned(held, wanted)))
+      (numbers, numbers, requested)
+    case (ProjectExec(columns, _), _) :: below =>
+      val kept = columns.filter(column => wanted.contains(column.toAttribute))
+      val (rows, numbers, requested) = narrowed(below, AttributeSet(kept.flatMap(_.references)))
+      val all = (kept ++ requested :+ numbers.input :+ numbers.number).distinctBy(_.exprId)
+      (ProjectExec(all, rows), numbers, requested)
+    case (step, side) :: below =>
+      val (rows, numbers, requested) = narrowed(below, wanted ++ step.references)
+      (step.withNewChildren(step.children.updated(side, rows)), numbers, requested)
+  }
+}
+
+private[plan] object Request {
+
+  /** All that the plan has. Nothing above any of them relies on where its rows are. */
+  def in(plan: SparkPlan): Seq[Request] = within(plan, isFree = true)
+
+  private def within(plan: SparkPlan, isFree: Boolean): Seq[Request] = {
+    val here = if (isFree && isTop(plan)) paths(plan) else Nil
+    val below = plan.children.indices.flatMap { side =>
+      // A filter or a projection belongs to the request beneath it, if there is one.
+      val childIsFree = plan.isInstanceOf[Exchange] ||
+        isFree && !isTop(plan) && !reliesOnLayout(plan, side)
+      within(plan.children(side), childIsFree)
+    }
+    here ++ below
+  }
+
+  /** A window or a join, with the filters that follow it and one projection. */
+  private def isTop(plan: SparkPlan): Boolean = {
+    def endsInFilter(rows: SparkPlan): Boolean = rows match {
+      case _: WindowExec | _: ShuffledJoin => true
+      case FilterExec(_, ProjectExec(_, child)) => endsInFilter(child)
+      case FilterExec(_, child) => endsInFilter(child)
+      case _ => false
+    }
+    plan match {
+      case ProjectExec(_, child) => endsInFilter(child)
+      case _ => endsInFilter(plan)
+    }
+  }
+
+  private def reliesOnLayout(plan: SparkPlan, side: Int): Boolean = plan match {
+    case _: ProjectExec | _: FilterExec | _: UnionExec | _: ExpandExec | _: GenerateExec => false
+    case _: TakeOrderedAndProjectExec => false
+    case join: BroadcastHashJoinExec => side != HeldRows.streamedSide(join)
+    case partial: HashAggregateExec =>
+      partial.requiredChildDistributionExpressions.nonEmpty || !Aggregates.ignoresOrder(partial)
+    case SortExec(_, global, _, _) =>
+      global || plan.getTagValue(SparkPlan.LOGICAL_PLAN_TAG).nonEmpty
+    case limit: WindowGroupLimitExec => limit.mode != window.Partial
+    case _ => true
+  }
+
+  /** The ways down from an operator to a shuffle of held rows. */
+  private def paths(plan: SparkPlan): Seq[Request] = {
+    def through(sides: Int*) = sides.flatMap { side =>
+      paths(plan.children(side)).map(it => it.copy(steps = (plan -> side) :: it.steps))
+    }
+    plan match {
+      case ShuffleExchangeExec(_: HashPartitioning, rows, ENSURE_REQUIREMENTS, _) =>
+        val (trimming, held) = rows match {
+          case limit @ WindowGroupLimitExec(_, _, _, _, window.Partial, sort: SortExec) =>
+            (List(limit, sort), sort.child)
+          case _ => (Nil, rows)
+        }
+        HeldRows.scanOf(held).toSeq.map(_ => Request((plan :: trimming).map(_ -> 0), held))
+      case _: ProjectExec | _: FilterExec | _: WindowExec | _: WindowGroupLimitExec => through(0)
+      case SortExec(_, false, _, _) => through(0)
+      case join: BroadcastHashJoinExec => through(HeldRows.streamedSide(join))
+      case join: ShuffledJoin =>
+        join.joinType match {
+          case _: InnerLike => through(0, 1)
+          case LeftOuter | LeftExistence(_) => through(0)
+          case RightOuter => through(1)
+          case _ => Nil
+        }
+      case _ => Nil
+    }
+  }
+
+  private def keepsRows(step: SparkPlan): Boolean = step match {
+    case _: ProjectExec | _: SortExec | _: WindowExec | _: ShuffleExchangeExec => true
+    case _ => false
+  }
+}

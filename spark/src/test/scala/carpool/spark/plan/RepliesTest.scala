@@ -1,0 +1,160 @@
+package carpool.spark.plan
+
+import java.nio.file.Path
+
+import scala.util.Random
+
+import carpool.spark.common.Failures
+import carpool.spark.plan.ParcelTables.NoBroadcasts
+import org.junit.jupiter.api.{AfterAll, BeforeAll, Test, TestInstance}
+import org.junit.jupiter.api.Assertions.{assertEquals, assertTrue}
+import org.junit.jupiter.api.io.TempDir
+
+/** Plans with requests and replies give stock Spark's rows. */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+class RepliesTest {
+  private val Always = s"$NoBroadcasts SET ${JobSettings.RepliesKey} = 0;"
+  private val WhereTheyPay = s"$NoBroadcasts SET ${JobSettings.RepliesKey} = 1;"
+  private val Dedupe =
+    "SELECT * FROM (SELECT *, row_number() OVER (PARTITION BY event ORDER BY at, id) AS n FROM scans) WHERE n = 1"
+
+  private var tables: ChunkedTables = _
+
+  @BeforeAll def load(@TempDir dir: Path): Unit = {
+    tables = new ChunkedTables(dir)
+    ParcelTables.loadInto(tables)
+  }
+
+  @AfterAll def close(): Unit = tables.close()
+
+  private def checked(sql: String, settings: String = Always): ChunkedTables.Run = {
+    val run = tables.run(settings + sql)
+    assertEquals(tables.stockRows(sql).sorted, run.rows.sorted, sql)
+    run
+  }
+
+  @Test def aDedupeSendsItsKeysAndGetsBackTheNumbersOfTheRowsThatStay(): Unit = {
+    val run = checked(Dedupe, WhereTheyPay)
+    assertEquals(1, run.replies)
+    assertEquals(7, run.files.size)
+    assertTrue(run.shuffledBytes < tables.run(Dedupe, revision = 0).shuffledBytes / 3)
+  }
+
+  @Test def aSecondWindowStartsAtTheTableAgain(): Unit = {
+    val run = checked(
+      s"SELECT *, lag(at) OVER (PARTITION BY truck ORDER BY at, id) AS before FROM ($Dedupe)"
+    )
+    assertEquals(2, run.replies)
+    assertTrue(run.last.lineage.filter(ToHolders.of(_).isEmpty).forall(_.scans.nonEmpty))
+  }
+
+  @Test def joinsThatKeepOneSidesRowsGetReplies(): Unit =
+    for (
+      from <- Seq(
+        "scans s LEFT SEMI JOIN parcels p ON p.parcel = s.parcel AND p.customer < s.truck",
+        "scans s LEFT ANTI JOIN parcels p ON p.parcel = s.parcel",
+        "scans s WHERE kind = 'IN' OR EXISTS (SELECT 1 FROM parcels p WHERE p.parcel = s.parcel)",
+        "scans s LEFT JOIN customers c ON c.customer = s.truck",
+        "customers c RIGHT JOIN scans s ON c.customer = s.truck",
+        "scans s JOIN scans t ON t.event = s.event AND t.id != s.id"
+      )
+    )
+      assertEquals(
+        1,
+        checked(
+          s"SELECT * FROM $from"
+            .replace("* FROM scans s JOIN", "s.*, t.at AS other FROM scans s JOIN")
+        ).replies,
+        from
+      )
+
+  @Test def aRequestMayBeSplitOrItsJoinBroadcast(): Unit = {
+    val adaptive = s"SET ${JobSettings.RepliesKey} = 0; SET ${JobSettings.MinRowsToSplitKey} = 10;"
+    val lookup =
+      s"SELECT s.*, label FROM ($Dedupe) s JOIN parcels p ON p.parcel = IF(id % 2 = 0, 7, s.parcel)"
+    val split = checked(lookup, NoBroadcasts + adaptive)
+    assertEquals(2, split.replies)
+    assertTrue(split.last.lineage.exists(_.toString.contains("lanes(")))
+    for (few <- Seq("id % 400 = 0", "id % 400 = 401")) {
+      val sql = s"SELECT * FROM scans WHERE parcel IN (SELECT truck FROM scans WHERE $few)"
+      assertEquals(
+        1,
+        checked(sql, s"SET spark.sql.autoBroadcastJoinThreshold = 999; $adaptive").replies
+      )
+    }
+  }
+
+  @Test def aSortAfterAReplyIsInOrder(): Unit = {
+    val sql = s"$Dedupe ORDER BY parcel, at DESC, id"
+    val run = tables.run(Always + sql)
+    assertEquals(1, run.replies)
+    assertEquals(tables.stockRows(sql), run.rows)
+  }
+
+  @Test def rowsStayWhereTheQueryReliesOnThem(): Unit = {
+    val ranked =
+      "SELECT id, truck, note, rank() OVER (PARTITION BY truck ORDER BY id) AS n FROM scans"
+    for (
+      sql <- Seq(
+        s"SELECT * FROM ($ranked) SORT BY truck, id",
+        s"SELECT * FROM ($ranked) DISTRIBUTE BY truck",
+        s"SELECT truck, collect_list(n) AS places FROM ($ranked) GROUP BY truck",
+        "SELECT s.note, p.label FROM scans s FULL JOIN parcels p ON p.parcel = s.parcel"
+      )
+    ) assertEquals(0, checked(sql).replies, sql)
+  }
+
+  @Test def noReplyIsMadeWhereItCouldBeWrongOrWouldCostMore(): Unit = {
+    def replies(sql: String) = tables.plan(sql).stages.lineage.count(ToHolders.of(_).nonEmpty)
+    assertEquals(0, replies(Always + Dedupe.replace("FROM scans", "FROM scans WHERE rand() < 0.5")))
+    assertEquals(0, replies(s"$Always CACHE TABLE c AS $Dedupe; SELECT * FROM c"))
+    assertEquals(0, replies(s"SET ${JobSettings.RepliesKey} = never; $Dedupe"))
+    assertEquals(0, replies(Dedupe))
+    assertEquals(
+      0,
+      replies(
+        s"$WhereTheyPay SELECT id, lag(note) OVER (PARTITION BY truck ORDER BY id) FROM scans"
+      )
+    )
+  }
+
+  @Test def aReplyIsNeverAttachedToOtherRows(): Unit =
+    for (sql <- Seq(Dedupe, "SELECT note, count(*) OVER (PARTITION BY parcel) AS n FROM scans")) {
+      val chunks = tables.plan(Always + sql).stages.scans.head.snapshot.chunks
+      val failure =
+        scala.util.Try(tables.runWithOtherChunk(Always + sql, chunks(1), chunks(2))).failed.get
+      assertTrue(Failures.explain(failure).contains("a reply does not match"), s"$failure")
+    }
+
+  @Test def randomChainsOfWindowsFiltersAndJoinsGiveStockSparksRows(): Unit = {
+    val random = new Random(Integer.getInteger("replies.seed", 1).toLong)
+    def any[T](choices: T*): T = choices(random.nextInt(choices.size))
+    def window = {
+      val function = any("row_number()", "rank()", "lag(v)", "sum(v)", "count(note)", "max(id + v)")
+      val keys = any("parcel", "truck", "event", "weight", "truck, kind", "v % 9", "stops")
+      s"bigint($function OVER (PARTITION BY $keys ORDER BY at, id, v))"
+    }
+    val columns = "id, event, s.parcel, s.truck, s.at, kind, weight, note, stops, tags, price"
+    def step(rows: String) = any(
+      s"SELECT $columns, $window AS v FROM ($rows) s",
+      s"SELECT $columns, $window + coalesce($window, v) AS v FROM ($rows) s",
+      s"SELECT * FROM (SELECT $columns, $window AS v FROM ($rows) s) WHERE ${any("v <= 2", "v % 3 > 0", "kind = 'IN'")}",
+      s"SELECT $columns, v + since AS v FROM ($rows) s ${any("", "LEFT")} JOIN customers c ON c.customer = s.truck",
+      s"SELECT /*+ BROADCAST(p) */ $columns, v + customer AS v FROM ($rows) s JOIN parcels p ON p.parcel = s.parcel",
+      s"SELECT * FROM ($rows) s ${any("SEMI", "ANTI")} JOIN pings p ON p.at = s.at"
+    )
+    val replies = Seq.fill(Integer.getInteger("replies.queries", 25)) {
+      val rows =
+        (0 to random.nextInt(3)).foldLeft("SELECT *, id % 13 AS v FROM scans")((it, _) => step(it))
+      checked(
+        any(
+          rows,
+          s"SELECT upper(note) AS note, v, 1 AS one FROM ($rows)",
+          s"SELECT kind, sum(v) AS v, count(note) AS notes FROM ($rows) GROUP BY kind",
+          s"SELECT id, v FROM ($rows) UNION ALL SELECT speed, speed FROM pings"
+        )
+      ).replies
+    }
+    assertTrue(replies.sum >= replies.size, s"$replies")
+  }
+}

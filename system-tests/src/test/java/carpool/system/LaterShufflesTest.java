@@ -1,0 +1,131 @@
+package carpool.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import carpool.system.harness.FileTree;
+import carpool.system.harness.Host;
+import carpool.system.harness.Meanwhile;
+import carpool.system.harness.Outcome;
+import carpool.system.harness.Report;
+import carpool.system.harness.TestNode;
+import carpool.system.harness.TestPool;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
+
+/** A job of two windows sends little by requests and replies, and outlives faults between them. */
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+class LaterShufflesTest {
+  private static final int NODES = 5;
+
+  private static final String QUERY =
+      """
+      SELECT *, count(*) OVER (PARTITION BY truck ORDER BY id) AS loads FROM
+        (SELECT *, row_number() OVER (PARTITION BY event ORDER BY id) AS copy FROM scans) x
+      WHERE copy = 1""";
+
+  private final TestPool pool = new TestPool("later-shuffles");
+  private FileTree reference;
+
+  @BeforeAll
+  void start() {
+    assumeTrue(Host.SHAPES_LINKS, "only a slow link makes it pay for two nodes to write");
+    pool.upOnLink("20mbit", "--nodes", NODES + ",0,0", "--pods", 1);
+    String rows =
+        """
+        SELECT i AS id, i - (i % 10 = 9)::INT AS event, (hash(i) % 5000)::INT AS truck,
+          md5(i::VARCHAR) AS seal FROM range(600000) t(i)""";
+    pool.load(pool.oracle().makeTable("scans", rows), 3);
+  }
+
+  @AfterAll
+  void stop() {
+    pool.close();
+  }
+
+  @Test
+  @Order(1)
+  void repliesSendAFractionOfTheBytesAndNoOutputIsCopied() {
+    Path whole = pool.job("whole", "SET spark.carpool.replies.minRows = never;\n" + QUERY);
+    long wholeBytes = pool.linkBytesOf(() -> pool.run(3, whole));
+    Report overheard = pool.report();
+    long repliedBytes = pool.linkBytesOf(() -> pool.run(3, pool.job("replied", QUERY)));
+    Report replied = pool.report().job("replied");
+
+    FileTree output = pool.get("replied");
+    reference = pool.reference("replied");
+    pool.oracle().assertAnswers(output, QUERY);
+    pool.oracle().assertAnswers(pool.get("whole"), QUERY);
+    output.assertIdenticalTo(reference);
+    assertThat(overheard.figure("output_copy_bytes"))
+        .as("listeners fetch only what the owners mapped")
+        .isLessThan(output.bytes() / 3);
+    assertThat(replied.figure("output_copy_bytes")).isZero();
+    assertThat(replied.figure("shuffle_bytes")).isLessThan(replied.maxShuffleBytes(NODES));
+    assertThat(repliedBytes).isLessThan(wholeBytes / 2);
+  }
+
+  @Test
+  @Order(2)
+  void aNodeMayBeLostBetweenARequestAndItsReply() {
+    strikeAfter("requested", "to hash(", node -> !node.runsDriver());
+  }
+
+  @Test
+  @Order(3)
+  void aNodeMayBeLostBetweenAReplyAndTheNextRequest() {
+    strikeAfter("answered", "as a reply", node -> !node.runsDriver());
+  }
+
+  @Test
+  @Order(4)
+  void theNextDriverReusesARequestAndItsReply() {
+    strikeAfter("resumed", "as a reply", TestNode::runsDriver);
+
+    assertThat(pool.report().figure("maps_reused")).isPositive();
+  }
+
+  /** Kills a node once the first stage with this description has been shuffled. */
+  private void strikeAfter(String job, String stage, Predicate<TestNode> isVictim) {
+    pool.carpool("up").succeeds();
+    List<TestNode> nodes = pool.nodes();
+    TestNode victim = nodes.stream().filter(isVictim).findFirst().orElseThrow();
+    TestNode driver = nodes.stream().filter(TestNode::runsDriver).findFirst().orElseThrow();
+    Path file = pool.job(job, QUERY);
+    CompletableFuture<Outcome> client =
+        CompletableFuture.supplyAsync(() -> pool.carpool("run", "--again", "--coding", 3, file));
+    Meanwhile.await(stage, () -> client.isDone() || hasLogged(driver, "job=" + job, stage));
+    victim.pause();
+    assertThat(client).isNotDone();
+    victim.kill();
+
+    client.join().succeeds();
+    pool.get(job).assertIdenticalTo(reference);
+  }
+
+  private static boolean hasLogged(TestNode node, String job, String stage) {
+    return node.folder().resolve("logs").files().stream()
+        .flatMap(log -> linesOf(log).stream())
+        .anyMatch(it -> it.contains(job) && it.contains(stage) && it.contains("is shuffled"));
+  }
+
+  private static List<String> linesOf(Path log) {
+    try {
+      return Files.readAllLines(log, StandardCharsets.ISO_8859_1);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}
