@@ -27,6 +27,23 @@ A sort by more columns would save each job a little more, but the jobs that shar
 
 Making runs only saves work. If the disk has no room, or there are more runs than a merge has memory for, the task sorts the pieces with the ordinary sort, and gets the same rows.
 
+## Should a small shuffle skip the disk?
+
+Yes. The first guess was that four jobs which share a shuffle would pay for its runs, even in memory. They do not, since the columnar sort is cheap beside encoding.
+These are the reducers' processor seconds for window jobs over the benchmark's 3M scans, in one JVM on a busy host, alternating. Each cell has all its runs but a first one, which warmed the JVM.
+
+| Jobs | Partitions | Each sorts the pieces | Through runs |
+|--:|--:|--:|--:|
+| 1 | 2 | 1.12, 1.01 | 1.54, 1.45 |
+| 2 | 2 | 1.25, 1.26 | 2.57, 2.73 |
+| 4 | 2 | 2.70, 2.69 | 4.57, 5.01 |
+| 6 | 2 | 4.32, 3.71, 4.53 | 6.57, 5.62, 6.01 |
+| 6 | 16 | 4.17, 3.64 | 6.04, 6.08 |
+| 6 | 128 | 7.56, 6.66 | 10.16, 10.00 |
+
+So making runs costs 0.15 to 0.6 microseconds a row, by its columns, and a reader gains nothing while its partition fits in memory. `SortRule` therefore asks for runs only where the largest partition would spill.
+A shuffle that is [kept](kept-runs.md) always pays that price, on its first night.
+
 ## Admitting jobs by their bytes
 
 Twelve jobs used to start whatever their shuffles needed. Now a job also waits while the shuffles that it would start, at r + 2 copies of each row, do not fit beside those under way (`DiskAdmission`).

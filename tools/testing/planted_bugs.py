@@ -4,7 +4,7 @@ from dataclasses import dataclass
 
 @dataclass(frozen=True)
 class PlantedBug:
-    """Replaces the first `old` in a Java file by `new`. The test must then fail, and print `invariant`.
+    """Replaces the first `old` in a Java or Scala file by `new`. The test must then fail, and print `invariant`.
 
     The file is the one that contains `old`. If several do, it is that of the class `target`.
     """
@@ -70,4 +70,24 @@ BUGS = [
     PlantedBug(
         "failed-task-is-never-tried-again", "P4 every run ends", "TaskSet",
         "changed.addAll(unplaced);", ""),
+    PlantedBug(
+        "name-of-a-run-leaves-out-a-setting", "a run's name leaves out", "Stage",
+        "settings.identity", "Nil",
+        test="FamilyTest", method="allThatShapesItsRowsIsInTheName"),
+    PlantedBug(
+        "name-of-a-run-leaves-out-a-broadcast", "a run's name leaves out", "Family",
+        "broadcast ${contents(from)}", "broadcast",
+        test="FamilyTest", method="allThatShapesItsRowsIsInTheName"),
+    PlantedBug(
+        "name-of-a-slice-leaves-out-chunks", "each chunk is read once", "SliceCover",
+        "range.foreach(position =>", "range.take(1).foreach(position =>",
+        test="SliceCoverTest", method=None),
+    PlantedBug(
+        "slice-is-read-twice", "other rows than DuckDB's", "NodeRuns",
+        "kept.slices.zip(made).map", "(kept.slices.zip(made) :+ kept.slices.zip(made).head).map",
+        test="KeptRunsTest", method="aJobOnAnUnchangedTableMapsNoChunk"),
+    PlantedBug(
+        "kept-slice-is-not-read", "other rows than DuckDB's", "KeptPartitions",
+        "KeptSlices(family, stage, slices)", "KeptSlices(family, stage, slices.diff(slices.find(_._2.isEmpty).toSeq))",
+        test="KeptRunsTest", method="aJobOnAnUnchangedTableMapsNoChunk"),
 ]

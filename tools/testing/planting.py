@@ -17,7 +17,7 @@ ADVICE = "Update tools/testing/planted_bugs.py."
 
 
 def find_source(bug: PlantedBug) -> Path:
-    sources = (source for module in modules() for source in module.sources("*", "java"))
+    sources = (source for module in modules() for language in ("java", "scala") for source in module.sources("*", language))
     found = [source for source in sources if bug.old in source.read_text(encoding="utf-8")]
     found = [source for source in found if source.stem == bug.target] or found
     if len(found) != 1:
@@ -32,12 +32,21 @@ def find_test(bug: PlantedBug) -> TestClass:
     return found[0]
 
 
+def compiler_for(source: Path, class_path: list[str]) -> list[str]:
+    if source.suffix == ".java":
+        return [jdk_tool("javac"), "-J-XX:TieredStopAtLevel=1", "-encoding", "UTF-8", "-proc:none"]
+    # The build has fetched the compiler into the repository that has Scala's library.
+    library = next(jar for jar in class_path if "/scala-library/" in jar)
+    jars = [library.replace("scala-library", f"scala-{part}") for part in ("library", "reflect", "compiler")]
+    return [jdk_tool("java"), "-XX:TieredStopAtLevel=1", "-cp", ":".join(jars), "scala.tools.nsc.Main", "-nowarn"]
+
+
 def try_bug(bug: PlantedBug, work: Path) -> None:
     source, test = find_source(bug), find_test(bug)
     copy = work / source.name
     copy.write_text(source.read_text(encoding="utf-8").replace(bug.old, bug.new, 1), encoding="utf-8")
-    javac = [jdk_tool("javac"), "-J-XX:TieredStopAtLevel=1", "-encoding", "UTF-8", "-proc:none", "-d", str(work)]
-    if subprocess.call([*javac, "-cp", ":".join(test.module.class_path()), str(copy)]) != 0:
+    class_path = test.module.class_path()
+    if subprocess.call([*compiler_for(copy, class_path), "-d", str(work), "-cp", ":".join(class_path), str(copy)]) != 0:
         sys.exit(f"STALE: {source} does not compile with the bug in it. {ADVICE}")
 
     selector = f"--select-method={test.full_name}#{bug.method}" if bug.method else f"--select-class={test.full_name}"

@@ -32,6 +32,7 @@ class NextNightTest {
   @BeforeAll
   void start() {
     pool.export("CARPOOL_DRIVER_OPTS", "-Dcarpool.kept.min.bytes=0");
+    pool.export("CARPOOL_CLIENT_OPTS", "-Dcarpool.kept.min.bytes=0");
     String small = "classes.small = { count = 4, cores = 1, disk = \"80m\" }";
     pool.up("--pool", pool.folder().write("pool.toml", small));
     pool.load(addDays(10), 3);
@@ -44,6 +45,8 @@ class NextNightTest {
 
   @Test
   void nightsAreRightWhileNodesAreLostReplacedAddedAndFilled() {
+    assertThat(pool.carpool("explain", pool.job("sums", query("sums"))).succeeds().out())
+        .contains("can be kept");
     Report first = run();
     assertThat(first.figure("maps_reused")).isZero();
     assertThat(pool.carpool("status").succeeds().out()).contains("Kept runs take");

@@ -71,7 +71,8 @@ record ExplainedJob(Job job, Forecast forecast, PastRun lastRun) {
           + "\n";
     }
     return (forecast.shuffles().isEmpty() ? " shuffles nothing.\n" : ", by itself:\n" + table())
-        + Stream.concat(forecast.hotKeys().stream(), forecast.fallbacks().stream())
+        + Stream.of(forecast.hotKeys(), forecast.fallbacks(), forecast.keptRuns())
+            .flatMap(List::stream)
             .map(line -> line + "\n")
             .collect(Collectors.joining());
   }

@@ -49,7 +49,8 @@ class ExplanationTest {
 
   @Test
   void anOperatorThatIsLeftToSparkIsShownWithItsReason() {
-    var forecast = new Forecast("job", null, List.of(), List.of("k has a collation."), List.of());
+    var forecast =
+        new Forecast("job", null, List.of(), List.of("k has a collation."), List.of(), List.of());
     var explanation = Explanation.of(List.of(QUERY), List.of(forecast), Map.of());
 
     assertThat(explanation.toText()).contains("k has a collation.\n");

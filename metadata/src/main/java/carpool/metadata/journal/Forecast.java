@@ -9,15 +9,17 @@ import java.util.List;
  * @param error why it can't be told, or null
  * @param fallbacks a sentence for each operator that is left to Spark's slower one, with the reason
  * @param hotKeys a sentence for each join or window that has hot keys, split or not
+ * @param keptRuns a sentence for each shuffle of a large table: whether it is kept for later nights
  */
 public record Forecast(
     String job,
     String error,
     List<Shuffle> shuffles,
     List<String> fallbacks,
-    List<String> hotKeys) {
+    List<String> hotKeys,
+    List<String> keptRuns) {
   public Forecast(String job, String error, List<Shuffle> shuffles) {
-    this(job, error, shuffles, List.of(), List.of());
+    this(job, error, shuffles, List.of(), List.of(), List.of());
   }
 
   /** What {@code carpool explain} asks. A {@code coding} of 0 is auto. */

@@ -11,7 +11,7 @@ final class RunMemory extends MemoryConsumer implements AutoCloseable {
 
   RunMemory(TaskContext task, long wantedBytes) {
     super(task.taskMemoryManager(), MemoryMode.ON_HEAP);
-    acquireMemory(wantedBytes);
+    acquireMemory(Math.max(1, wantedBytes));
   }
 
   long bytes() {

@@ -6,6 +6,7 @@ import scala.jdk.CollectionConverters._
 import scala.jdk.OptionConverters._
 import scala.util.control.NonFatal
 
+import carpool.spark.kept.Keepable
 import carpool.spark.plan.Choices
 import carpool.spark.task.Choice
 import carpool.coding.Family
@@ -25,6 +26,7 @@ import carpool.spark.stage.{
   Destinations,
   ExpectedOutput,
   FixedCosts,
+  KeptStage,
   PartCopies,
   ShareRules
 }
@@ -68,9 +70,17 @@ private final class Forecaster(pool: Pool, poolDir: Path, process: OneProcess, f
         null,
         shuffles.asJava,
         Fallbacks.of(plan.stages).asJava,
-        hotKeysOf(plan).asJava
+        hotKeysOf(plan).asJava,
+        plan.stages.lineage.filter(KeptStage.isCandidate).map(keptRunsOf).asJava
       )
     } catch { case NonFatal(e) => new Forecast(job.name, Failures.explain(e), java.util.List.of()) }
+
+  private def keptRunsOf(stage: Stage): String = Keepable.whyNot(stage) match {
+    case Some(why) => s"Stage ${stage.shortId} is shuffled in full every night, because $why."
+    case None =>
+      s"Stage ${stage.shortId} can be kept, so that later nights shuffle only its new rows. " +
+        "The figures above are for all of them."
+  }
 
   private def hotKeysOf(plan: JobPlan): Seq[String] =
     Choices.fromRows(estimator.foresee(plan.stages)).map { choice =>

@@ -19,7 +19,6 @@ import org.apache.spark.scheduler.carpool.Tasks
  *
  * @param folder does not exist yet
  * @param names of the files, one for each of the cutter's outputs
- * @param maxBytes the stream is no longer
  * @param openBlocks gives the stream and its length
  * @param onFinished is told the path and the digest of each file, by output, before any task reads it
  */
@@ -28,7 +27,6 @@ private final class Division(
     names: IndexedSeq[Digest],
     fields: Int,
     cutter: RunCutter,
-    maxBytes: Long,
     openBlocks: () => (InputStream, Long),
     onFinished: (Int, Path, Digest) => Unit = (_, _, _) => (),
     maxRunBytes: Long = Division.MaxRunBytes
@@ -38,14 +36,12 @@ private final class Division(
   /** Guards the stream, which is slow to read. The object's own monitor guards the rest. */
   private val reading = new ReentrantLock
   private var stream = Option.empty[(InputStream, BlockCutter)]
-  private var totalBytes = 0L
-  private var bytesTaken = 0L
-
-  /** Until the stream has been opened, it is only known not to be 0. */
-  @volatile private var bytesLeft = maxBytes.max(1)
+  private var isOpened = false
+  @volatile private var bytesLeft = 0L
+  @volatile private var isAllTaken = false
 
   /** How much memory a byte of blocks has needed lately. */
-  @volatile private var expansion = FirstExpansion
+  @volatile private var expansion = RangeCopies + FirstExpansion * cutter.partOfRows
 
   private val files = names.indices.map(it => new RunFileWriter(pathOf(it), names(it)))
   private var rangesTaken = 0
@@ -64,8 +60,9 @@ private final class Division(
    * other failure discards the division, since rows may then be lost.
    */
   def help(task: TaskContext): Unit =
-    while (!discarded && bytesLeft > 0) {
+    while (!discarded && !isAllTaken) {
       Tasks.throwIfStopped(task)
+      open()
       val wantedBytes = (bytesLeft * expansion).min(maxRunBytes.toDouble).toLong
       Using.resource(new RunMemory(task, wantedBytes)) { memory =>
         orDiscard(divideNextRange(memory.bytes.min(maxRunBytes)))
@@ -101,23 +98,28 @@ private final class Division(
       if (isLastToEnd()) finish()
     }
 
+  private def open(): Unit = whileReading {
+    if (!isOpened && !discarded) orDiscard {
+      Files.createDirectories(folder)
+      val (in, length) = openBlocks()
+      stream = Some(in -> new BlockCutter(in, fields))
+      bytesLeft = length
+      isOpened = true
+    }
+  }
+
+  /** A share without rows has one range, which is empty. */
   private def takeRange(minBytes: Int): Option[(Int, Array[Byte])] = whileReading {
-    Option.unless(bytesLeft == 0 || discarded) {
+    stream.filterNot(_ => discarded).map { case (_, ranges) =>
       // A read that fails leaves the stream at an unknown place, so no other task may go on with it.
       orDiscard {
-        if (stream.isEmpty) {
-          Files.createDirectories(folder)
-          val (in, length) = openBlocks()
-          stream = Some(in -> new BlockCutter(in, fields))
-          totalBytes = length
-        }
-        val blocks = stream.get._2.next(minBytes)
-        if (blocks.isEmpty && bytesTaken < totalBytes) throw new IOException("the share ends early")
-        bytesTaken += blocks.length
-        if (bytesTaken >= totalBytes) closeStream()
+        val blocks = ranges.next(minBytes)
+        if (blocks.isEmpty && bytesLeft > 0) throw new IOException("the share ends early")
+        bytesLeft -= blocks.length
+        if (bytesLeft <= 0) closeStream()
         synchronized {
           rangesTaken += 1
-          bytesLeft = (totalBytes - bytesTaken).max(0)
+          isAllTaken = bytesLeft <= 0
           rangesTaken -> blocks
         }
       }
@@ -126,7 +128,7 @@ private final class Division(
 
   private def isLastToEnd(): Boolean = synchronized {
     rangesWritten += 1
-    bytesLeft == 0 && rangesWritten == rangesTaken
+    isAllTaken && rangesWritten == rangesTaken
   }
 
   private def finish(): Unit = {
@@ -165,7 +167,7 @@ private object Division {
   private val MaxRangeBytes = (128 << 20).toDouble
 
   /** Rows in memory take about eight times their blocks. */
-  private val FirstExpansion = 12.0
+  private val FirstExpansion = 10.0
 
   /** The range itself, and its rows once they are encoded again. */
   private val RangeCopies = 2

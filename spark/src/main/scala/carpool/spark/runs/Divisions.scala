@@ -104,8 +104,9 @@ private final class Divisions(node: RunHost) extends Logging {
           logWarning(s"${node.spec.name} keeps no runs of ${spec.share}: $e")
       }
     }
-    val cutter = new RunCutter(schema, spec.sortedBy, slot, partitions.size)
-    new Division(folder, names, schema.size, cutter, spec.shareBytes, () => open(), keep)
+    val part = partitions.size.toDouble / spec.sharePartitions.size
+    val cutter = new RunCutter(schema, spec.sortedBy, slot, partitions.size, part)
+    new Division(folder, names, schema.size, cutter, () => open(), keep)
   }
 }
 

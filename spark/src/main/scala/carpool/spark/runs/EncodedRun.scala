@@ -6,9 +6,10 @@ import java.util.concurrent.ThreadLocalRandom
 import scala.collection.mutable
 import scala.util.Using
 
-import carpool.spark.columnar.{BlockSink, ColumnSplit, PartitionedEncoder}
+import carpool.spark.columnar.{BatchRow, BlockSink, ColumnSplit, DecodedColumn, PartitionedEncoder}
 import carpool.spark.scratch.CheckedRecords
-import carpool.spark.sort.{PageRow, PageSource}
+import carpool.spark.sort.{Batches, PageRow, PageSource}
+import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.types.StructType
 
 /**
@@ -32,31 +33,44 @@ private object EncodedRun {
     val split = new ColumnSplit(schema.size)
     val seed = ThreadLocalRandom.current.nextLong()
     val parts = Seq.fill(split.parts)(mutable.ArrayBuffer.empty[Array[Byte]])
-    val sink: BlockSink = (_, block, offset, length) =>
-      for (
-        (bytes, part) <- split
-          .split(Arrays.copyOfRange(block, offset, offset + length))
-          .zipWithIndex
-      )
+    val sink: BlockSink = (_, block, offset, length) => {
+      val columns = split.split(Arrays.copyOfRange(block, offset, offset + length))
+      for ((bytes, part) <- columns.zipWithIndex)
         parts(part) +=
           CheckedRecords.frame(place(seed, part, parts(part).size), bytes, 0, bytes.length)
+    }
     val blockRows = (BlockBytes / rowBytes.max(1)).min(MaxBlockRows).max(1).toInt
     Using.resource(new PartitionedEncoder(schema, 1, sink)) { encoder =>
-      val row = new PageRow(schema)
       var rows = 0
-      for (page <- Iterator.continually(pages.next()).takeWhile(_ != null)) {
-        var index = 0
-        while (index < page.size) {
-          encoder.add(0, row.at(page, index))
-          index += 1
-          rows += 1
-          if (rows == blockRows) {
-            encoder.flush()
-            rows = 0
-          }
+      forEachRow(schema, pages) { row =>
+        encoder.add(0, row)
+        rows += 1
+        if (rows == blockRows) {
+          encoder.flush()
+          rows = 0
         }
       }
     }
     new EncodedRun(seed, parts.map(_.toSeq))
   }
+
+  /** Flat columns are shown as a batch's, which the encoder takes without making rows of them. */
+  private def forEachRow(schema: StructType, pages: PageSource)(take: InternalRow => Unit): Unit =
+    if (schema.map(_.dataType).forall(it => DecodedColumn.isFlat(it) && BatchRow.canCopy(it))) {
+      val row = new BatchRow(schema, schema.indices.toArray)
+      for (batch <- Batches.fromPages(schema, pages)) {
+        row.setBatch(batch)
+        for (index <- 0 until batch.numRows) {
+          row.moveTo(index, null)
+          take(row)
+        }
+        row.releaseBatch()
+      }
+    } else {
+      val row = new PageRow(schema)
+      for (
+        page <- Iterator.continually(pages.next()).takeWhile(_ != null); index <- 0 until page.size
+      )
+        take(row.at(page, index))
+    }
 }

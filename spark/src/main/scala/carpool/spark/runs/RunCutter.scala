@@ -15,8 +15,15 @@ import org.apache.spark.sql.vectorized.ColumnarBatch
  *
  * @param slot the one whose rows are wanted, as a `BlockDecoder` is told; or `ALL_SLOTS`
  * @param outputs how many partitions that makes
+ * @param partOfRows about how much of the share that is
  */
-private final class RunCutter(schema: StructType, sortedBy: Seq[Int], slot: Int, val outputs: Int) {
+private final class RunCutter(
+    schema: StructType,
+    sortedBy: Seq[Int],
+    slot: Int,
+    outputs: Int,
+    val partOfRows: Double = 1
+) {
 
   /**
    * Makes a run for each output that has rows, and more than one if they outgrow the memory.

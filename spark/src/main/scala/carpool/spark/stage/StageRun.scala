@@ -132,13 +132,13 @@ private[spark] final class StageRun(
   /** Whether a reader gets the partitions as sorted runs, if they are not kept. */
   private def sortedFor(done: Shuffle, shares: Shares): Stage => Seq[Int] = {
     val largestBytes = (0 until shares.count).map(it => done.bytes(it) / shares.size(it)).max
-    val memoryBytes = podContext.taskMemoryBytes
-    lazy val knownSorters = stageOptions.readers.count(order.helps)
-    reader => {
-      val sorters = if (knownSorters == 0 && order.helps(reader)) 1 else knownSorters
-      val pays = sorters > 0 && SortRule.pays(largestBytes, sorters, memoryBytes)
-      if (pays && order.isHarmlessTo(reader)) order.columns else Nil
-    }
+    val pays = SortRule.pays(largestBytes, podContext.taskMemoryBytes)
+    // If one reader has them sorted, the others may as well read only their own columns of those.
+    lazy val isSortedAnyway = stageOptions.readers.exists(order.helps)
+    reader =>
+      if (pays && (order.helps(reader) || isSortedAnyway && order.isHarmlessTo(reader)))
+        order.columns
+      else Nil
   }
 
   private def start(

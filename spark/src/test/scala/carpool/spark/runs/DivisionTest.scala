@@ -68,9 +68,30 @@ class DivisionTest {
   @Test def aPartitionCanBeDividedAlone(@TempDir dir: Path): Unit = inTask(dir) { dir =>
     val cutter = new RunCutter(Schema, Seq(Key), slot = 2, outputs = 1)
     val open = () => new ByteArrayInputStream(encoded) -> encoded.length.toLong
-    val division = new Division(dir.resolve("one"), names.take(1), Schema.size, cutter, 1, open)
+    val division = new Division(dir.resolve("one"), names.take(1), Schema.size, cutter, open)
     assertTrue(divide(division, TaskContext.get()))
     assertRows(2, Schema.indices, Seq(Key), Seq(fileOf(division, 0)))
+  }
+
+  /** They are encoded by another path. */
+  @Test def flatColumnsComeBackBitForBit(@TempDir dir: Path): Unit = inTask(dir) { dir =>
+    for ((count, seed) <- Seq(0, 1, 65, 3000, 20000).zipWithIndex) {
+      val (schema, out) = (RandomRows.Flat, new ByteArrayOutputStream)
+      val rows = RandomRows(schema, count, seed)
+      Using.resource(new PartitionedEncoder(schema, 1, (_, b, at, n) => out.write(b, at, n))) {
+        encoder => rows.foreach(encoder.add(0, _))
+      }
+      val cutter = new RunCutter(schema, Seq(1), BlockDecoder.NO_SLOT, outputs = 1)
+      val open = () => new ByteArrayInputStream(out.toByteArray) -> out.size.toLong
+      val division = new Division(dir.resolve(s"$seed"), names.take(1), schema.size, cutter, open)
+      assertTrue(divide(division, TaskContext.get()))
+      val read = new RunMerge(schema, schema.indices.toArray, Seq(1), 1 << 20, TaskContext.get())
+        .of(Seq(fileOf(division, 0)))
+      val expected = rows.sortBy(row => Option.unless(row.isNullAt(1))(row.getInt(1)))
+      assertTrue(
+        canonical(schema, read.flatMap(_.rowIterator.asScala)) == canonical(schema, expected)
+      )
+    }
   }
 
   @Test def aReaderOfFewColumnsReadsOnlyThose(@TempDir dir: Path): Unit = inTask(dir) { dir =>
@@ -167,7 +188,6 @@ private object DivisionTest {
       names,
       Schema.size,
       new RunCutter(Schema, sortedBy, BlockDecoder.ALL_SLOTS, Partitions),
-      encoded.length,
       () => open -> encoded.length.toLong,
       maxRunBytes = memoryBytes
     )
