@@ -59,7 +59,11 @@ object Metastore {
 
   /** For a process that outlives its program. Hive keeps a connection for each thread. */
   def disconnect(): Unit = {
-    if (isInUse) Hive.closeCurrent()
+    for (metastore <- current) {
+      Hive.closeCurrent()
+      // The pool's own may have stopped meanwhile, so it is not asked for its properties.
+      if (metastore.isInstanceOf[Local]) sys.props --= derbySettings("", "", "", "").keys
+    }
     current = None
   }
 
