@@ -82,6 +82,8 @@ mostly taken once, on a busy machine; [BENCHMARKS.md](../BENCHMARKS.md) has the 
 - [Simulating the exchange](simulation.md)
 - [Where the driver and the shuffle can be extended](driver-interfaces.md)
 - [Skew](skew.md)
+- [Plans that follow the rows](plans-from-the-rows.md)
+- [Joining the smaller tables first](join-order.md)
 - [Loading and checking in shards](shards.md)
 - [Catalogs of a million chunks](large-catalogs.md)
 - [Two cores](small-hosts.md)

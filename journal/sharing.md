@@ -21,6 +21,21 @@ A partition's rows keep their order, so outputs are byte-identical: `SqlTest` co
 - **One job's failure stays its own.** Only tests that cannot throw go into the shared filter.
 - **A resumed night must find the same stages.** So finished jobs are planned too, though they don't run.
 
+## A shared shuffle by fewer keys may be uneven
+
+Job 10 groups by event and facility, and so could ride on the shuffle by facility. At Larkspur's size one hub then gave it a task of 39 hours.
+Now a job that would ride by fewer keys first looks at a sample of those columns, and takes a shuffle of its own if a key has over three mean partitions and over five million rows (`UnevenSharing`).
+Below that the long task takes seconds, which is less than another shuffle of the table. The shared stage still carries the one column that it had added for that job.
+
+## Not built: a sort on the shared shuffle
+
+Job 24 sorts the log by shipment, and the shared shuffle by shipment has the same rows. But a sort needs ranges, and a job's bytes may not depend on what it shares with.
+
+| Option | Why not |
+|---|---|
+| Partition the shared shuffle by ranges when a sort rides | The other jobs' files would change with the night's mix of jobs, and the tables that they join would need the same bounds. Bounds also move with each append, so its runs could not be [kept](kept-runs.md) |
+| Always partition by `key / width % partitions`, and let the sort write a file for each stripe | This would keep both properties. It needs tasks that write many files, and a width that suits every table with that key. It is the one to try |
+
 ## What it gave
 
 | 10M rows, 2,10,3, r=4 | Uncoded | Shuffled |

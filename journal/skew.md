@@ -3,7 +3,7 @@
 ## The problem
 
 All rows with one key go to one task. In `benchmarks/skew`, half of 30M parcels are one customer's: the join's last stage took 8.0 s of the job's 10.8,
-and one part file was 11 times the size of the others. The night has no such join. Its largest partition, one customer's tenth of job 34, takes seconds.
+and one part file was 11 times the size of the others. At that size the night has no such join. Its largest partition, one customer's tenth of job 34, takes seconds.
 
 ## Owners by size
 
@@ -12,12 +12,61 @@ size, which puts a hot key on a large node. That changes no byte, so it is alway
 
 ## Splitting a join
 
+At Larkspur's size one customer would give job 25 a task of nine days ([the projection](full-size-projection.md)). The first design needed a hint, stopped at 64 lanes, and did nothing for programs.
+
+### When to decide
+
 | Option | |
 |---|---|
 | Spark's adaptive execution | It decides by compressed sizes and by which stage ends first, which breaks P1. |
-| Sample every join | A job's bytes may not depend on what it is run with, so every join would give up [sharing](sharing.md), and wait for two more stages. Not built. |
-| Sample in the driver, while planning | Planning would fetch chunks for every join, and `reference` would need the verdict from the journal. Not built. |
-| **Sample where the job says `SKEW`** | Other jobs pay nothing. |
+| Shuffle as usual, and divide the large partitions afterwards, as Spark does | The hot partition first goes whole to one owner, 3.3 TB of it for job 25, and then crosses the link again. Not built. |
+| Fix the stages beforehand, and leave only the hot keys to a subquery | This was the hint's design. Every join that *might* be split loses its partitioning, so it shares no shuffle and what follows is shuffled again. That is why it needed a hint. |
+| Sketches taken by `load` | They would spare a first shuffle its wait. But older tables and jobs' outputs have none, and they know nothing of filters, of keys with several columns, or of later shuffles. Not built. |
+| **Plan the night as if no key were hot, and plan a job again if a sample says otherwise** | A job with even keys keeps its stages, its sharing and its bytes. |
+
+`AdaptivePlanner` walks a query from the leaves up, and a rule may ask for the rows of a small stage. Those are ordinary stages, with fingerprints and accepted checksums, so a second attempt, another r and the
+reference all get the same rows and choose alike. Nothing has to be journalled before the commit. The planner runs nothing itself (`Decision`), so the same code serves the driver's loop, a program and the reference.
+
+### Finding the keys
+
+Each step runs only if the one before leaves a hot key possible (`HotKeys`).
+
+1. **The plan.** A side that is grouped by the key has none, and nor has one whose tables have under 100,000 rows.
+2. **The table.** If the key is a table's column, one row in 976 of that column is drawn. All jobs get the same stage, so the night's 40 jobs need five such samples between them. A table of many chunks has only two read for each partition.
+3. **The side itself,** with only the key's columns, and thinned at its leaves (`ThinnedPlan`). A later shuffle is thinned to one in 32 of the *earlier* shuffle's keys, which keeps groups and matches whole.
+
+Running one partition in 32 would be simpler than step 3. But there are only as many partitions as cores, so the job would wait as long as for the whole stage.
+
+### Lanes
+
+A hot key gets a grid of lanes. The left side's rows are dealt to the grid's rows and repeated along them, and the right side's to its columns, so each pair meets once. The grid is the one whose lanes have least to read and make.
+
+- **Lanes are partitions, and not one more key.** Hashing the key and the lane would put three lanes in some partitions and none in others. The keys' lanes instead follow one another round the partitions, at a quarter of a mean partition each.
+- **An outer join may repeat its kept side,** if it tests only equal keys. Each input puts its first row of a hot key in the first lane. So the first copy of a kept row finds a match if any would, and the other copies are dropped when unmatched.
+  That goes by the key's value, since two keys can have one hash. With a further condition only a second shuffle could tell, so that key stays whole, and the report says so.
+- **A semi or anti join** keeps one right row of a hot key from each input.
+- **Rows with a null in their key** match nothing, and are dealt to all partitions.
+
+Two things in Spark rely on a join's layout without saying so. It drops a `DISTRIBUTE BY` or `SORT BY` that the join already satisfies (`AskedLayouts`), and `MERGE` looks for double matches within a task. Those joins stay whole.
+
+### What it gave
+
+`benchmarks/skew` and `skew-even`: 20M parcels joined to 1M customers, with half the parcels on one key or with even keys. Four nodes, 8 partitions, r=2, on 8 shared cores of a host with a load of 47. Three alternating runs each, after one to warm up.
+
+| | Job, s | Longest task, CPU s | Median task | Processes' CPU s | Shuffle MB |
+|---|---|---|---|---|---:|
+| Hot, not split | 6.9, 5.7, 7.1 | 3.6, 3.4, 3.6 | 0.6, 0.6, 0.5 | 25, 19, 20 | 25.5 |
+| **Hot, split** | 5.6, 4.6, 5.7 | 1.1, 1.3, 1.1 | 0.9, 1.0, 1.0 | 25, 22, 23 | 24.3 |
+| Even, sampled | 5.1, 4.7, 3.7 | 1.4, 1.4, 1.3 | 1.2, 1.2, 1.2 | 25, 22, 20 | 29.3 |
+| Even, not sampled | 3.4, 4.3, 4.2 | 1.1, 1.4, 1.4 | 1.0, 1.2, 1.3 | 18, 20, 22 | 29.2 |
+
+By the medians the hot key costs 1.2 times even keys, and 1.5 times in the worst pair. The sample holds a lone job up for 0.2 to 0.4 s, which is a tenth of so short a job.
+The split map stage took 1.7 to 2.5 s against 1.4 to 2.2, since each row passes through `SpreadExec`.
+
+In one night of 10M rows on that pool, no join had a hot key. Eight stages sampled or measured, which sent 0.23 MB of 292. The five that scanned tables mapped for 1.2 s, beside 419 s of processor time for all tasks.
+Three of them waited 10 to 13 s behind other jobs' maps, so such stages now go first. The night was not timed with and without them.
+
+### The hint's design, which old recorded plans still use
 
 One stage draws 30 keys a partition, with a generator seeded by the chunk's number. A second names the keys with more than a partition's share. Both are
 ordinary stages, with fingerprints and accepted roots, so a second attempt, another r and `reference` all find the same keys.

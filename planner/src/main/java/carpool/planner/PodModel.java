@@ -231,6 +231,9 @@ final class PodModel {
   }
 
   private double dividedShare(Stage stage, double bytes, long partitions, ShareModel shares) {
+    if (stage.isSorted()) {
+      return 1;
+    }
     int jobs = shared.workload().jobsThatRead(stage);
     double divided = 0;
     for (Member member : members) {

@@ -13,7 +13,8 @@ import carpool.planner.Workload.Stage;
  * @param deliveredBytes the part of that which its owners have not mapped themselves
  * @param frameBytes what the code sends for that, with each frame counted once
  * @param inputs how many chunks or partitions it maps
- * @param dividedShare the share of its bytes that lies in shares so large that nodes divide them
+ * @param dividedShare the share of its bytes that nodes write again as runs, because it is sorted
+ *     or its shares are large
  * @param owners how many nodes or pairs its partitions are dealt to
  */
 record StageModel(

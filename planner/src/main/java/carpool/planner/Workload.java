@@ -24,6 +24,8 @@ public record Workload(Map<String, Long> tableBytes, List<Job> jobs) {
    * @param feedsOutput whether a second writer of the job's output would need it too
    * @param blockRows how many rows were encoded together when {@code bytes} was measured
    * @param longestTaskShare the part of {@code cpuSeconds} that one task takes, or 0 if unknown
+   * @param scanShare the part of its tables' bytes that is in the columns which it reads
+   * @param isSorted whether its owners store it as sorted runs
    * @param measured null unless it was measured as the full-size pod would run it
    */
   public record Stage(
@@ -34,10 +36,12 @@ public record Workload(Map<String, Long> tableBytes, List<Job> jobs) {
       boolean feedsOutput,
       double blockRows,
       double longestTaskShare,
+      double scanShare,
+      boolean isSorted,
       Measured measured) {
     public Stage(
         String id, List<String> tables, double bytes, double cpuSeconds, boolean feedsOutput) {
-      this(id, tables, bytes, cpuSeconds, feedsOutput, BlockSizes.USUAL_ROWS, 0, null);
+      this(id, tables, bytes, cpuSeconds, feedsOutput, BlockSizes.USUAL_ROWS, 0, 1, false, null);
     }
 
     Stage scaled(double factor) {
@@ -49,6 +53,8 @@ public record Workload(Map<String, Long> tableBytes, List<Job> jobs) {
           feedsOutput,
           blockRows,
           longestTaskShare,
+          scanShare,
+          isSorted,
           measured == null ? null : measured.scaled(factor));
     }
   }

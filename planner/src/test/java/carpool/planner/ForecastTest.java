@@ -217,7 +217,17 @@ class ForecastTest {
 
   private static long mapOutputBytes(Measured measured) {
     Stage stage =
-        new Stage("scan", SCAN.tables(), SCAN.bytes(), 100, true, SCAN.blockRows(), 0, measured);
+        new Stage(
+            "scan",
+            SCAN.tables(),
+            SCAN.bytes(),
+            100,
+            true,
+            SCAN.blockRows(),
+            0,
+            1,
+            false,
+            measured);
     return mirrored(1, MULTICAST, jobOf(stage, 0))
         .night()
         .disk()

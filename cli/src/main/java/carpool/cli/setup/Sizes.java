@@ -169,6 +169,10 @@ public record Sizes(Map<String, String> tables, Map<String, Job> jobs) {
               "The part of its time that its longest task takes. Default: no key is hot.")
           @JsonProperty("longest_task_share")
           Double longestTaskShare,
+      @JsonPropertyDescription("The part of its tables' bytes that is in its columns. Default: 1.")
+          @JsonProperty("scan_share")
+          Double scanShare,
+      @JsonPropertyDescription("True if its owners store it as sorted runs.") boolean sorted,
       @JsonPropertyDescription(
               "Its size in the blocks of the full-size pod. Default: estimated from `bytes`.")
           Measured measured) {
@@ -188,6 +192,8 @@ public record Sizes(Map<String, String> tables, Map<String, Job> jobs) {
           feedsOutput,
           requireNonNullElse(blockRows, BlockSizes.USUAL_ROWS),
           share("longest_task_share", longestTaskShare, 0),
+          share("scan_share", scanShare, 1),
+          sorted,
           measured == null ? null : measured.of(ownId));
     }
   }

@@ -38,7 +38,8 @@ private object SmallSides extends AdaptiveRule with JoinSelectionHelper {
             } else {
               val what = s"${name(side)}: $bytes bytes"
               context.record(Choice(Choice.Broadcasts, PlanFacts.describe(join), Seq(what)))
-              val broadcast = withBroadcast(join, side, shuffled, large)
+              // With its sort, which lets it read runs that earlier nights have sorted.
+              val broadcast = withBroadcast(join, side, join.children(side), large)
               // The stages beneath may have run already.
               if (large.exists(_.isInstanceOf[Exchange])) Made(broadcast)
               else PruneByRows.ofJoin(broadcast, context)

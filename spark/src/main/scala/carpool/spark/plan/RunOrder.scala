@@ -1,5 +1,6 @@
 package carpool.spark.plan
 
+import carpool.spark.task.SizeExec
 import carpool.spark.plan.rules.{Aggregates, StableSortExec}
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.plans.physical.{HashPartitioning, RangePartitioning}
@@ -67,6 +68,7 @@ private object RunOrder {
           case StableSortExec(order, _)
               if keys.forall(key => order.map(_.child).exists(isKey(key))) =>
             if (ascends(order.head) && isKey(keys.head)(order.head.child)) SavesASort else Harmless
+          case _: SizeExec => Harmless
           case aggregate: BaseAggregateExec =>
             // Repeatable has made sure that nothing depends on the order of its groups.
             if (Aggregates.ignoresOrder(aggregate)) Harmless else Changes

@@ -37,14 +37,17 @@ private[stage] final class JobStages(
 
   def earlier: Seq[Stage] = claimed
 
-  /** A stage that the night's plan lacks is as urgent as the job's first, which it may hold up. */
+  /**
+   * A stage that the night's plan lacks is as urgent as the job's first. A probe is short and holds
+   * up its job, so it goes before all other jobs' tasks.
+   */
   def options(stage: Stage): StageOptions =
     if (plannedIds(stage.id)) plannedOptions(stage)
     else {
       val all = planned.lineage.map(plannedOptions)
       val readers = (current +: probes).flatMap(_.lineage).distinctBy(_.id)
       plannedOptions(planned).copy(
-        priority = all.map(_.priority).min,
+        priority = if (probes.exists(_.id == stage.id)) -1 else all.map(_.priority).min,
         linkPriority = all.map(_.linkPriority).min,
         seatsBySize = false,
         outputs = ExpectedOutput.of(stage, current, None).toSeq,

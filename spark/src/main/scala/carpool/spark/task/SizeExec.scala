@@ -8,7 +8,8 @@ import org.apache.spark.sql.types.LongType
 
 /**
  * One row for each input: the bytes of its rows as Spark holds them, which no codec or pod affects.
- * It stops reading once they are over `maxBytes`.
+ * It stops reading once they are over `maxBytes`, and then gives one more than that, so the order of
+ * the rows does not matter.
  */
 final case class SizeExec(
     maxBytes: Long,
@@ -26,7 +27,7 @@ final case class SizeExec(
       val toUnsafe = UnsafeProjection.create(read)
       var total = 0L
       while (total <= limit && rows.hasNext) total += toUnsafe(rows.next()).getSizeInBytes.max(1)
-      Iterator(UnsafeProjection.create(columns)(InternalRow(total)))
+      Iterator(UnsafeProjection.create(columns)(InternalRow(total.min(limit + 1))))
     }
   }
 

@@ -15,7 +15,7 @@ import carpool.metadata.spec.StoredFile
 import carpool.spark.Reference
 import carpool.spark.columnar.PartitionedEncoder
 import carpool.spark.common.Settings
-import carpool.spark.plan.{JobPlan, JobSettings, LastStage, LocalSpark, SharedScans, Stage}
+import carpool.spark.plan.{Choices, JobPlan, JobSettings, LastStage, LocalSpark, SharedScans, Stage}
 import carpool.spark.task.Choice
 import org.apache.spark.sql.{Row, SparkSession}
 import org.apache.spark.sql.catalyst.CatalystTypeConverters
@@ -59,12 +59,18 @@ private[spark] final class LocalJobs(folder: Path) extends AutoCloseable {
   /** In sorted order. */
   def onStockSpark(sql: String): Seq[String] = session.sql(sql).collect().toSeq.map(text).sorted
 
-  def plan(sql: String, settings: Map[String, String] = SplitAll, partitions: Int = 8): JobPlan =
+  def plan(
+      sql: String,
+      settings: Map[String, String] = SplitAll,
+      partitions: Int = 8,
+      revision: Int = Choices.Revision
+  ): JobPlan =
     JobPlan(
       session,
       new Job("job", Job.SQL, sql, settings.asJava, java.util.List.of()),
       tables.values.toSeq,
-      read => new Decisions(partitions, "", JobPlan.segmentsOf(read))
+      read => new Decisions(partitions, "", JobPlan.segmentsOf(read)),
+      revision = revision
     )
 
   def run(sql: String, settings: Map[String, String] = SplitAll, partitions: Int = 8): Result =
@@ -85,11 +91,13 @@ private[spark] final class LocalJobs(folder: Path) extends AutoCloseable {
   /** The first job's result, when it shares what it can with the others. */
   def runWith(plans: Seq[JobPlan]): Result = run(new SharedScans(plans).stagesOf(plans.head))
 
+  def newReference(): Reference = new Reference(
+    (file, copy) => Files.write(copy, blobs(file.digest)): Unit,
+    Files.createTempDirectory(folder, "run")
+  )
+
   private def run(planned: Stage): Result = {
-    val reference = new Reference(
-      (file, copy) => Files.write(copy, blobs(file.digest)): Unit,
-      Files.createTempDirectory(folder, "run")
-    )
+    val reference = newReference()
     val probes = mutable.Buffer.empty[Stage]
     val last = AdaptivePlanner(planned).await { stage =>
       probes += stage

@@ -3,7 +3,7 @@ package carpool.spark.adaptive
 import java.nio.file.Path
 
 import carpool.spark.adaptive.LocalJobs.{NoBroadcasts, Result}
-import carpool.spark.plan.{JobSettings, Stage}
+import carpool.spark.plan.{JobSettings, RunOrder, Stage}
 import carpool.spark.task.Choice
 import org.junit.jupiter.api.{AfterAll, BeforeAll, Test, TestInstance}
 import org.junit.jupiter.api.Assertions.{assertEquals, assertFalse, assertTrue}
@@ -35,6 +35,9 @@ class PlansFromRowsTest {
       val result = check(s"SELECT * FROM log $kind JOIN ${parcels("client = 3")} USING (parcel)")
       assertEquals(1, result.choices(Choice.Broadcasts).size, kind)
       assertEquals(Seq("log"), tablesOf(result.last), kind)
+      // Otherwise a later night could not use the side's sorted runs, and would shuffle it again.
+      for (reader <- result.probes ++ result.last.lineage; shuffle <- reader.inputs)
+        assertTrue(new RunOrder(shuffle).isHarmlessTo(reader), s"$reader")
     }
 
   @Test def aSideIsNotBroadcastIfItIsLargeOrKeptOrHinted(): Unit = Seq(

@@ -2,15 +2,17 @@ package carpool.spark.adaptive
 
 import java.nio.file.Path
 
+import scala.collection.mutable
 import scala.jdk.CollectionConverters._
 import scala.util.Random
 
+import carpool.metadata.common.UserError
 import carpool.spark.adaptive.LocalJobs.{NoBroadcasts, SplitAll}
-import carpool.spark.plan.JobSettings
-import carpool.spark.task.Choice
+import carpool.spark.plan.{Choices, JobSettings}
+import carpool.spark.task.{Choice, HotKeysExec}
 import org.assertj.core.api.Assertions.assertThat
 import org.junit.jupiter.api.{AfterAll, BeforeAll, Test, TestInstance}
-import org.junit.jupiter.api.Assertions.{assertEquals, assertTrue}
+import org.junit.jupiter.api.Assertions.{assertEquals, assertThrows, assertTrue}
 import org.junit.jupiter.api.io.TempDir
 
 /** Every query's rows are compared with stock Spark's. */
@@ -95,6 +97,36 @@ class SplitJoinsTest {
     assertEquals(jobs.plan(sql, settings).stages.id, result.last.id)
     assertEquals(Nil, result.probes.flatMap(_.inputs))
     assertEquals(3, result.probes.distinctBy(_.id).size)
+  }
+
+  @Test def onlySomeOfALargeTablesChunksAreSampled(): Unit = {
+    jobs.load("sorted", "SELECT id, IF(id < 24000, 7, id) AS k FROM range(60000)", chunks = 1200)
+    val settings = NoBroadcasts + (JobSettings.MinRowsToSplitKey -> "8192")
+    val counts = mutable.Buffer.empty[Int]
+    val plan = jobs.plan("SELECT a.id FROM sorted a JOIN even b ON a.k = b.k", settings)
+    val last = AdaptivePlanner(plan.stages).await { probe =>
+      counts ++= probe.scans.map(_.snapshot.chunks.size)
+      jobs.newReference().fetch(probe)
+    }
+
+    assertEquals(300, counts.max)
+    assertThat(Choices.explain(last).mkString).containsPattern("7: about 2[2-5]\\d{3} rows")
+  }
+
+  @Test def theHintLowersTheLimitAndTheFirstRevisionKeepsItsOwnSplit(): Unit = {
+    val sql = "SELECT /*+ SKEW */ a.id FROM hot a JOIN even b ON a.k = b.k"
+    val (now, before) =
+      (check(sql, NoBroadcasts), jobs.runWith(Seq(jobs.plan(sql, NoBroadcasts, revision = 0))))
+
+    assertEquals(1, now.choices(Choice.SkewSplits).size)
+    assertEquals((Nil, now.sorted), (before.probes, before.sorted))
+    assertTrue(before.last.lineage.exists(_.plan.exists(_.isInstanceOf[HotKeysExec])))
+  }
+
+  @Test def aLimitThatIsNoNumberIsRefused(): Unit = {
+    val settings = Map(JobSettings.MinRowsToSplitKey -> "many")
+    val refusal = assertThrows(classOf[UserError], () => jobs.plan("SELECT 1", settings): Unit)
+    assertThat(refusal.getMessage).contains("a number of rows, not 'many'")
   }
 
   @Test def smallTablesAreNotSampled(): Unit =

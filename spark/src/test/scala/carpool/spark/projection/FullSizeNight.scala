@@ -91,6 +91,12 @@ private final class Measurer(night: NightSpec, val samples: NightSamples, val co
 
   def sizesOf(jobs: Seq[(String, Stage)]): NightSizes = {
     val readers = jobs.flatMap(_._2.lineage).groupBy(_.id)
+    val sorted = readers.values
+      .map(_.head)
+      .flatMap { reader =>
+        reader.inputs.filter(counts.readsSorted(reader, _)).map(_.id)
+      }
+      .toSet
     NightSizes(
       NightSamples.Tables.map(name =>
         TableSizes(name, samples.fullRows(name), samples.fullBytes(name))
@@ -101,7 +107,13 @@ private final class Measurer(night: NightSpec, val samples: NightSamples, val co
           case scan: StageScan if readers(scan.stage.id).size > 1 => scan
         })
         val feeding = last.inputs.map(_.shortId).toSet
-        JobSizes(name, last.lineage.init.map(sizeOf), sizeOf(last), feeding, columnShare(shared))
+        JobSizes(
+          name,
+          last.lineage.init.map(it => sizeOf(it).copy(isSorted = sorted(it.id))),
+          sizeOf(last),
+          feeding,
+          columnShare(shared)
+        )
       }
     )
   }
@@ -136,7 +148,8 @@ private final class Measurer(night: NightSpec, val samples: NightSamples, val co
       cost.cpuSeconds * counts.inputScale(stage),
       counts.longestTaskShare(stage),
       if (stage.inputs.isEmpty) 0 else (cost.spilledBytes * counts.inputScale(stage)).round,
-      shuffle
+      shuffle,
+      samples.partRead(stage.scans)
     )
   }
 

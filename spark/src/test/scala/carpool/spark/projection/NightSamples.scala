@@ -4,8 +4,15 @@ import java.io.BufferedOutputStream
 import java.nio.file.{Files, Path}
 import java.sql.DriverManager
 
+import scala.jdk.OptionConverters._
 import scala.util.Using
 
+import carpool.link.Digest
+import carpool.spark.columnar.chunk.{ChunkReader, ChunkWriter}
+import carpool.spark.plan.ChunkScan
+import carpool.spark.task.RowsBroadcast
+import org.apache.spark.sql.catalyst.expressions.{Ascending, BoundReference, SortOrder}
+import org.apache.spark.sql.catalyst.expressions.codegen.GenerateOrdering
 import carpool.spark.Reference
 import carpool.spark.columnar.PartitionedEncoder
 import org.apache.spark.rdd.RDD
@@ -33,9 +40,27 @@ private object Sample {
   final case class Model(rows: Long) extends Sample
 }
 
-/** Rows in a file of columnar blocks. */
-private final case class RowFile(path: String, schema: StructType, rows: Long) {
+/**
+ * Rows in a file of columnar blocks.
+ *
+ * @param sortedBy the columns that they ascend by
+ */
+private final case class RowFile(
+    path: String,
+    schema: StructType,
+    rows: Long,
+    sortedBy: Seq[Int] = Nil
+) {
   def bytes: Long = Files.size(Path.of(path))
+
+  /** As an owner's runs would give them. */
+  def sorted(columns: Seq[Int]): RowFile = {
+    val all = RowsBroadcast.decode(Files.readAllBytes(Path.of(path)), schema)
+    val order =
+      columns.map(at => SortOrder(BoundReference(at, schema(at).dataType, true), Ascending))
+    val inOrder = all.sorted[InternalRow](GenerateOrdering.generate(order))
+    RowFile.write(s"$path.sorted", schema, inOrder.iterator).copy(sortedBy = columns)
+  }
 }
 
 private object RowFile {
@@ -58,6 +83,7 @@ private final class NightSamples(night: NightSpec, session: SparkSession, folder
 
   private val stride = night.rows / night.spreadRows
   private val files = new Memo[(String, Sample), RowFile]
+  private val chunks = new Memo[String, (Path, Digest)]
 
   /** Two products that overflow at full size are widened, and the sample chooses the row numbers. */
   private val views = Seq(
@@ -85,6 +111,23 @@ private final class NightSamples(night: NightSpec, session: SparkSession, folder
   def fullBytes(table: String): Long = {
     val chunk = apply(table, Sample.Chunk)
     (chunk.bytes.toDouble / chunk.rows * fullRows(table)).round
+  }
+
+  /** The part of these scans' tables that is in their columns, as `load` lays a chunk out. */
+  def partRead(scans: Seq[ChunkScan]): Double = {
+    val bytes = scans.map { scan =>
+      val table = scan.snapshot.table.name
+      val (path, digest) = chunks(table) {
+        val sample = apply(table, Sample.Chunk)
+        val blocks = Files.readAllBytes(Path.of(sample.path))
+        val chunk = ChunkWriter.layOut(blocks, blocks.length, sample.schema.size)
+        Files.write(Path.of(s"${sample.path}.chunk"), chunk) -> Digest.of(chunk)
+      }
+      val read = ChunkReader.columns(path, digest, scan.columns.toArray, () => null).toScala
+      read.foreach(_.blocks.close())
+      read.fold(1.0)(_.bytes.toDouble / Files.size(path)) * fullBytes(table)
+    }
+    bytes.sum / scans.map(scan => fullBytes(scan.snapshot.table.name)).sum.max(1)
   }
 
   private def script(table: String, sample: Sample, file: String): String = {

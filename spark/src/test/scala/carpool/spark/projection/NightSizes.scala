@@ -41,7 +41,9 @@ private final case class StageSizes(
     cpuSeconds: Double,
     longestTaskShare: Double,
     spilledBytes: Long,
-    shuffle: Option[ShuffleSizes]
+    shuffle: Option[ShuffleSizes],
+    scanShare: Double,
+    isSorted: Boolean = false
 ) {
   def taskKeys: Seq[String] =
     Seq(f"cpu_seconds = $cpuSeconds%.2f", f"longest_task_share = $longestTaskShare%.3g") ++
@@ -53,6 +55,8 @@ private final case class StageSizes(
       codebookBytes.map(it => s"codebook_bytes = $it") :+
       f"largest_partition_share = $fullestShare%.3g"
     val keys = Seq(s"""id = "$id"""", s"bytes = $largeBlockBytes") ++ taskKeys ++
+      Option.when(tables.nonEmpty)(f"scan_share = $scanShare%.3f") ++
+      Option.when(isSorted)("sorted = true") ++
       Option.when(feedsOutput)("feeds_output = true") :+
       measured.mkString("measured = { ", ", ", " }")
     f"  # $description: $rows%,d rows\n  { ${keys.mkString(", ")} },"

@@ -2,6 +2,7 @@ package carpool.spark.projection
 
 import java.nio.file.{Files, Path}
 
+import carpool.spark.plan.RunOrder
 import carpool.link.Digest
 import carpool.spark.plan.{Stage, StageScan}
 import carpool.spark.plan.rules.StableSortExec
@@ -21,12 +22,27 @@ private final class RowCounts(night: NightSpec, samples: NightSamples, folder: P
   val model: Sample.Model = Sample.Model(night.modelRows)
   private val smallerModel = Sample.Model(night.modelRows / ModelRatio)
   private val outputs = new Memo[(Digest, Sample), (RowFile, Double)]
+  private val runs = new Memo[Digest, RowFile]
 
   def probe(stage: Stage, sample: Sample): StageProbe = new StageProbe(
     stage,
     samples(_, sample),
-    from => Seq.fill(if (stage.inputs.contains(from)) copies(from) else 1)(output(from, sample))
+    from =>
+      if (!stage.inputs.contains(from)) Seq(output(from, sample))
+      else if (sample == model && readsSorted(stage, from))
+        Seq(runsOf(from))
+      else Seq.fill(copies(from))(output(from, sample))
   )
+
+  /** Whether the reader gets the shuffle from sorted runs. */
+  def readsSorted(reader: Stage, from: Stage): Boolean =
+    new RunOrder(from).helps(reader) && copies(from) == 1
+
+  /** One at a time, since all the rows are sorted in memory. */
+  private def runsOf(stage: Stage) = runs(stage.id) {
+    val rows = output(stage, model)
+    runs.synchronized(rows.sorted(new RunOrder(stage).columns))
+  }
 
   def output(stage: Stage, sample: Sample): RowFile = run(stage, sample)._1
 

@@ -34,8 +34,11 @@ private final class StageProbe(
 
   private val bound = stage.bind(new Binder {
     override def chunk(file: StoredFile): BlockSource = Source(Seq(table(file.name).path))
-    override def partition(from: Stage, partition: Int): BlockSource =
-      Source(if (partition == 0) earlier(from).map(_.path) else Nil)
+    private val filesOf = new Memo[Stage, Seq[RowFile]]
+    override def partition(from: Stage, partition: Int): BlockSource = {
+      val files = filesOf(from)(earlier(from))
+      Source(if (partition == 0) files.map(_.path) else Nil, files.head.sortedBy)
+    }
     override def fetch(from: Stage): Array[Byte] =
       Using.resource(partition(from, 0).open())(_.readAllBytes())
   })
@@ -108,7 +111,8 @@ private final class StageProbe(
 private object StageProbe {
   private val SmallPodPartitions = 34
 
-  private final case class Source(paths: Seq[String]) extends BlockSource {
+  private final case class Source(paths: Seq[String], override val sortedBy: Seq[Int] = Nil)
+      extends BlockSource {
     override def open(): InputStream =
       new SequenceInputStream(paths.iterator.map(Reference.FileSource(_).open()).asJavaEnumeration)
   }

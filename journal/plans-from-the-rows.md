@@ -1,0 +1,33 @@
+# Plans that follow the rows
+
+## The problem
+
+Spark estimates a filtered table at its whole size, and a join at the product of its sides. Its adaptive execution corrects that, but [is off](skew.md). So a fact table was shuffled to meet a few rows of a dimension,
+and `WHERE day = (SELECT max(day) ...)` read every folder.
+
+## Small and empty sides
+
+| Option | |
+|---|---|
+| Estimate the side from a thin sample | One huge row that the sample misses would fail the job in its broadcast. It also runs the side's code twice. |
+| Go by the shuffle's bytes, which the driver has | They depend on the pod's shares and codebook, so the reference could not make the same choice. |
+| **Shuffle that side first, as planned, and add up its rows' sizes where they landed** | It is exact, and computes nothing twice. Each task stops at the threshold, so a large side costs 2 MB of decoding for each partition. |
+
+The price is that the two sides are shuffled one after the other. So only a side that a filter, an aggregate or a join may have made small is measured, and only if the other may have 500,000 rows.
+Hot keys are looked for first, because a hot side must not be shuffled by its plain key even once.
+
+A reader that can tell the order of its rows cannot use [sorted runs](kept-runs.md), and would have the shuffle made again. So the size is capped to be independent of order, and the broadcast keeps the join's sort.
+
+## Pruning
+
+A subquery's value and a broadcast's rows are fetched by the driver anyway. `PruneByRows` fetches them earlier, tests each folder against them, and drops chunks. It does so only if a quarter of the rows go,
+since a pruned scan no longer shares its shuffle. A join whose sides both stay shuffled prunes nothing.
+
+## Not built: fewer partitions
+
+Spark merges small partitions to save tasks and files. Here a shuffle has about one partition for each core, and a tiny one is [fetched by one node](fixed-costs.md) already.
+Merging would change the number of files of nearly every small job, and needs a measuring stage after every shuffle.
+
+## Old recorded plans
+
+These rules give some jobs other bytes. Raising the engine's format would have made every earlier plan unusable, so a plan has a `revision` instead, and the reference applies only that revision's rules.
