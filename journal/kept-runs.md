@@ -35,3 +35,34 @@ Last night's bounds could be used again only if the reference took them from the
 
 **A wrong first guess.** A restarted job would have found the runs of the partitions that its first try had reached, planned a smaller shuffle with another name, and so mapped again what it had already mapped.
 Runs are therefore ignored while the shuffle that made them, for the very same stage, is still in the journal.
+
+## Measured
+
+One pair of runs of the benchmark's night over 10M scans, on four nodes of two cores that shared a 294 Mbit/s link, with a 32nd of each large table appended between the nights.
+The bytes are the kernel's, and all 40 outputs of the second night equalled DuckDB's. The host was so busy that the times say nothing. This build had kept runs and the columnar sort, but neither listeners nor replies.
+
+| MB | Before, first night | Before, next night | Kept runs, first night | Kept runs, next night |
+|---|--:|--:|--:|--:|
+| On the link | 1,475 | 1,439 | 1,473 | 858 |
+| Of that, the shuffles' computed load | | 799 | | 218 |
+| Read from files and sockets | 13,425 | 14,841 | 12,756 | 7,948 |
+| Written | 3,451 | 3,713 | 4,469 | 2,683 |
+
+So the shuffles fell to 0.27, but the link only to 0.60, where the goal is 0.25. What is left is of three kinds.
+
+- **The outputs' second copies.** The outputs are 776 MB, over half of the night's bytes. A replica writer needs no bytes only once it keeps the runs too. Here the first night had copied its outputs, so on the second the writers first had to copy runs.
+  Listeners ([listeners.md](listeners.md)) give them those on the first night.
+- **Job 24's sort**, which is not kept, and the later stages, which read all of the table's rows whatever is new.
+- The new rows themselves.
+
+A first night with ample memory writes 1.3 times the bytes, since it writes runs where nothing would have spilled. [sorted-runs.md](sorted-runs.md) has what they cost in processor time.
+
+**The roofline.** The next night must still read every kept row for each job, reduce it and write the outputs. So its time cannot fall below the reducers', and kept runs save only the maps and the link.
+On a pool whose cores are the limit, as here, that is far less than two thirds.
+
+## Not done
+
+- A job reads only its own family. One that runs alone could read the wider runs of the scan that it shares at night, but shuffles its own instead.
+- The number of partitions follows the pod's size at the last append, so the night after a pool grows and a table is appended to is a cold one.
+- A dropped table's runs wait for their expiry, or for a disk to need the room.
+- No command shuffles an append before the night. Running the night's jobs does.

@@ -49,3 +49,7 @@ A shuffle that is [kept](kept-runs.md) always pays that price, on its first nigh
 Twelve jobs used to start whatever their shuffles needed. Now a job also waits while the shuffles that it would start, at r + 2 copies of each row, do not fit beside those under way (`DiskAdmission`).
 Jobs that only read a shuffle that has begun pass it, which is what frees the room. The sizes are guesses from the plan, good to a factor of ten for a stage that filters or aggregates, so a night is never refused on them.
 The limit of twelve remains, since nothing measures a job's memory before it runs.
+
+## Not measured
+
+The disks' bytes with memory as scarce as Larkspur's. `benchmarks/bin/disk-check` counts them, but the planner's figures beside them still have each job spill its sort by the key.
