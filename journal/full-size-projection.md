@@ -74,8 +74,10 @@ The last column is the earlier estimate from the 15 hand-written shuffles and th
 
 | A change to | What to do |
 |---|---|
-| Plans: join order, sharing, split hot keys, replies | Measure again. `StageProbe` refuses a stage with a union or a change in its number of partitions, and would have to learn those. A split that the driver decides at run time must be applied in `NightSpec.plan` |
+| Plans: join order, sharing, split hot keys, replies | Measure again. `StageProbe` refuses a stage with a union or a change in its number of partitions, and would have to learn those. `NightSpec.plan` has `AdaptivePlanner.foresee` split hot keys, from the spread sample or the small night. The stages that sample keys and the copies of a hot key's other side are not counted |
 | Operators, the encoding, or output files | Measure again, on an idle host |
-| Sorted runs | Measuring again gives the reducers' time and spills. Replace the division of shares in `PodCosts` with the writing of runs |
-| Reading only a scan's columns | Measuring again gives the time. `PodCosts.scannedBytes` still charges whole tables, and needs each stage's share of them |
+| Sorted runs | Measure again. A reducer that runs would help reads sorted rows, and `PodCosts` then charges the whole stage as divided. The price of sorting a run is taken to be that of dividing |
+| Reading only a scan's columns | Measure again. Each shuffle's `scan_share` comes from its sample chunk. A last stage is still charged whole tables |
 | Keeping runs for the next night | No new measurement. The planner needs the share of each table that is new, to scale the stages that scan it |
+
+The committed sizes are still those of release 0.3.0. A new measurement was begun on a host with a load of over 100, and was stopped after ten minutes, before its first stages had ended. So the whole night has not yet passed through these changes to the tool.

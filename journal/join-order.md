@@ -14,4 +14,4 @@ Job 25 joins the log to `shipments`, and the result to `customers`. Once `custom
 
 The rule loses if the first join drops most of the smaller table's rows. So it leaves a query alone if any larger table on the way has a filter, or any join has a hint, is an outer join or compares more than columns.
 
-At full size `shipments` is shuffled twice, the second time with the customers' columns, and no longer shares its shuffle. [The projection](../docs/larkspur.md) has the bytes.
+At full size `shipments` is shuffled twice, the second time with the customers' columns, and no longer shares its shuffle. `FullSizeNightTest` shows that the log is shuffled once. The net saving has not been measured.

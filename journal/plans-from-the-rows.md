@@ -28,6 +28,13 @@ since a pruned scan no longer shares its shuffle. A join whose sides both stay s
 Spark merges small partitions to save tasks and files. Here a shuffle has about one partition for each core, and a tiny one is [fetched by one node](fixed-costs.md) already.
 Merging would change the number of files of nearly every small job, and needs a measuring stage after every shuffle.
 
+## A check on other queries
+
+Spark's 103 TPC-DS queries ran once through these rules and the reference, on scale 0.03 with the limits lowered to match. 49 got a broadcast, 21 a pruned scan, 15 a split join and 9 an empty side.
+100 gave stock Spark's rows exactly, one differed in the last digit of a standard deviation, and two failed on stock Spark.
+
+They were not timed. A query with many shuffled joins waits for one or two small stages before each, and the worst asked for 111, counting repeats. Asking for all the tables' samples at the start is the next thing to try.
+
 ## Old recorded plans
 
 These rules give some jobs other bytes. Raising the engine's format would have made every earlier plan unusable, so a plan has a `revision` instead, and the reference applies only that revision's rules.
