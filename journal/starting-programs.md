@@ -45,3 +45,17 @@ The first rule gave each node the programs that fit in its page cache's share. A
 
 On another machine a program is a child of that node's executor, and its pipes lead through Spark's own connection. A child of the daemon would outlive executors, but needs a new protocol, and the code that guards a process tree is in the `spark` module.
 The price is that the program ends with that executor, so only scripts and restartable programs go there. If the executor stops answering, the driver waits until it must have killed the program, and then starts it beside itself.
+
+## What it gained
+
+The same two nights, once before and once after, with all 19 tables equal to stock Spark's both times. The host was far busier the second time, so compare each time only with stock Spark's beside it.
+
+| | Before | Stock Spark | After | Stock Spark |
+|---|---|---|---|---|
+| First night | 73 s, 755 MB | 13 s | 113 s, 224 MB | 60 s |
+| Second night | 61 s, 708 MB | 7 s | 69 s, 30 MB | 27 s |
+
+The bytes are the file cache's gain. The time went from 5.6 and 8.7 times Spark's to 1.9 and 2.6 times, but one run on a starved host is weak evidence, and the changes were not timed one by one.
+Within the second run, the first step took 58 s in new processes and 24 s in reused ones on the next night, when the executors were warm too.
+
+The tiny PySpark job was not timed with a spare process. The spare's rehearsal does not go through the code that ships stages, which took about 0.8 s of CPU in the profile, so that is the next thing to warm.
