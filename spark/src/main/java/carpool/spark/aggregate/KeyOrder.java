@@ -9,7 +9,7 @@ final class KeyOrder {
   static final int BYTES_PER_GROUP = 36;
 
   /** So many words of a string are sorted by their bits. Strings that tie there are compared. */
-  private static final int PREFIX_WORDS = 4;
+  private static final int PREFIX_WORDS = 32;
 
   private KeyOrder() {}
 

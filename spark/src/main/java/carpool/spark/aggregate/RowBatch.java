@@ -9,6 +9,11 @@ import java.util.Arrays;
 public final class RowBatch {
   static final int ROWS = 512;
 
+  /** Wide rows come in smaller batches, so that they and their groups stay in the cache. */
+  private static final int CACHED_WORDS = 32 << 10;
+
+  private static final int MIN_ROWS = 16;
+
   public final long[] rows;
   public final BatchBytes bytes = new BatchBytes();
 
@@ -26,13 +31,15 @@ public final class RowBatch {
 
   RowBatch(RecordLayout layout) {
     rowWords = layout.rowWords();
-    rows = new long[ROWS * rowWords];
+    int fitting = CACHED_WORDS / (rowWords + layout.groupWords());
+    rows = new long[Math.max(MIN_ROWS, Math.min(ROWS, fitting)) * rowWords];
   }
 
   /** Takes in the record at {@link #end}, and says whether the batch is now full. */
   boolean endRow() {
     end += rowWords;
-    return ++size == ROWS || bytes.isFull();
+    size++;
+    return end == rows.length || bytes.isFull();
   }
 
   /** Forgets what has been written at {@link #end}. */

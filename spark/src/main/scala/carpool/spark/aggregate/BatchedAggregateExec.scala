@@ -1,6 +1,7 @@
 package carpool.spark.aggregate
 
 import scala.jdk.CollectionConverters._
+import scala.util.{Failure, Success, Try}
 
 import carpool.spark.plan.rules.Aggregates
 import carpool.spark.sort.SortSteps
@@ -9,11 +10,7 @@ import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.expressions.BindReferences.bindReferences
-import org.apache.spark.sql.catalyst.expressions.aggregate.{
-  AggregateExpression,
-  Partial,
-  PartialMerge
-}
+import org.apache.spark.sql.catalyst.expressions.aggregate.AggregateExpression
 import org.apache.spark.sql.catalyst.expressions.codegen.{CodegenContext, ExprCode}
 import org.apache.spark.sql.catalyst.types.DataTypeUtils
 import org.apache.spark.sql.execution._
@@ -45,8 +42,13 @@ case class BatchedAggregateExec(
   override protected def orderingExpressions: Seq[SortOrder] =
     if (isSorted) groupingExpressions.map(key => SortOrder(key.toAttribute, Ascending)) else Nil
 
-  /** Where code is not generated, Spark's own operator does the work. */
-  override protected def doExecute(): RDD[InternalRow] = Aggregates.bySorting(this, child).execute()
+  /** If even that code does not compile, as for thousands of columns, Spark's operator does the work. */
+  override protected def doExecute(): RDD[InternalRow] =
+    Try(RowAggregation(plan, new Aggregations(plan.layout, isSorted), results)) match {
+      case Success(aggregate) => child.execute().mapPartitions(aggregate.run)
+      case Failure(_) if conf.codegenFallback => Aggregates.bySorting(this, child).execute()
+      case Failure(error) => throw error
+    }
 
   override def inputRDDs(): Seq[RDD[InternalRow]] = child.asInstanceOf[CodegenSupport].inputRDDs()
 
@@ -54,6 +56,17 @@ case class BatchedAggregateExec(
 
   @transient private lazy val plan =
     new FoldPlan(groupingExpressions, aggregateExpressions, inputAttributes)
+
+  /** Bound to the plan's outputs. */
+  private def results: Seq[Expression] =
+    if (plan.isPartial) plan.outputs.zipWithIndex.map { case (value, at) =>
+      BoundReference(at, value.dataType, value.nullable)
+    }
+    else
+      bindReferences(
+        resultExpressions,
+        groupingExpressions.map(_.toAttribute) ++ aggregateAttributes
+      )
 
   /** The name of the generated field that holds the [[Aggregation]]. */
   private var aggregation: String = _
@@ -70,7 +83,7 @@ case class BatchedAggregateExec(
     val fill = method("fillGroups")(child.asInstanceOf[CodegenSupport].produce(ctx, this))
     val emit = method("emitGroup", s"${FoldCode.Table} table", "int group")(emitGroup(ctx, code))
     s"""if ($aggregation == null) {
-       |  $aggregation = $factory.create(${code.newFold});
+       |  $aggregation = $factory.create(new ${classOf[Fold].getName}() { ${code.foldMethods} });
        |  $fill(partitionIndex);
        |}
        |while ($limitNotReachedCond $aggregation.nextGroup()) {
@@ -80,16 +93,9 @@ case class BatchedAggregateExec(
   }
 
   private def emitGroup(ctx: CodegenContext, code: FoldCode): String = {
-    val (load, keys, buffers) = code.loadGroup
-    if (aggregateExpressions.exists(call => call.mode == Partial || call.mode == PartialMerge))
-      s"$load\n${consume(ctx, keys ++ buffers)}"
-    else {
-      val (evaluate, values) = code.evaluate(plan.steps.map(_.result), buffers)
-      ctx.currentVars = keys ++ values
-      val names = groupingExpressions.map(_.toAttribute) ++ aggregateAttributes
-      val results = bindReferences[Expression](resultExpressions, names).map(_.genCode(ctx))
-      s"$load\n$evaluate\n${consume(ctx, results)}"
-    }
+    val (read, outputs) = code.readGroup(plan.outputs)
+    ctx.currentVars = outputs
+    s"$read\n${consume(ctx, results.map(_.genCode(ctx)))}"
   }
 
   override def doConsume(ctx: CodegenContext, input: Seq[ExprCode], row: ExprCode): String =

@@ -2,10 +2,10 @@ package carpool.spark.aggregate
 
 import carpool.spark.plan.rules.{Aggregates, StableSortExec}
 import org.apache.spark.sql.catalyst.expressions._
-import org.apache.spark.sql.catalyst.expressions.aggregate.DeclarativeAggregate
+import org.apache.spark.sql.catalyst.expressions.aggregate.{AggregateFunction, DeclarativeAggregate}
 import org.apache.spark.sql.catalyst.expressions.codegen.CodegenFallback
 import org.apache.spark.sql.catalyst.util.UnsafeRowUtils
-import org.apache.spark.sql.execution.{SparkPlan, WholeStageCodegenExec}
+import org.apache.spark.sql.execution.SparkPlan
 import org.apache.spark.sql.execution.aggregate._
 import org.apache.spark.sql.types.DecimalType
 
@@ -47,7 +47,6 @@ object BatchedAggregates {
   private def whyNot(aggregate: BaseAggregateExec): Option[String] = {
     val functions = aggregate.aggregateExpressions.map(_.aggregateFunction)
     val buffers = functions.flatMap(_.aggBufferAttributes).map(_.dataType)
-    def isTooWide(plan: SparkPlan) = WholeStageCodegenExec.isTooManyFields(plan.conf, plan.schema)
     // Beside such a buffer Spark keeps a sum in an object, where it may overflow and come back.
     def mayOverflowUnseen = !buffers.forall(UnsafeRow.isMutable) && functions.exists { function =>
       function.aggBufferAttributes.exists(buffer => buffer.name == "sum" && isWidest(buffer))
@@ -58,21 +57,26 @@ object BatchedAggregates {
       .orElse(aggregate.groupingExpressions.collectFirst {
         case key if !UnsafeRowUtils.isBinaryStable(key.dataType) => s"${key.name} has a collation"
       })
-      .orElse(aggregate.expressions.view.flatMap(_.collectFirst(Unfit)).headOption)
-      .orElse(Option.when(isTooWide(aggregate) || isTooWide(aggregate.child)) {
-        "its rows have more fields than spark.sql.codegen.maxFields"
-      })
+      .orElse(aggregate.expressions.view.flatMap(_.collectFirst(Random)).headOption)
+      .orElse(functions.view.flatMap(interpretedInUpdate).headOption)
       .orElse(Option.when(mayOverflowUnseen) {
         "it sums decimals of 38 digits beside a string or a nested value"
       })
   }
 
-  private val Unfit: PartialFunction[Expression, String] = {
+  private val Random: PartialFunction[Expression, String] = {
     case call if !call.deterministic && call.children.forall(_.deterministic) =>
       s"${call.prettyName}() is not deterministic"
-    case call: CodegenFallback if call.children.nonEmpty =>
-      s"Spark generates no code for ${call.prettyName}()"
   }
+
+  /** Such an expression needs a whole row, and an update has only variables. */
+  private def interpretedInUpdate(function: AggregateFunction): Option[String] =
+    Option
+      .when(FoldPlan.evaluatedForEveryRow(function).isEmpty)(function)
+      .flatMap(_.collectFirst {
+        case call: CodegenFallback if call.children.nonEmpty =>
+          s"Spark generates no code for ${call.prettyName}() within ${function.prettyName}()"
+      })
 
   private def isWidest(buffer: Attribute) = PartialFunction.cond(buffer.dataType) {
     case decimal: DecimalType => decimal.precision == DecimalType.MAX_PRECISION

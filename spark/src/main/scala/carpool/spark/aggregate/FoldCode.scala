@@ -11,17 +11,35 @@ import org.apache.spark.sql.catalyst.expressions.codegen._
 private final class FoldCode(ctx: CodegenContext, plan: FoldPlan) {
   import FoldCode._
 
-  /** An expression that makes the [[Fold]]. */
-  def newFold: String = {
+  /** The methods of a [[Fold]]. */
+  def foldMethods: String = {
     val starts = inPortions(plan.steps)(_.initialValues).map(startMethod)
     val updates = inPortions(plan.steps)(_.updates).map(updateMethod)
-    s"""new ${classOf[Fold].getName}() {
-       |  public void start($Table table, int first) {
-       |    ${starts.map(name => s"$name(table, first);").mkString("\n")}
-       |  }
-       |  public void update($Table table, $Batch batch) {
-       |    ${updates.map(name => s"$name(table, batch);").mkString("\n")}
-       |  }
+    s"""public void start($Table table, int first) {
+       |  ${starts.map(name => s"$name(table, first);").mkString("\n")}
+       |}
+       |public void update($Table table, $Batch batch) {
+       |  ${updates.map(name => s"$name(table, batch);").mkString("\n")}
+       |}""".stripMargin
+  }
+
+  /** The methods that a [[RowFold]] adds. */
+  def rowMethods: String = {
+    val appends = appendPortions.map { case (expressions, packed) =>
+      appendMethod(", InternalRow row", evaluate(expressions, null, "row"), packed)
+    }
+    val reads = inPortions(plan.outputs.zipWithIndex)(output => Seq(output._1)).map { portion =>
+      val (code, values) = readGroup(portion.map(_._1))
+      val stores = portion.lazyZip(values).map { case ((output, ordinal), value) =>
+        CodeGenerator.updateColumn("row", output.dataType, ordinal, value, output.nullable)
+      }
+      method("read", s"$Table table, int group, InternalRow row")((code +: stores).mkString("\n"))
+    }
+    s"""public void append($Batch batch, InternalRow row) {
+       |  ${appends.map(name => s"$name(batch, row);").mkString("\n")}
+       |}
+       |public void read($Table table, int group, InternalRow row) {
+       |  ${reads.map(name => s"$name(table, group, row);").mkString("\n")}
        |}""".stripMargin
   }
 
@@ -42,9 +60,10 @@ private final class FoldCode(ctx: CodegenContext, plan: FoldPlan) {
   private def updateMethod(steps: Seq[FoldPlan.Step]): String = {
     val (own, updates) = (steps.flatMap(_.buffers), steps.flatMap(_.updates))
     val bufferCount = plan.packedBuffers.size
+    val isCompact = updates.forall(CompactArithmetic.suits)
     val loaded = (own ++ ordinalsIn(updates)).distinct.map { at =>
-      if (at < bufferCount) at -> plan.packedBuffers(at).load(ctx, Group, BufferBytes)
-      else at -> plan.packedArguments(at - bufferCount).load(ctx, Row, BatchBytes)
+      if (at < bufferCount) at -> plan.packedBuffers(at).load(ctx, Group, BufferBytes, isCompact)
+      else at -> plan.packedArguments(at - bufferCount).load(ctx, Row, BatchBytes, isCompact)
     }
     val variables = loaded.map { case (at, (_, variable)) => at -> variable }.toMap
     val (code, values) = evaluate(updates, inPlaces(variables))
@@ -70,47 +89,59 @@ private final class FoldCode(ctx: CodegenContext, plan: FoldPlan) {
    * @param input evaluated already, as far as it is needed
    */
   def appendRow(batch: String, input: Seq[ExprCode]): String = {
-    val all = (plan.keys ++ plan.arguments).zip(plan.packedKeys ++ plan.packedArguments)
-    val calls = inPortions(all)(value => Seq(value._1)).map { portion =>
-      val (expressions, packed) = portion.unzip
+    val calls = appendPortions.map { case (expressions, packed) =>
       val columns = expressions.flatMap(_.collect { case column: BoundReference => column })
       val passed = columns.distinctBy(_.ordinal).map { column =>
         val isNull = JavaCode.isNullVariable(ctx.freshName("isNull"))
         column -> ExprCode(isNull, JavaCode.variable(ctx.freshName("column"), column.dataType))
       }
-      val (code, values) =
-        evaluate(expressions, inPlaces(passed.map { case (at, it) => at.ordinal -> it }.toMap))
+      val variables = inPlaces(passed.map { case (column, it) => column.ordinal -> it }.toMap)
       val parameters = passed.map { case (column, it) =>
         s", boolean ${it.isNull}, ${CodeGenerator.javaType(column.dataType)} ${it.value}"
       }
-      val name = method("append", s"$Batch batch${parameters.mkString}") {
-        s"""$code
-           |long[] ${Row.array} = batch.rows;
-           |int ${Row.start} = batch.end;
-           |${packed
-            .lazyZip(values)
-            .map(_.append(ctx, Row, _, BatchBytes))
-            .mkString("\n")}""".stripMargin
-      }
+      val name = appendMethod(parameters.mkString, evaluate(expressions, variables), packed)
       val actual = passed.map { case (column, _) => input(column.ordinal) }
       s"$name($batch${actual.map(it => s", ${it.isNull}, ${it.value}").mkString});"
     }
     calls.mkString("\n")
   }
 
-  /** Statements that read the group `group` of the table `table`, and its keys and buffers. */
-  def loadGroup: (String, Seq[ExprCode], Seq[ExprCode]) = {
-    val firstFields = plan.packedKeys.scanLeft(0)(_ + _.fields.size)
-    val keys = plan.packedKeys.lazyZip(firstFields).map { (key, field) =>
-      key.load(ctx, Group, s"table.dictionary($field)")
-    }
-    val buffers = plan.packedBuffers.map(_.load(ctx, Group, BufferBytes))
-    ((LocateGroup +: (keys ++ buffers).map(_._1)).mkString("\n"), keys.map(_._2), buffers.map(_._2))
+  private def appendPortions: Seq[(Seq[Expression], Seq[PackedValue])] = {
+    val all = (plan.keys ++ plan.arguments).zip(plan.packedKeys ++ plan.packedArguments)
+    inPortions(all)(value => Seq(value._1)).map(_.unzip)
   }
 
-  /** Statements that evaluate bound expressions and share what is common to them, and the values. */
-  def evaluate(all: Seq[Expression], variables: Seq[ExprCode]): (String, Seq[ExprCode]) = {
-    ctx.INPUT_ROW = null
+  private def appendMethod(parameters: String, evaluated: Evaluated, packed: Seq[PackedValue]) = {
+    val (code, values) = evaluated
+    val stores = packed.lazyZip(values).map(_.append(ctx, Row, _, BatchBytes))
+    method("append", s"$Batch batch$parameters") {
+      s"""$code
+         |long[] ${Row.array} = batch.rows;
+         |int ${Row.start} = batch.end;
+         |${stores.mkString("\n")}""".stripMargin
+    }
+  }
+
+  /** Evaluates some of the plan's outputs for the group `group` of the table `table`. */
+  def readGroup(outputs: Seq[Expression]): Evaluated = {
+    val firstFields = plan.packedKeys.scanLeft(0)(_ + _.fields.size)
+    val loaded = ordinalsIn(outputs).distinct.map { at =>
+      val key = at - plan.packedBuffers.size
+      if (key < 0) at -> plan.packedBuffers(at).load(ctx, Group, BufferBytes)
+      else at -> plan.packedKeys(key).load(ctx, Group, s"table.dictionary(${firstFields(key)})")
+    }
+    val variables = loaded.map { case (at, (_, variable)) => at -> variable }.toMap
+    val (code, values) = evaluate(outputs, inPlaces(variables))
+    (LocateGroup +: loaded.map { case (_, (load, _)) => load } :+ code).mkString("\n") -> values
+  }
+
+  /** Evaluates expressions that are bound to the variables, or else to a row, and shares their parts. */
+  private def evaluate(
+      all: Seq[Expression],
+      variables: Seq[ExprCode],
+      row: String = null
+  ): Evaluated = {
+    ctx.INPUT_ROW = row
     ctx.currentVars = variables
     val common = ctx.subexpressionEliminationForWholeStageCodegen(all)
     val first = ctx.evaluateSubExprEliminationState(common.states.values)
@@ -129,6 +160,10 @@ private final class FoldCode(ctx: CodegenContext, plan: FoldPlan) {
 }
 
 private object FoldCode {
+
+  /** Statements, and the values that they leave in variables. */
+  type Evaluated = (String, Seq[ExprCode])
+
   val Table: String = classOf[GroupTable].getName
   private val Batch = classOf[RowBatch].getName
   private val BufferBytes = "table.bufferBytes"

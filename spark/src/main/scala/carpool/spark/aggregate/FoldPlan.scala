@@ -43,12 +43,25 @@ private final class FoldPlan(
       val updates =
         if (takesRows(call)) updatesOf(function, call.filter, bindBuffers)
         else mergesOf(function, firstMerged(i), bindBuffers)
-      Step(own, function.initialValues, updates, function.evaluateExpression.transform(bindBuffers))
+      val result = function.evaluateExpression.transform(bindBuffers)
+      Step(own, function.initialValues, updates.map(CompactArithmetic.in), result)
     }
   }
 
   /** Bound to the input. */
-  val arguments: Seq[Expression] = found.toVector
+  val arguments: Seq[Expression] = found.toVector.map(CompactArithmetic.in)
+
+  /** Whether a group gives its buffers, for another aggregate to merge, and not results. */
+  val isPartial: Boolean = calls.exists(call => call.mode == Partial || call.mode == PartialMerge)
+
+  /** A group's keys, and then its buffers or results. They are bound to the buffers and then the keys. */
+  val outputs: Seq[Expression] = {
+    val columns = (buffers ++ keys).zipWithIndex.map { case (value, at) =>
+      BoundReference(at, value.dataType, value.nullable)
+    }
+    columns.drop(buffers.size) ++ (if (isPartial) columns.take(buffers.size)
+                                   else steps.map(_.result))
+  }
 
   val (packedKeys, keyWords) = PackedValue.layOut(keys, 0)
   val (packedArguments, rowWords) = PackedValue.layOut(arguments, keyWords)
@@ -128,7 +141,7 @@ private object FoldPlan {
    * These can be evaluated ahead of the update. Other functions, such as `first`, skip their input
    * for some rows and so never fail on it: they get the columns that it is made of.
    */
-  private def evaluatedForEveryRow(function: DeclarativeAggregate): Seq[Expression] =
+  def evaluatedForEveryRow(function: AggregateFunction): Seq[Expression] =
     function match {
       case Count(Seq(value)) => Seq(IsNull(value))
       case _: Sum | _: Average | _: Min | _: Max | _: FloatExtreme | _: CentralMomentAgg |

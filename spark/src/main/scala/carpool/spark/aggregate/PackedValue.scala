@@ -6,8 +6,11 @@ import org.apache.spark.sql.catalyst.expressions.codegen._
 import org.apache.spark.sql.types._
 
 /**
- * Generates the code that moves one of Spark's values in and out of a record of longs. A value comes
- * back bit for bit. Unless it is nested, its fields are ordered as Spark orders a normalised key.
+ * Generates the code that moves one of Spark's values in and out of a record of longs. Unless a value
+ * is nested, its fields are ordered as Spark orders a normalised key.
+ *
+ * A value comes back bit for bit, but for a NaN, which becomes the usual one. The sum of two NaNs has
+ * the bits of one of them, and which depends on whether the JVM has compiled the code yet.
  *
  * @param fields one, or for a wide decimal two that share a null flag
  */
@@ -25,10 +28,16 @@ private final class PackedValue(
    * Statements that declare variables with the value, and those variables.
    *
    * @param store an expression for the [[ByteStore]] that gave out the value's handle, if it has one
+   * @param isCompact whether a wide decimal may come as a long: see [[CompactArithmetic.suits]]
    */
-  def load(ctx: CodegenContext, record: Record, store: String): (String, ExprCode) = {
+  def load(
+      ctx: CodegenContext,
+      record: Record,
+      store: String,
+      isCompact: Boolean = false
+  ): (String, ExprCode) = {
     val (isNull, value) = (ctx.freshName("isNull"), ctx.freshName("value"))
-    val unpacked = unpack(record, store)
+    val unpacked = unpack(record, store, isCompact)
     if (!nullable)
       s"$javaType $value = $unpacked;" -> ExprCode.forNonNullValue(
         JavaCode.variable(value, dataType)
@@ -46,12 +55,15 @@ private final class PackedValue(
     if (field.kind == Kind.LONG) record.word(field.word)
     else s"(int) (${record.word(field.word)} >>> ${field.shift})"
 
-  private def unpack(record: Record, store: String): String = physical(dataType) match {
+  private def unpack(record: Record, store: String, isCompact: Boolean): String = physical(
+    dataType
+  ) match {
     case BooleanType => s"${bits(record)} != 0"
     case FloatType => s"Float.intBitsToFloat($Floats.ordered(${bits(record)}))"
     case DoubleType => s"Double.longBitsToDouble($Floats.ordered(${bits(record)}))"
     case wide: DecimalType if fields.size == 2 =>
-      s"$Wide.load(${record.array}, ${record.start} + ${field.word}, ${wide.precision}, ${wide.scale})"
+      val load = if (isCompact) "loadCompact" else "load"
+      s"$Wide.$load(${record.array}, ${record.start} + ${field.word}, ${wide.precision}, ${wide.scale})"
     case narrow: DecimalType =>
       s"Decimal.createUnsafe(${bits(record)}, ${narrow.precision}, ${narrow.scale})"
     case _: StringType => s"$store.string(${bits(record)})"
@@ -122,8 +134,8 @@ private final class PackedValue(
       put(copy(s"$holder.getBaseObject(), $holder.getBaseOffset(), $holder.$length"))
     physical(dataType) match {
       case BooleanType => put(s"$value ? 1 : 0")
-      case FloatType => put(s"$Floats.ordered(Float.floatToRawIntBits($value))")
-      case DoubleType => put(s"$Floats.ordered(Double.doubleToRawLongBits($value))")
+      case FloatType => put(s"$Floats.ordered(Float.floatToIntBits($value))")
+      case DoubleType => put(s"$Floats.ordered(Double.doubleToLongBits($value))")
       case _: DecimalType if fields.size == 2 =>
         s"$Wide.store($value, ${record.array}, ${record.start} + ${field.word});"
       case _: DecimalType => put(s"$value.toUnscaledLong()")

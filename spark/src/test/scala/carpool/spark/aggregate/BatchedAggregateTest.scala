@@ -8,10 +8,17 @@ import carpool.link.Digest
 import carpool.spark.plan.{LocalSpark, SpillCounter}
 import carpool.spark.plan.rules.{RedundantSteps, StableSortExec}
 import org.apache.spark.SparkThrowable
-import org.apache.spark.sql.catalyst.expressions.UnsafeProjection
+import org.apache.spark.sql.catalyst.expressions.{
+  BoundReference,
+  If,
+  IsNaN,
+  Literal,
+  UnsafeProjection
+}
 import org.apache.spark.sql.execution._
 import org.apache.spark.sql.execution.aggregate.BaseAggregateExec
 import org.apache.spark.sql.execution.exchange.ShuffleExchangeExec
+import org.apache.spark.sql.types.DoubleType
 import org.assertj.core.api.Assertions.assertThat
 import org.junit.jupiter.api.{BeforeAll, Test, TestInstance}
 import org.junit.jupiter.api.io.TempDir
@@ -26,9 +33,8 @@ class BatchedAggregateTest {
   @BeforeAll def makeFolder(@TempDir made: Path): Unit = folder = made
 
   @Test def rowsAreSparksAndTheirOrderIsThatOfASortWithAnyMemory(): Unit = {
-    val random = new Random(Integer.getInteger("aggregate.seed", 1).longValue)
-    val count: Int = Integer.getInteger("aggregate.queries", 40)
-    val queries = Spilling ++ Seq.fill(count)(RandomAggregates.query(random))
+    val random = new Random(Seed)
+    val queries = Spilling ++ Seq.fill(Queries)(RandomAggregates.query(random))
     val roomy = withSpark() { spark =>
       queries.map { sql =>
         val sequences = sequencesOf(spark, batched(spark, sql))
@@ -57,6 +63,11 @@ class BatchedAggregateTest {
         s"sum(if(flag, $huge, 1))",
         s"avg(if(flag, $huge, 1))",
         s"try_sum(if(id % 9000 = 0, $huge, -1))",
+        // Around the 18 digits that fit a long.
+        "sum(big + price), sum(big * few), max(big - 0.5), sum(price * price * price), avg(big)",
+        "sum(big * big * big)",
+        "min(try_multiply(big * big, big))",
+        "CAST(sum(if(id = 5, CAST(0.999999999999999999 AS DECIMAL(20, 18)), 0)) AS INT)",
         "sum(100 DIV few)",
         "sum(100 DIV few) FILTER (WHERE few <> 0)",
         "first(100 DIV (id - 20000))"
@@ -68,7 +79,16 @@ class BatchedAggregateTest {
       assert(outcome(spark, batched(spark, sql)) == stock, s"$sql, ANSI $isAnsi")
       stock
     }
-    assertThat(outcomes.count(_.isLeft)).isEqualTo(4)
+    assertThat(outcomes.count(_.isLeft)).isEqualTo(5)
+  }
+
+  @Test def aMapSendsOnlyTheUsualNaN(): Unit = withSpark() { spark =>
+    // On x86 the sum of opposite infinities is a NaN with its sign set.
+    val plan = batched(spark, "SELECT few, sum(odd) FROM t WHERE NOT isnan(odd) GROUP BY 1")
+    val partial = plan.collectFirst { case exchange: ShuffleExchangeExec => exchange.child }.get
+    val sums =
+      spark.rows(partial).map(row => java.lang.Double.doubleToRawLongBits(row.getDouble(1)))
+    assert(sums.distinct == Seq(java.lang.Double.doubleToRawLongBits(Double.NaN)))
   }
 
   @Test def onlyWhatItCannotProveIsLeftToSpark(): Unit = withSpark() { spark =>
@@ -90,9 +110,8 @@ class BatchedAggregateTest {
       (sql, reason) <- Seq(
         "SELECT few, collect_list(id) FROM t GROUP BY 1" -> "collect_list() keeps its state",
         "SELECT collate(word, 'UTF8_LCASE') k, sum(x) FROM t GROUP BY 1" -> "has a collation",
-        "SELECT few, sum(size(filter(list, n -> n > 0))) FROM t GROUP BY 1" -> "no code for filter()",
-        "SELECT few, sum(big), min(word) FROM t GROUP BY 1" -> "decimals of 38 digits",
-        s"SELECT few, ${sums(101)} FROM t GROUP BY 1" -> "maxFields"
+        "SELECT few, last(filter(list, n -> n > 0)) FROM t GROUP BY 1" -> "filter() within last()",
+        "SELECT few, sum(big), min(word) FROM t GROUP BY 1" -> "decimals of 38 digits"
       )
     ) {
       assertThat(BatchedAggregates.fallbacksIn(spark.repeatablePlan(sql)).last).contains(reason)
@@ -102,11 +121,23 @@ class BatchedAggregateTest {
     }
   }
 
-  @Test def withoutGeneratedCodeTheRowsAreTheSame(): Unit = withSpark() { spark =>
-    val sql = "SELECT name, avg(x), count(*) FROM t GROUP BY 1"
-    val expected = sequencesOf(spark, batched(spark, sql))
+  @Test def outsideWholeStageCodeTheRowsAreTheSame(): Unit = withSpark() { spark =>
+    def check(sql: String) = {
+      val plan = batched(spark, sql)
+      assert(plan.exists(_.isInstanceOf[BatchedAggregateExec]), sql)
+      assert(sequencesOf(spark, plan) == sequencesOf(spark, spark.repeatablePlan(sql)), sql)
+    }
+    check(s"SELECT few, avg(x), ${sums(120)} FROM t GROUP BY 1")
+    check(
+      """SELECT filter(array(small), n -> n > 0), avg(aggregate(list, 0, (a, n) -> a + n) * price),
+        |  count(*) FILTER (WHERE exists(list, n -> n = 1)), sum(size(transform(list, n -> n)))
+        |FROM t GROUP BY small""".stripMargin
+    )
     spark.session.conf.set("spark.sql.codegen.wholeStage", false)
-    assert(sequencesOf(spark, batched(spark, sql)) == expected)
+    val random = new Random(Seed + 1)
+    Seq.fill(Queries / 4)(RandomAggregates.query(random)).foreach { sql =>
+      if (BatchedAggregates.fallbacksIn(spark.repeatablePlan(sql)).isEmpty) check(sql)
+    }
   }
 
   @Test def manyFunctionsMakeNoMethodTooLongToCompile(): Unit = withSpark() { spark =>
@@ -125,6 +156,8 @@ class BatchedAggregateTest {
 }
 
 private object BatchedAggregateTest {
+  private val Seed: Long = Integer.getInteger("aggregate.seed", 1).longValue
+  private val Queries: Int = Integer.getInteger("aggregate.queries", 40)
 
   /** Each needs more memory than [[LocalSpark.Cramped]] gives. */
   private val Spilling = Seq(
@@ -137,6 +170,9 @@ private object BatchedAggregateTest {
     "SELECT *, repeat(name, 9) r FROM (SELECT many, min(name) name, sum(x) x FROM t GROUP BY 1) SORT BY r",
     """SELECT /*+ MERGE(a) */ a.many, avg(b.x) FROM t a JOIN t b ON a.time = b.time
       |GROUP BY 1""".stripMargin,
+    // One aggregate is made to spill while it asks for memory, by another that spills for it.
+    """SELECT edge, many, bit_and(edge), sum(price * (1 - price)) FILTER (WHERE flag),
+      |  count(DISTINCT pair) FROM t GROUP BY edge, many""".stripMargin,
     // Values that are each larger than a batch.
     "SELECT repeat(string(id % 40), 200000), max(repeat(name, 9999)), sum(x) FROM t WHERE id < 99 GROUP BY 1"
   )
@@ -152,11 +188,14 @@ private object BatchedAggregateTest {
   private def batched(spark: LocalSpark, sql: String) =
     BatchedAggregates(RedundantSteps(spark.repeatablePlan(sql)))
 
-  /** A digest of each row. */
+  /** A digest of each row. All NaNs are alike, since the bits of Spark's own vary from run to run. */
   private def rowsOf(spark: LocalSpark, plan: SparkPlan): Seq[Long] = {
-    val schema = plan.schema
+    val columns = plan.schema.zipWithIndex.map { case (field, at) =>
+      val value = BoundReference(at, field.dataType, nullable = true)
+      if (field.dataType == DoubleType) If(IsNaN(value), Literal(Double.NaN), value) else value
+    }
     val digests = spark.executable(plan).execute().mapPartitions { rows =>
-      val toUnsafe = UnsafeProjection.create(schema)
+      val toUnsafe = UnsafeProjection.create(columns)
       rows.map(row => Digest.of(toUnsafe(row).getBytes).low)
     }
     digests.collect().toSeq

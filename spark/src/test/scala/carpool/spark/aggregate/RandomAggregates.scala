@@ -58,7 +58,7 @@ private object RandomAggregates {
       "'abcdefgh\\0'"
     ),
     "name" -> s"substr(md5(string(${draw(19, 30000)})), 1, pmod(hash(id, 19), 30000) % 33)",
-    "text" -> s"concat(repeat('the same start ', 4), ${draw(20, 3000)})",
+    "text" -> s"concat(repeat('the same start ', int(16 + id % 2 * 2)), ${draw(20, 3000)})",
     "blob" -> s"unhex(hex(${draw(21, 70000)}))",
     "list" -> s"slice(array(${draw(22, 3)}, ${draw(23, 3)}), 1, ${draw(24, 3)})",
     "pair" -> s"if(id % 13 = 0, NULL, named_struct('a', ${draw(25, 40)} * -0.5D, 'b', string(${draw(26, 9)})))"
@@ -80,6 +80,7 @@ private object RandomAggregates {
 
   private val All = Columns.map(_._1) :+ "never" :+ "nothing"
   private val Exact = Seq("tiny", "small", "few", "many", "never", "price", "wide", "fine", "span")
+  private val Decimals = Seq("price", "price", "big", "0.125", "-999999999999999999BD", "fine")
   private val Numbers = Exact.init ++ Seq("x", "odd", "real")
 
   def query(random: Random): String = {
@@ -93,6 +94,7 @@ private object RandomAggregates {
       () => s"count($any, $any)",
       () => s"sum(${pick(Exact)})",
       () => s"sum(price * (1 - ${pick(Seq("price", "few"))}))",
+      () => s"max(${pick(Decimals)} ${pick(Seq("+", "-", "*"))} ${pick(Decimals)})",
       () => s"${pick(Seq("min", "max"))}($ordered)",
       () => s"${pick(Seq("bit_xor", "bit_and"))}(${pick(Seq("edge", "tiny"))})",
       () => "bool_or(flag)"
