@@ -11,7 +11,9 @@ mostly taken once, on a busy machine; [BENCHMARKS.md](../BENCHMARKS.md) has the 
 - [Starting a program again after it has written](restarting-programs.md)
 - [A retry says that it is one](run-ids.md)
 - [A night does not succeed while one of its outputs is lost](lost-outputs.md)
+- [The batched aggregate](batched-aggregate.md)
 - [Byte-identical output](byte-identical-output.md)
+- [Distinct counts, and partial aggregates that shrink nothing](distinct-counts.md)
 - [Range bounds by row number, and a reference with no pool](recorded-plans.md)
 - [Settings that take effect or are refused](spark-settings.md)
 - [The order of an RDD's records](rdd-order.md)

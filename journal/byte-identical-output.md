@@ -31,6 +31,7 @@ Aggregates ignore order only if they are on a list: `count`, the bit operations,
   in the data. `FloatExtreme` ranks -0.0 below 0.0, stays a hash aggregate, and returns what Spark could have returned.
 - **Sums of doubles, and `avg`, pay for a sort.** `sum(speed_kph)` by truck over 5M pings, scan included: 1.2 s stock,
   2.1 s rewritten (medians of 5, busy machine). The design says up to 5x (not reproduced). No job of the night has one.
+  It turned out to be up to ten times, and [the batched aggregate](batched-aggregate.md) now gives the same bits without the sort.
 - **`collect_set`** returns a hash table's order. Its hashes are of values, not addresses, and the input order is fixed. Sets of
   strings, doubles, structs, arrays, binaries and wide decimals matched across JVMs, so it needs no extra sort.
 - **Wrong guess: that a query has one plan.** With several DISTINCTs, Spark numbers its copies of each row by hash codes of

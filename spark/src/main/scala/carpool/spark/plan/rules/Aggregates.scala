@@ -47,7 +47,7 @@ object Aggregates {
   }
 
   /** Replaces `min` and `max` of floating-point numbers by ones that ignore order. */
-  private[plan] def withFloatExtremes(aggregate: BaseAggregateExec): BaseAggregateExec = {
+  def withFloatExtremes(aggregate: BaseAggregateExec): BaseAggregateExec = {
     def isFloat(value: Expression) = value.dataType == FloatType || value.dataType == DoubleType
     aggregate.transformExpressions {
       case Max(value) if isFloat(value) => FloatExtreme(value, greatest = true)

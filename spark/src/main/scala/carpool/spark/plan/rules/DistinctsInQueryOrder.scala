@@ -1,6 +1,7 @@
 package carpool.spark.plan.rules
 
 import org.apache.spark.sql.catalyst.expressions._
+import org.apache.spark.sql.catalyst.expressions.aggregate.{AggregateExpression, First, Max}
 import org.apache.spark.sql.catalyst.plans.logical.{Aggregate, Expand, LogicalPlan}
 import org.apache.spark.sql.catalyst.rules.Rule
 
@@ -20,7 +21,11 @@ object DistinctsInQueryOrder extends Rule[LogicalPlan] {
         gid =>
           val (newResults, newExpand) = renumber(results, expand, gid)
           val newInner = orderColumns(inner, newExpand, distinctColumns(outer, inner, gid))
-          outer.copy(aggregateExpressions = newResults, child = newInner)
+          withoutFirsts(
+            outer.copy(aggregateExpressions = newResults, child = newInner),
+            newInner,
+            gid
+          )
       }
   }
 
@@ -57,6 +62,30 @@ object DistinctsInQueryOrder extends Rule[LogicalPlan] {
       .sortBy(_._1)
       .map { case (n, copy) => copy.updated(column, Literal(n)) }
     (newResults.map(_.asInstanceOf[NamedExpression]), expand.copy(projections = copies))
+  }
+
+  /**
+   * Spark carries each aggregate without DISTINCT through the outer one with `first`, which would make
+   * the order of the rows matter. Each group has only one such row, so `max` gives the same value.
+   */
+  private def withoutFirsts(outer: Aggregate, inner: Aggregate, gid: Attribute): Aggregate = {
+    val expand = inner.child.asInstanceOf[Expand]
+    val values = inner.groupingExpressions.diff(outer.groupingExpressions :+ gid)
+    val hasOneRow = expand.projections.filter(_(expand.output.indexOf(gid)) == Literal(0)).forall {
+      copy => values.forall(value => copy.lift(expand.output.indexOf(value)).exists(_.foldable))
+    }
+    if (!hasOneRow) outer
+    else
+      outer.transformExpressions {
+        case call @ AggregateExpression(
+              First(value, true),
+              _,
+              false,
+              Some(EqualTo(`gid`, IntegerLiteral(0))),
+              _
+            ) if UnsafeRow.isMutable(value.dataType) && RowOrdering.isOrderable(value.dataType) =>
+          call.copy(aggregateFunction = Max(value))
+      }
   }
 
   /** The arguments of the DISTINCTs, in the order of their first use. */
