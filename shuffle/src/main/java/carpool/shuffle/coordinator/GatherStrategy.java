@@ -9,7 +9,14 @@ final class GatherStrategy implements DeliveryStrategy {
     if (progress.accepted() < progress.inputs() || !isSmallSoFar(stage, progress)) {
       return Optional.empty();
     }
-    PartitionAssignment oneNode = PartitionAssignment.toOneNode(stage.pod(), stage.plan());
+    Optional<Integer> home = stage.pod().home().filter(any -> RideHome.anyRode(stage));
+    if (home.isPresent()) {
+      return Optional.of(new RideHome(stage, home.get()));
+    }
+    PartitionAssignment oneNode =
+        stage.plan().prefersHome()
+            ? PartitionAssignment.choose(stage.pod(), stage.plan(), progress.partitionBytes())
+            : PartitionAssignment.toOneNode(stage.pod(), stage.plan());
     return Optional.of(new FetchDelivery(stage, oneNode, EarlyFetches.Pace.IN_BATCHES));
   }
 

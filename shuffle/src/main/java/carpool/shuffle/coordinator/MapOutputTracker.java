@@ -153,7 +153,9 @@ final class MapOutputTracker implements TaskScheduler.Listener<MapReport> {
     of(input).add(node, report);
     metrics.mapsRun++;
     metrics.ranOn.add(node);
-    metrics.control.add(report.encodedBytes());
+    if (!pod.isOffTheLink(node)) {
+      metrics.control.add(report.encodedBytes());
+    }
   }
 
   @Override

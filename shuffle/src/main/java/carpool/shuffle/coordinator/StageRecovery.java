@@ -44,6 +44,7 @@ final class StageRecovery {
   private final SortedMap<Integer, Eviction> evictions = new TreeMap<>();
   private final List<StageCost> earlierCosts = new ArrayList<>();
   private EarlierDeliveries deliveries;
+  private boolean wasStarted;
   private CompletableFuture<Void> lastTurn = CompletableFuture.completedFuture(null);
 
   /**
@@ -62,6 +63,7 @@ final class StageRecovery {
 
   /** Never fails: a node that does not answer has nothing. */
   CompletableFuture<EarlierDeliveries> run() {
+    wasStarted = pod.knownStages().start(stage);
     return listAll()
         .thenCompose(
             ignored ->
@@ -84,7 +86,11 @@ final class StageRecovery {
   private CompletableFuture<Void> listAll() {
     deliveries = new EarlierDeliveries();
     earlierCosts.clear();
-    return onEveryNode(node -> list(node, 0));
+    return onEveryNode(
+        node ->
+            wasStarted || pod.knownStages().mayBeOn(node, stage)
+                ? list(node, 0)
+                : CompletableFuture.completedFuture(null));
   }
 
   private CompletableFuture<Void> list(int node, int firstInput) {

@@ -58,6 +58,7 @@ public final class NodeTracker {
   private final IsolatedNodes isolatedNodes = new IsolatedNodes();
   private final CoreUse cores = new CoreUse(this);
   private final FaultLog faultLog = new FaultLog(this);
+  private final KnownStages knownStages = new KnownStages();
   private final PassQueue passQueue = new PassQueue();
   private final TransferLimiter transferLimiter = new TransferLimiter(() -> loop().nowMillis());
   private final PendingTransfers transfers = new PendingTransfers();
@@ -67,6 +68,7 @@ public final class NodeTracker {
   private Long mostSilentSinceMillis;
   private volatile List<List<Integer>> pairs = List.of();
   private Integer home;
+  private boolean isHomeOffTheLink;
   private boolean sharesAnExecutor;
   private boolean hasMulticast = true;
   private BooleanSupplier idle = () -> false;
@@ -190,7 +192,8 @@ public final class NodeTracker {
 
   /** Completes on the loop, and fails once the node is excluded. */
   public CompletableFuture<byte[]> call(int node, ShuffleRequest.Builder request, Meter meter) {
-    return await(List.of(node), calls.call(node, Messages.encode(request), meter));
+    Meter counted = isOffTheLink(node) ? new Meter() : meter;
+    return await(List.of(node), calls.call(node, Messages.encode(request), counted));
   }
 
   /** A call that tests a node's health, and so goes on while the node is excluded. */
@@ -343,6 +346,20 @@ public final class NodeTracker {
   /** Says where the driver runs. Rows that go to one node go there, for it may be their reader. */
   public void setHome(int node) {
     home = node;
+  }
+
+  /** Says that what the driver exchanges with its own node stays within their machine. */
+  public void keepHomeOffTheLink() {
+    isHomeOffTheLink = true;
+  }
+
+  /** Whether the driver reaches this node without the link, so that nothing of it is counted. */
+  public boolean isOffTheLink(int node) {
+    return isHomeOffTheLink && home != null && home == node;
+  }
+
+  public KnownStages knownStages() {
+    return knownStages;
   }
 
   /** Says which nodes are mirrored pairs. From then on, stages deal their partitions to pairs. */

@@ -95,6 +95,9 @@ final class Reachability {
     if (pong.getFormerDriverSilentMillis() > 0) {
       pod.faultLog().recordFormerDriver(pong.getFormerDriverSilentMillis());
     }
+    if (pong.hasStages()) {
+      pod.knownStages().setListed(node, pong.getStages().getPrefixesList());
+    }
     return pong.getKnewDriver();
   }
 

@@ -111,6 +111,11 @@ public final class Messages {
         ByteBuffer.allocate(Digest.BYTES).putLong(digest.high()).putLong(digest.low()).flip());
   }
 
+  /** What stands for a stage in {@link StagePrefixes}. */
+  public static int prefixOf(Digest stage) {
+    return (int) (stage.high() >>> Integer.SIZE);
+  }
+
   public static Digest digest(ByteString bytes) {
     if (bytes.size() != Digest.BYTES) {
       throw new MalformedException("a checksum has " + bytes.size() + " bytes");

@@ -1,6 +1,7 @@
 package carpool.shuffle.worker;
 
 import carpool.link.Digest;
+import carpool.link.MalformedException;
 import carpool.shuffle.protocol.AdoptOutput;
 import carpool.shuffle.protocol.AdoptRun;
 import carpool.shuffle.protocol.ChecksumSum;
@@ -68,6 +69,23 @@ public final class LocalShuffle {
   public MapOutputWriter newOutput(int partitions) {
     Path incoming = folders.choose(0).resolve(ShuffleWorker.INCOMING);
     return new MapOutputWriter(incoming, tickets.getAsLong(), partitions, bufferBytes);
+  }
+
+  /** Makes this node's own copy of an output whose rows came in its report. */
+  void keepCopy(Digest stage, MapReport report) throws IOException {
+    long[] sizes = report.pieceBytes().toArray();
+    try (MapOutputWriter output = newOutput(sizes.length)) {
+      int offset = 0;
+      for (int partition = 0; partition < sizes.length; partition++) {
+        if (sizes[partition] < 0 || sizes[partition] > report.rows().length - offset) {
+          throw new MalformedException("a map output is shorter than its pieces");
+        } else if (sizes[partition] > 0) {
+          output.append(partition, report.rows(), offset, (int) sizes[partition]);
+          offset += (int) sizes[partition];
+        }
+      }
+      keep(stage, report.input(), output);
+    }
   }
 
   /** Completes the output and hands it to the daemon. */

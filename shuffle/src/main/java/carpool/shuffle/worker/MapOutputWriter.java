@@ -11,6 +11,7 @@ import carpool.shuffle.worker.storage.AccumulatorUpdates;
 import carpool.shuffle.worker.storage.MapOutput;
 import carpool.shuffle.worker.storage.OpenFiles;
 import java.io.BufferedOutputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.Closeable;
 import java.io.DataOutputStream;
 import java.io.IOException;
@@ -74,6 +75,18 @@ public final class MapOutputWriter implements Closeable {
   /** Any driver that uses the output gets these bytes, as {@link MapReport#accumulatorUpdates}. */
   public void memo(byte[] bytes) {
     memo = bytes;
+  }
+
+  /**
+   * The pieces end to end, for a {@link MapReport} to carry, or none if they take more than this. A
+   * copy could not carry the memo.
+   */
+  public byte[] rowsUpTo(int maxBytes) {
+    ByteArrayOutputStream rows = new ByteArrayOutputStream();
+    if (spilledBytes == 0 && heldBytes <= maxBytes && memo.length == 0) {
+      blocks.forEach(piece -> piece.forEach(block -> rows.writeBytes(block.bytes)));
+    }
+    return rows.toByteArray();
   }
 
   long ticket() {

@@ -23,10 +23,13 @@ import carpool.shuffle.protocol.FetchBundles;
 import carpool.shuffle.protocol.FetchResult;
 import carpool.shuffle.protocol.FinishPass;
 import carpool.shuffle.protocol.FinishRound;
+import carpool.shuffle.protocol.KeepOutputs;
 import carpool.shuffle.protocol.KeptStages;
 import carpool.shuffle.protocol.ListStage;
 import carpool.shuffle.protocol.LoadPass;
 import carpool.shuffle.protocol.LocatePartition;
+import carpool.shuffle.protocol.MapReport;
+import carpool.shuffle.protocol.MapStatus;
 import carpool.shuffle.protocol.MeasureBundles;
 import carpool.shuffle.protocol.Messages;
 import carpool.shuffle.protocol.OpenRound;
@@ -44,6 +47,7 @@ import carpool.shuffle.protocol.RoundFinished;
 import carpool.shuffle.protocol.RoundOpened;
 import carpool.shuffle.protocol.ShuffleRequest;
 import carpool.shuffle.protocol.StageListing;
+import carpool.shuffle.protocol.StagePrefixes;
 import carpool.shuffle.protocol.SweepStages;
 import carpool.shuffle.protocol.WantedBundle;
 import carpool.shuffle.worker.rounds.PassBuffers;
@@ -111,6 +115,7 @@ public final class ShuffleWorker implements CallHandler, FrameHandler, Closeable
   private final StageCache stages;
   private final RunStore runs;
   private final RunService runService;
+  private final AtomicLong ownTickets = new AtomicLong();
   private final AtomicLong latestEpoch = new AtomicLong();
   private final AtomicLong pingedAtMillis = new AtomicLong();
   private volatile List<Integer> excluded = List.of();
@@ -257,6 +262,7 @@ public final class ShuffleWorker implements CallHandler, FrameHandler, Closeable
         CheckPartitions check = request.getCheckPartitions();
         yield now(PartitionChecker.check(check, stage(check.getStage())));
       }
+      case KEEP_OUTPUTS -> run(() -> keep(request.getKeepOutputs()));
       case FETCH_BUNDLES -> later(fetch(request.getFetchBundles()));
       case READ_PARTITION -> now(read(request.getReadPartition()));
       case DROP_STAGES -> run(() -> drop(request.getDropStages()));
@@ -399,6 +405,14 @@ public final class ShuffleWorker implements CallHandler, FrameHandler, Closeable
     }
   }
 
+  private void keep(KeepOutputs request) throws IOException {
+    var local =
+        new LocalShuffle(folders, call -> handle(call).join(), ownTickets::decrementAndGet, 0);
+    for (MapStatus output : request.getOutputsList()) {
+      local.keepCopy(Messages.digest(request.getStage()), MapReport.of(output));
+    }
+  }
+
   /** Nothing, if the output has gone since it was listed. */
   private byte[] read(ReadUpdates request) throws IOException {
     int input = Messages.unsigned(request.getInput());
@@ -446,8 +460,13 @@ public final class ShuffleWorker implements CallHandler, FrameHandler, Closeable
         pulls.abandon(source -> isSuccessor || ping.getExcludedList().contains(source));
       }
     }
-    return Pong.newBuilder()
-        .setPieceBudgetBytes(pieceBudget.limitBytes())
+    Pong.Builder pong = Pong.newBuilder();
+    if (ping.getEpoch() > before) {
+      StagePrefixes.Builder prefixes = StagePrefixes.newBuilder();
+      stages.remembered().forEach(stage -> prefixes.addPrefixes(Messages.prefixOf(stage)));
+      pong.setStages(prefixes);
+    }
+    return pong.setPieceBudgetBytes(pieceBudget.limitBytes())
         .setFormerDriverSilentMillis(formerDriverSilentMillis)
         .setKnewDriver(before >= ping.getEpoch())
         .setWireBytes(traffic.frames.bytes() + traffic.twinFrames.bytes() + traffic.pulls.bytes())

@@ -74,6 +74,10 @@ final class Driver {
     }
     world.machines.forEach(machine -> pod.heaps().setBytes(machine.id(), machine.heapBytes()));
     pod.setPairs(scenario.pairs());
+    if (world.maxRidingBytes > 0) {
+      pod.setHome(node);
+      pod.keepHomeOffTheLink();
+    }
     pollExecutors();
     program.schedule(START_MILLIS, () -> inJournal(this::readJob).thenAccept(Runnable::run));
   }
@@ -196,7 +200,8 @@ final class Driver {
           output.append(partition, pieces.get(partition), 0, pieces.get(partition).length);
         }
       }
-      MapReport report = machine.local.keep(stage, input, output);
+      MapReport report =
+          machine.local.keep(stage, input, output).withRows(output.rowsUpTo(world.maxRidingBytes));
       machine.disk.mapped.add(new Disk.Mapped(stage, input, report.checksum()));
       world.promises.onMapped(report.checksum(), pieces);
       return report;

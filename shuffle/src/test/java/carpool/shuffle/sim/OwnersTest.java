@@ -46,6 +46,26 @@ class OwnersTest {
   }
 
   @Test
+  void aTinyStageRidesInItsTasksResultsAndStaysNearItsComputedLoad() {
+    Scenario scenario = Scenario.of(5, 6, 2, 1, new Job(15, 12, 4, 12, false, 0, 0), List.of());
+    ShuffleMetrics tiny = World.run(scenario, OwnersTest::ride, end -> {}).driver().shuffles.get(0);
+
+    assertThat(tiny.pulls).isZero();
+    assertThat(tiny.computedBytes).isBetween(1_000L, 4_000L);
+    assertThat(tiny.measuredBytes()).isBetween(tiny.computedBytes, tiny.computedBytes * 3 / 2);
+  }
+
+  @Test
+  void ridingStagesKeepThePromisesUnderFaults() {
+    runWithFaults(OwnersTest::ride);
+  }
+
+  private static void ride(World world) {
+    world.maxRidingBytes = 1024;
+    world.maxGatheredBytes = 50_000;
+  }
+
+  @Test
   void joinedStagesKeepThePromisesUnderFaults() {
     runWithFaults(world -> world.joinsStages = true);
   }

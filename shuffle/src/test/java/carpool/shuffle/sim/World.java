@@ -41,6 +41,9 @@ final class World {
   /** A stage that is smaller than this is sent to one node. */
   long maxGatheredBytes;
 
+  /** A map output of at most this size rides in its report, to a driver on a machine of its own. */
+  int maxRidingBytes;
+
   /** Whether the stages choose their nodes as the sides of a join do. */
   boolean joinsStages;
 

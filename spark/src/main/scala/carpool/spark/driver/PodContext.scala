@@ -131,6 +131,7 @@ final class PodContext(val driver: Driver, val podId: Int, val attempt: Attempt)
     }
   }
   loop.execute(() => driver.home.fold(pod.shareAnExecutor())(node => pod.setHome(node.id)))
+  if (driver.home.exists(!_.isOnLoopback)) loop.execute(() => pod.keepHomeOffTheLink())
 
   every(PodContext.ExecutorPollMillis)(loop.execute(() => pod.setMulticast(multicast.works)))
 

@@ -46,6 +46,12 @@ private[spark] final case class FixedCosts(nodes: Int, inputs: Int, shares: Int)
 
 private[spark] object FixedCosts {
 
+  /**
+   * The largest map output that rides to the driver in its task's result. The bytes are wasted if the
+   * other inputs turn out large, so all of a stage's together are few.
+   */
+  def maxRidingBytes(inputs: Int): Int = math.min(1024, (64 << 10) / inputs)
+
   /** With their headers and acknowledgements, frames take this many times the computed load. */
   private val WireFactor = 1.05
 

@@ -15,7 +15,7 @@ import carpool.shuffle.protocol.MapReport
 import carpool.spark.columnar.Shares
 import carpool.spark.columnar.codebook.Codebook
 import carpool.spark.kept.KeptPartitions
-import carpool.spark.plan.{RunOrder, Stage}
+import carpool.spark.plan.{RunOrder, Stage, ToHolders}
 import carpool.spark.runs.SortRule
 import carpool.spark.task.{PieceWriter, RowsBroadcast}
 import org.slf4j.LoggerFactory
@@ -151,6 +151,7 @@ private[spark] final class StageRun(
     coding = chosen
     val layouts = inputs.layouts.map { case (input, layout) => Int.box(input) -> layout }.asJava
     val (shares, to) = (inputs.shares, inputs.destinations)
+    val ridingBytes = maxRidingBytes(inputs)
     val plan =
       new Shuffle.Plan(
         id,
@@ -163,11 +164,12 @@ private[spark] final class StageRun(
         (0 until shares.count).map(share => Int.box(to.turns(shares.firstPartition(share)))).asJava,
         stage.partitions == 1 && to.isFree,
         to.joined.toJava,
-        maxGatheredBytes(inputs),
+        maxGatheredBytes(inputs).max(2L * ridingBytes * inputs.count),
         Audiences.of(podContext, stage, inputs, stageOptions)
       )
     val sampled = inputs.spread(SampledInputs).toSet
-    val writer = PieceWriter(id, stage.schema, inputs.bound.router, shares, codebook, sampled)
+    val writer =
+      PieceWriter(id, stage.schema, inputs.bound.router, shares, codebook, sampled, ridingBytes)
     val label = StageLabel(stageOptions.jobs, id, stage)
     val work = new SparkWork(
       podContext,
@@ -194,6 +196,16 @@ private[spark] final class StageRun(
       size = Some(work.size(((0 until shares.count).map(started.bytes).sum / shrunk).round))
       Shuffled(started, shares, codebook, stageOptions.jobs.size, to, sortedFor(started, shares))
     }
+  }
+
+  /** On a pool's one host the rows would cross the link again, from the driver to its node. */
+  private def maxRidingBytes(inputs: StageInputs): Int = {
+    val mayGather =
+      inputs.destinations.isFree && (stage.partitions == 1 || !stage.isSpreadOnPurpose)
+    val isHomeFree = podContext.home.exists(node => podContext.pod.isOffTheLink(node.id))
+    if (mayGather && isHomeFree && coding.r == 1 && ToHolders.of(stage).isEmpty)
+      FixedCosts.maxRidingBytes(inputs.count)
+    else 0
   }
 
   /** The sides of a join cannot be gathered, because neither knows how large the other will be. */

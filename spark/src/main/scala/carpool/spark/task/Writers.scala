@@ -90,6 +90,7 @@ final class RoutedEncoder(
  * Makes a map output of each input, and gives its encoded report.
  *
  * @param sampled the inputs from which on a task samples its blocks' sizes
+ * @param maxRidingBytes an output of at most this size is sent along in its report
  */
 final case class PieceWriter(
     stage: Digest,
@@ -97,7 +98,8 @@ final case class PieceWriter(
     router: Router,
     shares: Shares,
     override val codebook: Option[Codebook],
-    sampled: Set[Int]
+    sampled: Set[Int],
+    maxRidingBytes: Int = 0
 ) extends InputWriter[Array[Byte]] {
 
   override def open(node: LocalNode): InputWriter.Open[Array[Byte]] =
@@ -119,7 +121,10 @@ final case class PieceWriter(
           }
           // A killed task's code may have cut its rows short, and a later run would reuse the output.
           Tasks.throwIfStopped(TaskContext.get())
-          node.exchange.keep(stage, input, opened).encode()
+          node.exchange
+            .keep(stage, input, opened)
+            .withRows(opened.rowsUpTo(maxRidingBytes))
+            .encode()
         }
 
       override def blockSizes(): BlockSizeSample = encoder.blockSizes()

@@ -12,6 +12,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.slf4j.Logger;
@@ -46,6 +47,10 @@ final class EvictionLog {
       evictions.remove(evictions.keySet().iterator().next());
     }
     save();
+  }
+
+  Set<Digest> stages() {
+    return evictions.keySet();
   }
 
   /** Gives a stage's eviction, and forgets it. */

@@ -96,6 +96,14 @@ public final class StageCache implements DiskCache {
     return new LinkedHashMap<>(stores);
   }
 
+  /** The stages for which {@link #beginUse} or a listing would do anything. */
+  public synchronized Set<Digest> remembered() {
+    Set<Digest> remembered = new LinkedHashSet<>(stores.keySet());
+    remembered.addAll(evictions.stages());
+    remembered.addAll(dropped);
+    return remembered;
+  }
+
   /** Marks a stage as in use, and tells once of its eviction since it was last used. */
   public synchronized Optional<Eviction> beginUse(Digest stage) {
     unusedSinceMillis.remove(stage);
