@@ -4,6 +4,7 @@ import scala.collection.mutable
 
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan
 import org.apache.spark.sql.execution.{SparkPlan, UnionLoopExec}
+import org.apache.spark.sql.execution.exchange.ShuffleExchangeExec
 
 /**
  * Gives forms of plans that are equal if Spark would compute those plans only once. Its own canonical
@@ -23,4 +24,14 @@ private[plan] final class CanonicalPlans {
   }
 
   private def first(snapshot: Snapshot) = snapshots.getOrElseUpdate(snapshot.identity, snapshot)
+}
+
+private[plan] object CanonicalPlans {
+
+  /** Tells the plan's exchanges that have an equal elsewhere in it, and so are sent once for both. */
+  def readTwiceIn(plan: SparkPlan): SparkPlan => Boolean = {
+    val canonical = new CanonicalPlans
+    lazy val all = plan.collect { case exchange: ShuffleExchangeExec => canonical.of(exchange) }
+    exchange => all.count(canonical.of(exchange).==) > 1
+  }
 }

@@ -275,8 +275,10 @@ object JobPlan {
     plan.deterministic && !plan.containsAnyPattern(CURRENT_LIKE, EXPRESSION_WITH_RANDOM_SEED) &&
       !HiddenRandomness.isIn(plan)
 
-  private[plan] def prepare(executed: SparkPlan): SparkPlan =
-    LateColumns(Repeatable(withoutCodegen(executed)))
+  private[plan] def prepare(executed: SparkPlan): SparkPlan = {
+    val repeatable = Repeatable(withoutCodegen(executed))
+    new LateColumns(CanonicalPlans.readTwiceIn(repeatable)).apply(repeatable)
+  }
 
   /** Code is generated for each stage once it is bound, so Spark's own arrangements are undone. */
   private[plan] def withoutCodegen(executed: SparkPlan): SparkPlan = executed.transformUp {

@@ -61,6 +61,7 @@ private[plan] object Replies {
 
   private final class Search(original: SparkPlan, minRows: Long) {
     private val isReliedOn = AskedLayouts.reliedOnBy(original)
+    private val isReadTwice = CanonicalPlans.readTwiceIn(original)
     private val limits = LinkForecast.Extremes.map(it => it -> it.bytes(original))
     private val minSavedBytes = MinSaving * LinkForecast.Likely.bytes(original)
 
@@ -109,7 +110,9 @@ private[plan] object Replies {
       val chunks = (table.plannedBytes / ChunkBytes).max(table.chunks.size)
       val pieces = chunks * request.top.outputPartitioning.numPartitions
       table.chunks.nonEmpty && !mayBePruned && table.plannedRows >= minRows && pieces <= MaxPieces &&
-      !request.steps.exists { case (step, _) => isReliedOn(step) }
+      !request.steps.exists { case (step, _) =>
+        isReliedOn(step) || step.isInstanceOf[ShuffleExchangeExec] && isReadTwice(step)
+      }
     }
   }
 }

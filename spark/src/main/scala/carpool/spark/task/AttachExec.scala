@@ -71,7 +71,9 @@ object AttachExec {
 
     override def hasNext: Boolean = replies.hasNext || {
       if (unmatched != 0) throw new MismatchException("its request had other values")
-      if (wantsEveryRow && (rows.hasNext || repliesRead != rowsRead))
+      // The rows may have had replies attached before, which are verified only at their end.
+      rowsRead += rows.foldLeft(0L)((count, _) => count + 1)
+      if (wantsEveryRow && repliesRead != rowsRead)
         throw new MismatchException("a row has no reply, or two")
       false
     }

@@ -96,6 +96,14 @@ class FewerExchangesTest {
     assertEquals(all, where("kind = 'LOST' OR n > 3").shuffledBytes)
   }
 
+  @Test def aShuffleThatTwoBranchesReadIsStillSentOnce(): Unit = {
+    val sql =
+      """WITH w AS (SELECT id, kind, note, count(weight) OVER (PARTITION BY truck ORDER BY id) AS n FROM scans)
+        |SELECT * FROM w WHERE kind = 'IN' UNION ALL SELECT * FROM w WHERE kind = 'OUT'""".stripMargin
+    assertEquals(1, checked(sql).shuffles)
+    assertEquals(1, tables.run(s"SET ${JobSettings.RepliesKey} = 0; $sql").shuffles)
+  }
+
   @Test def aCoalescedTableIsFilteredAtItsHoldersIntoTheSameFiles(): Unit =
     for (tasks <- Seq(1, 2, 4, 7)) {
       val sql = s"SELECT /*+ COALESCE($tasks) */ * FROM log WHERE id % 200 = 0"

@@ -119,7 +119,14 @@ class RepliesTest {
   }
 
   @Test def aReplyIsNeverAttachedToOtherRows(): Unit =
-    for (sql <- Seq(Dedupe, "SELECT note, count(*) OVER (PARTITION BY parcel) AS n FROM scans")) {
+    for (
+      sql <- Seq(
+        Dedupe,
+        "SELECT note, count(*) OVER (PARTITION BY parcel) AS n FROM scans",
+        // No row gets the second reply, so only the first can tell.
+        s"SELECT * FROM ($Dedupe) s SEMI JOIN pings p ON p.speed = s.truck + 5000"
+      )
+    ) {
       val chunks = tables.plan(Always + sql).stages.scans.head.snapshot.chunks
       val failure =
         scala.util.Try(tables.runWithOtherChunk(Always + sql, chunks(1), chunks(2))).failed.get

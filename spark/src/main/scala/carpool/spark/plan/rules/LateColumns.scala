@@ -9,14 +9,24 @@ import org.apache.spark.sql.execution.window.WindowExec
 /**
  * Sends fewer values to windows, and changes no row. Spark computes all that a query selects before
  * its windows, and carries it through their shuffle. See journal/fewer-exchanges.md.
+ *
+ * @param isReadTwice tells the exchanges that two parts of the query share, and must go on sharing
  */
-object LateColumns extends PredicateHelper {
+final class LateColumns(isReadTwice: SparkPlan => Boolean) extends PredicateHelper {
 
   /** The plan must be [[Repeatable]]. */
-  def apply(plan: SparkPlan): SparkPlan = withoutCopies(plan).transformUp {
-    case filter @ FilterExec(test, Windows(steps, exchange)) =>
-      blanked(test, steps, exchange).fold(filter)(it => filter.copy(child = over(steps, it)))
+  def apply(plan: SparkPlan): SparkPlan = plan match {
+    case FilterExec(test, Windows(steps @ Seq(_, _*), exchange)) if mayChange(steps, exchange) =>
+      plan.withNewChildren(Seq(narrowed(steps, exchange, Some(test))))
+    case Windows(steps @ Seq(_: WindowExec, _*), exchange) if mayChange(steps, exchange) =>
+      narrowed(steps, exchange, None)
+    case _ => plan.mapChildren(apply)
   }
+
+  /** A subquery is planned apart, and must not run users' code or `observe()` a second time. */
+  private def mayChange(steps: Seq[SparkPlan], exchange: ShuffleExchangeExec): Boolean =
+    steps.exists(_.isInstanceOf[WindowExec]) && !UserFunctions.areIn(exchange) &&
+      !exchange.exists(_.isInstanceOf[CollectMetricsExec]) && !isReadTwice(exchange)
 
   /** Windows with their sorts, from the top down, and the exchange beneath them. */
   private object Windows {
@@ -37,22 +47,24 @@ object LateColumns extends PredicateHelper {
     steps.foldRight(input)((step, child) => step.withNewChildren(Seq(child)))
 
   /** A constant, or a second name for a column that is sent anyway, is added after the windows. */
-  private def withoutCopies(plan: SparkPlan): SparkPlan = plan match {
-    case Windows(steps @ Seq(_: WindowExec, _*), exchange) =>
-      val lower = exchange.withNewChildren(Seq(withoutCopies(exchange.child)))
-      lower.children.head match {
-        case ProjectExec(columns, rows) if !steps.exists(_.isInstanceOf[ProjectExec]) =>
-          val late = copiesAmong(columns, readBy(steps, exchange))
-          val sent = ProjectExec(columns.filterNot(column => late.contains(column.exprId)), rows)
-          if (late.isEmpty || sent.output.isEmpty) over(steps, lower)
-          else
-            ProjectExec(
-              plan.output.map(column => late.getOrElse(column.exprId, column)),
-              over(steps, lower.withNewChildren(Seq(sent)))
-            )
-        case _ => over(steps, lower)
-      }
-    case _ => plan.mapChildren(withoutCopies)
+  private def narrowed(
+      steps: Seq[SparkPlan],
+      exchange: ShuffleExchangeExec,
+      laterTest: Option[Expression]
+  ): SparkPlan = {
+    val read = readBy(steps, exchange) ++ AttributeSet(laterTest.toSeq.flatMap(_.references))
+    val (sent, late) = apply(exchange.child) match {
+      case rows @ ProjectExec(columns, child) if !steps.exists(_.isInstanceOf[ProjectExec]) =>
+        val copies = copiesAmong(columns, read)
+        val kept = columns.filterNot(column => copies.contains(column.exprId))
+        if (copies.isEmpty || kept.isEmpty) (rows, Map.empty[ExprId, NamedExpression])
+        else (ProjectExec(kept, child), copies)
+      case rows => (rows, Map.empty[ExprId, NamedExpression])
+    }
+    val input = laterTest.fold(sent)(blanked(_, read, sent))
+    val windows = over(steps, exchange.withNewChildren(Seq(input)))
+    if (late.isEmpty) windows
+    else ProjectExec(steps.head.output.map(it => late.getOrElse(it.exprId, it)), windows)
   }
 
   private def copiesAmong(
@@ -81,13 +93,7 @@ object LateColumns extends PredicateHelper {
    * A window must see the rows that a later filter drops, but only the columns that it reads. The
    * others are sent as nulls in those rows. That is left to filters that look for a few values.
    */
-  private def blanked(
-      test: Expression,
-      steps: Seq[SparkPlan],
-      exchange: ShuffleExchangeExec
-  ): Option[SparkPlan] = {
-    val rows = exchange.child
-    val read = readBy(steps, exchange) ++ test.references
+  private def blanked(test: Expression, read: AttributeSet, rows: SparkPlan): SparkPlan = {
     val early = splitConjunctivePredicates(test).filter { part =>
       part.references.subsetOf(rows.outputSet) && looksForValues(part)
     }
@@ -98,9 +104,7 @@ object LateColumns extends PredicateHelper {
         Alias(value, column.name)(column.exprId, column.qualifier, Some(column.metadata))
       }
     }
-    Option.when(columns != rows.output && steps.exists(_.isInstanceOf[WindowExec])) {
-      exchange.withNewChildren(Seq(ProjectExec(columns, rows)))
-    }
+    if (columns == rows.output) rows else ProjectExec(columns, rows)
   }
 
   private def looksForValues(test: Expression): Boolean = test match {
