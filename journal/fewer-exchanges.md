@@ -18,6 +18,7 @@ Each such shuffle is uncoded here, so it costs three times what a first one does
 
 - **The dropped exchange came back.** When a rule has changed an operator, `EnsureRequirements` runs again over all that is beneath its parent. It added both exchanges again,
   one on top of ours, and the job sent more than before. The join is now marked as Spark marks a skewed one, which asks for no distribution.
+- **Two readers of one window** share its shuffle, because their stages are equal. Blanking for each reader's filter made them differ, and so did a reply for each. An exchange that is read twice is now left alone.
 - **Spark's own switch**, `requireAllClusterKeysForCoPartition = false`, would also shuffle a large table by the few keys of a small aggregate.
 - **Swapping two joins of the facts**, so that the narrower comes first, would save more. But a join with a whole table can still drop nine rows in ten, as one
   with a table of returns does, and the catalog cannot tell.

@@ -33,6 +33,8 @@ anti-joins and lookups, and a request may be trimmed at the mapper, as Spark doe
 the same hash over its own rows. So whatever is attached was computed from the very values that it is attached to. That is stronger than comparing the holder's request with
 the accepted one, and it also works on a holder that never mapped the request.
 
+A holder reads its rows to their end even if no reply is left. At first it did not, and an earlier reply of the same chain then went unverified.
+
 ## Options
 
 | | Bytes for each row | |
