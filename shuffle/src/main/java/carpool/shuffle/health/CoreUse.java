@@ -50,6 +50,10 @@ public final class CoreUse {
     return of(node).tasks < pod.capacity(node) && pod.isAvailable(node);
   }
 
+  public List<Integer> nodesWithAFreeCore() {
+    return pod.members().stream().map(Member::node).filter(this::hasFreeCore).toList();
+  }
+
   public void recordRunning(int node, long startedAtMillis) {
     State state = of(node);
     state.lastStartMillis = Math.max(state.lastStartMillis, startedAtMillis);

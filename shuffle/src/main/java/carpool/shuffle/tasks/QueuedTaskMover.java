@@ -45,23 +45,32 @@ final class QueuedTaskMover<R> {
   void leaveHeldNodes(long nowMillis) {
     Set<Integer> staying = new HashSet<>();
     List<Task<R>> waiting = new ArrayList<>();
-    for (Task<R> task : tasks.running()) {
-      TaskSet.Attempt attempt = tasks.attemptOf(task);
-      if (task.hasStarted() && attempt.awaited) {
-        staying.add(task.node());
-      } else if (!task.hasStarted()
-          && task.queuedAtMillis() != Task.NOT_STARTED
-          && task.queuedAtMillis() < nowMillis - LAUNCH_MILLIS
-          && isHeld(task.node(), attempt, 1)) {
-        waiting.add(task);
-      }
-    }
+    long minPatienceMillis = HELD_AFTER_MILLIS + stragglers.roughlyAllowedMillis(0);
+    tasks.started().stream()
+        .filter(task -> tasks.attemptOf(task).awaited)
+        .forEach(task -> staying.add(task.node()));
+    tasks
+        .queuesByNode()
+        .forEach(
+            (node, queue) -> {
+              if (!staying.contains(node) && cores.heldMillis(node) > minPatienceMillis) {
+                queue.stream().filter(task -> isKeptWaiting(task, nowMillis)).forEach(waiting::add);
+              }
+            });
+    boolean hasFreeCore = !waiting.isEmpty() && !cores.nodesWithAFreeCore().isEmpty();
     for (Task<R> task : waiting) {
-      if (!tasks.isStopped() && !staying.contains(task.node()) && !leave(task)) {
+      if (!tasks.isStopped() && !staying.contains(task.node()) && !leave(task, hasFreeCore)) {
         cores.recordWanted(task.node());
         staying.add(task.node());
       }
     }
+  }
+
+  private boolean isKeptWaiting(Task<R> task, long nowMillis) {
+    return !task.hasStarted()
+        && task.queuedAtMillis() != Task.NOT_STARTED
+        && task.queuedAtMillis() < nowMillis - LAUNCH_MILLIS
+        && isHeld(task.node(), tasks.attemptOf(task), 1);
   }
 
   private boolean isHeld(int node, TaskSet.Attempt attempt, int factor) {
@@ -70,14 +79,15 @@ final class QueuedTaskMover<R> {
   }
 
   /** Withdraws a queued task, if each of its inputs has a result or somewhere better to run. */
-  private boolean leave(Task<R> task) {
+  private boolean leave(Task<R> task, boolean podHadFreeCore) {
     TaskSet.Attempt attempt = tasks.attemptOf(task);
     Predicate<Integer> isMoving = node -> pod.isAvailable(node) && !isHeld(node, attempt, 1);
     boolean isLongHeld = isHeld(task.node(), attempt, LONG_WAIT_FACTOR);
     Predicate<Integer> hasRoom =
         node ->
             node != task.node() && (cores.hasFreeCore(node) || isLongHeld && isMoving.test(node));
-    if (!isLongHeld && pod.members().stream().map(Member::node).noneMatch(hasRoom)) {
+    if (!isLongHeld
+        && !(podHadFreeCore && pod.members().stream().map(Member::node).anyMatch(hasRoom))) {
       return false;
     }
     Map<Integer, List<Integer>> inputsByNode = new TreeMap<>();

@@ -31,8 +31,8 @@ final class Speculator<R> {
   /** Call it at each tick, before any task is judged: lateness that many nodes share is excused. */
   void recordLags() {
     Map<Integer, Long> lagsByNode = new HashMap<>();
-    for (Task<R> task : tasks.running()) {
-      if (task.hasStarted() && pod.canWork(task.node())) {
+    for (Task<R> task : tasks.started()) {
+      if (pod.canWork(task.node())) {
         stragglers
             .expectedMillis(tasks.attemptOf(task).bytes)
             .ifPresent(

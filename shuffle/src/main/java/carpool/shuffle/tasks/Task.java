@@ -24,6 +24,7 @@ public final class Task<R> {
   private volatile long finishedAtMillis = Long.MAX_VALUE;
   private volatile long startedByLoopMillis;
   private volatile long elapsedMillis;
+  private volatile Runnable onStart = () -> {};
   private boolean mayStart = true;
   private volatile boolean isPreemptible;
   private volatile boolean wasPreempted;
@@ -73,7 +74,13 @@ public final class Task<R> {
     }
     startedByLoopMillis = pod.loop().nowMillis();
     startedAtMillis = pod.clock().nowMillis();
+    onStart.run();
     return true;
+  }
+
+  /** The action runs on the thread that starts the task. */
+  void whenStarted(Runnable action) {
+    onStart = action;
   }
 
   /** Returns false if it has started. Otherwise it never will, so its inputs may run elsewhere. */

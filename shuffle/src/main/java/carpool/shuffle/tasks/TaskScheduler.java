@@ -6,10 +6,12 @@ import carpool.shuffle.health.NodeTracker;
 import carpool.shuffle.health.StageFailure;
 import carpool.shuffle.health.StageFailure.FailureKind;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -344,8 +346,11 @@ public final class TaskScheduler<R> {
       crashes.releaseUnless(node -> tasks.running().stream().anyMatch(it -> it.node() == node));
     }
     tasks.retryUnplaced();
+    tasks.noticeStarts();
     speculator.recordLags();
-    for (Task<R> task : List.copyOf(tasks.running())) {
+    List<Task<R>> toCheck = new ArrayList<>(tasks.started());
+    tasks.queuesByNode().forEach((node, queue) -> toCheck.addAll(worthChecking(node, queue)));
+    for (Task<R> task : toCheck) {
       if (tasks.isStopped()) {
         return;
       }
@@ -354,6 +359,19 @@ public final class TaskScheduler<R> {
     mover.leaveHeldNodes(pod.clock().nowMillis());
     stealer.feedIdleNodes(pod.clock().nowMillis());
     advance();
+  }
+
+  /** On a sound node the first task that is ready stands for its whole queue. */
+  private Collection<Task<R>> worthChecking(int node, Set<Task<R>> queue) {
+    if (!pod.isAvailable(node) || crashes.belongsToAnother(node)) {
+      return queue;
+    }
+    for (Task<R> task : queue) {
+      if (task.queuedAtMillis() != Task.NOT_STARTED) {
+        return List.of(task);
+      }
+    }
+    return List.of();
   }
 
   private void check(Task<R> task) {
@@ -378,7 +396,7 @@ public final class TaskScheduler<R> {
   }
 
   private void checkOnLostNode(Task<R> task) {
-    long seenAtMillis = tasks.attemptOf(task).nodeSeenAtMillis;
+    long seenAtMillis = Math.max(tasks.attemptOf(task).nodeSeenAtMillis, task.startedAtMillis());
     if (!task.hasStarted()
         || !RetryPolicy.waitsForSilentNode(work.reruns(), seenAtMillis, pod.clock().nowMillis())) {
       tasks.recordSetback(task, "it was lost");

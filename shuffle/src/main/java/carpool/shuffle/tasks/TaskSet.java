@@ -5,11 +5,15 @@ import carpool.shuffle.health.Setback;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 
@@ -46,6 +50,12 @@ final class TaskSet<R> {
   private final Consumer<Task<R>> onAdded;
   private final List<InputState<R>> inputs = new ArrayList<>();
   private final Map<Task<R>, Attempt> attempts = new LinkedHashMap<>();
+  private final Set<Task<R>> started = new LinkedHashSet<>();
+  private final Map<Integer, Set<Task<R>>> queuesByNode = new TreeMap<>();
+
+  /** Any thread adds to it. */
+  private final Queue<Task<R>> justStarted = new ConcurrentLinkedQueue<>();
+
   private boolean stopped;
 
   /**
@@ -82,6 +92,37 @@ final class TaskSet<R> {
   /** A view of the tasks that are queued or running, oldest first. */
   Set<Task<R>> running() {
     return attempts.keySet();
+  }
+
+  /**
+   * Brings {@link #started} and {@link #queuesByNode} up to date. They are kept apart because a
+   * pod's stages may have 200,000 queued tasks, which are too many to look at in every tick.
+   */
+  void noticeStarts() {
+    for (Task<R> task = justStarted.poll(); task != null; task = justStarted.poll()) {
+      if (leaveQueue(task)) {
+        started.add(task);
+      }
+    }
+  }
+
+  private boolean leaveQueue(Task<R> task) {
+    Set<Task<R>> queue = queuesByNode.get(task.node());
+    boolean wasQueued = queue != null && queue.remove(task);
+    if (wasQueued && queue.isEmpty()) {
+      queuesByNode.remove(task.node());
+    }
+    return wasQueued;
+  }
+
+  /** A view of the unfinished tasks that had started at the last {@link #noticeStarts}. */
+  Set<Task<R>> started() {
+    return started;
+  }
+
+  /** A view of the others, oldest first. Any of them may start at any moment. */
+  Map<Integer, Set<Task<R>>> queuesByNode() {
+    return queuesByNode;
   }
 
   /** Null once the task has been withdrawn. */
@@ -149,6 +190,8 @@ final class TaskSet<R> {
       task.allowPreemption();
     }
     attempts.put(task, attempt);
+    queuesByNode.computeIfAbsent(task.node(), node -> new LinkedHashSet<>()).add(task);
+    task.whenStarted(() -> justStarted.add(task));
     pod.cores().assign(task.node());
     onAdded.accept(task);
   }
@@ -199,6 +242,8 @@ final class TaskSet<R> {
     pod.cores().release(task.node());
     stopAwaiting(task);
     attempts.remove(task);
+    started.remove(task);
+    leaveQueue(task);
     task.inputs().forEach(input -> inputs.get(input).running.remove(task));
     changed.addAll(task.inputs());
     task.outcome().cancel(false);

@@ -1,6 +1,5 @@
 package carpool.shuffle.tasks;
 
-import carpool.coding.Member;
 import carpool.shuffle.health.NodeTracker;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -67,8 +66,7 @@ final class TaskStealer<R> {
     if (pod.sharesAnExecutor() || !stragglers.hasSample()) {
       return;
     }
-    Set<Integer> idle = new HashSet<>();
-    pod.members().stream().map(Member::node).filter(pod.cores()::hasFreeCore).forEach(idle::add);
+    Set<Integer> idle = new HashSet<>(pod.cores().nodesWithAFreeCore());
     if (idle.isEmpty()) {
       return;
     }
@@ -85,22 +83,28 @@ final class TaskStealer<R> {
   /** A task waits for this stage's tasks that are ahead of it. Other stages' are not counted. */
   private List<Waiting<R>> movableTasks(long nowMillis) {
     Map<Integer, Long> aheadMillisByNode = new HashMap<>();
+    for (Task<R> task : tasks.started()) {
+      // One that is overdue is taken to need as long again.
+      long leftMillis = Math.abs(typicalMillis(task) - task.runningMillis());
+      aheadMillisByNode.merge(task.node(), leftMillis, Long::sum);
+    }
     List<Waiting<R>> waiting = new ArrayList<>();
-    for (Task<R> task : tasks.running()) {
-      long millis = stragglers.typicalMillis(tasks.attemptOf(task).bytes);
-      long aheadMillis = aheadMillisByNode.getOrDefault(task.node(), 0L);
-      if (task.hasStarted()) {
-        // One that is overdue is taken to need as long again.
-        millis = Math.abs(millis - task.runningMillis());
-      } else {
-        long waitMillis = (long) (aheadMillis / pod.capacity(task.node()));
+    for (var queue : tasks.queuesByNode().entrySet()) {
+      long aheadMillis = aheadMillisByNode.getOrDefault(queue.getKey(), 0L);
+      double cores = pod.capacity(queue.getKey());
+      for (Task<R> task : queue.getValue()) {
+        long waitMillis = (long) (aheadMillis / cores);
         if (waitMillis > MIN_GAIN_MILLIS && isMovable(task, nowMillis)) {
           waiting.add(new Waiting<>(task, waitMillis));
         }
+        aheadMillis += typicalMillis(task);
       }
-      aheadMillisByNode.put(task.node(), aheadMillis + millis);
     }
     return waiting;
+  }
+
+  private long typicalMillis(Task<R> task) {
+    return stragglers.typicalMillis(tasks.attemptOf(task).bytes);
   }
 
   private boolean isMovable(Task<R> task, long nowMillis) {
