@@ -38,6 +38,11 @@ public final class Jvm {
    */
   private static final int STACK_MEGABYTES = 16;
 
+  private static final String PARALLEL_COLLECTOR = "-XX:+UseParallelGC";
+
+  /** A full collection of so much takes seconds, in which a driver is deaf to faults. */
+  private static final long LARGE_DRIVER_HEAP_BYTES = 4L << 30;
+
   private final Path home;
   private final Map<String, String> environment;
   private final List<String> moreClasses;
@@ -138,11 +143,15 @@ public final class Jvm {
   }
 
   public List<String> driver(Path poolDir, SparkSite site) {
-    List<String> flags =
-        sparkFlags(
-            site instanceof SharedExecutor crew
-                ? crew.driverHeapBytes()
-                : Limits.driverHeapBytes(((NodeSpec) site).memoryBytes()));
+    long heapBytes =
+        site instanceof SharedExecutor crew
+            ? crew.driverHeapBytes()
+            : Limits.driverHeapBytes(((NodeSpec) site).memoryBytes());
+    List<String> flags = sparkFlags(heapBytes);
+    if (heapBytes >= LARGE_DRIVER_HEAP_BYTES) {
+      // The JVM then chooses G1, unless the operator's options name another collector.
+      flags.remove(PARALLEL_COLLECTOR);
+    }
     flags.add("-XX:+ExitOnOutOfMemoryError");
     flags.add("-XX:ParallelGCThreads=4");
     // Planning runs much code briefly, on many threads. Profiling it for C2 doubles its cost.
@@ -282,7 +291,7 @@ public final class Jvm {
     flags.add("@" + sparkLib().resolve("jvm.options"));
     flags.add("-Xmx" + (heapBytes >> 20) + "m");
     flags.add("-Xss" + STACK_MEGABYTES + "m");
-    flags.add("-XX:+UseParallelGC");
+    flags.add(PARALLEL_COLLECTOR);
     flags.add("-XX:ReservedCodeCacheSize=384m");
     // Or loading Spark's classes sets off several full collections.
     flags.add("-XX:MetaspaceSize=256m");

@@ -5,16 +5,18 @@ import java.util.Queue;
 import java.util.concurrent.Executor;
 
 /**
- * Runs actions on a loop, in order, but puts only one of them in the loop's queue at a time. When
- * thousands come at once, pings and their answers then wait for one, and not for all. Thread-safe.
+ * Runs actions on a loop, in order, but only a few in each turn. When thousands come at once, pings
+ * and their answers then wait for a few, and not for all. Thread-safe.
  */
 public final class Backlog implements Executor {
   private final Executor loop;
+  private final int actionsATurn;
 
   /** The first is in the loop's queue, or running. */
   private final Queue<Runnable> actions = new ArrayDeque<>();
 
-  public Backlog(Executor loop) {
+  public Backlog(Executor loop, int actionsATurn) {
+    this.actionsATurn = actionsATurn;
     this.loop = loop;
   }
 
@@ -27,10 +29,19 @@ public final class Backlog implements Executor {
   }
 
   private void runFirst() {
+    boolean hasMore = true;
     try {
-      first().run();
+      for (int count = 0; count < actionsATurn && hasMore; count++) {
+        try {
+          first().run();
+        } finally {
+          hasMore = removeFirst();
+        }
+      }
     } finally {
-      next();
+      if (hasMore) {
+        loop.execute(this::runFirst);
+      }
     }
   }
 
@@ -38,10 +49,8 @@ public final class Backlog implements Executor {
     return actions.element();
   }
 
-  private synchronized void next() {
+  private synchronized boolean removeFirst() {
     actions.remove();
-    if (!actions.isEmpty()) {
-      loop.execute(this::runFirst);
-    }
+    return !actions.isEmpty();
   }
 }

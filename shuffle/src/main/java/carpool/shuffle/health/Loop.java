@@ -58,6 +58,14 @@ public interface Loop extends Executor {
               return created;
             });
     return new Loop() {
+      /** Many stages may each have a long step to take. Other work comes between any two. */
+      private final Backlog longSteps = new Backlog(this, 1);
+
+      @Override
+      public CompletableFuture<Void> later() {
+        return CompletableFuture.runAsync(() -> {}, longSteps);
+      }
+
       @Override
       public void execute(Runnable action) {
         schedule(0, action);

@@ -24,6 +24,10 @@ public final class Task<R> {
   private volatile long finishedAtMillis = Long.MAX_VALUE;
   private volatile long startedByLoopMillis;
   private volatile long elapsedMillis;
+
+  /** Only for its {@link TaskSet}. Null unless it is among the unfinished tasks there. */
+  TaskSet.Attempt attempt;
+
   private volatile Runnable onStart = () -> {};
   private boolean mayStart = true;
   private volatile boolean isPreemptible;

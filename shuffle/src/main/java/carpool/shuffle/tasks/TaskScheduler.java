@@ -33,6 +33,8 @@ import org.slf4j.LoggerFactory;
 public final class TaskScheduler<R> {
   private static final Logger LOG = LoggerFactory.getLogger(TaskScheduler.class);
   private static final long TICK_MILLIS = 250;
+  private static final long MAX_TICK_MILLIS = 2_000;
+  private static final int OUTCOMES_A_TURN = 64;
   private static final long MAX_KEY_SEARCH_MILLIS = 60_000;
 
   public interface Listener<R> {
@@ -70,12 +72,13 @@ public final class TaskScheduler<R> {
   private boolean advancing;
   private boolean willAdvance;
   private boolean ticking;
+  private long tickMillis = TICK_MILLIS;
 
   public TaskScheduler(NodeTracker pod, Work<R> work, Listener<R> listener) {
     this.pod = pod;
     this.work = work;
     this.listener = listener;
-    this.outcomes = work.inputs() > Loop.SLICE ? new Backlog(pod.loop()) : pod.loop();
+    this.outcomes = isLarge() ? new Backlog(pod.loop(), OUTCOMES_A_TURN) : pod.loop();
     this.tasks = new TaskSet<>(pod, work, this::follow);
     this.stragglers = new StragglerDetector(pod.sharesAnExecutor());
     this.memory = new MemoryRetries(pod, work);
@@ -118,9 +121,11 @@ public final class TaskScheduler<R> {
     List<Task<R>> first = new ArrayList<>();
     pod.loop()
         .inSlices(tasks.inputCount(), sort)
+        .thenCompose(ignored -> ownTurn())
         .thenRun(() -> first.addAll(cutFirstTasks(nodesByInput, inputsByNode)))
         .thenCompose(
             ignored -> pod.loop().inSlices(first.size(), index -> tasks.add(first.get(index))))
+        .thenCompose(ignored -> ownTurn())
         .thenRun(
             () -> {
               first.removeIf(placement::leavesIsolatedNode);
@@ -131,6 +136,15 @@ public final class TaskScheduler<R> {
               advance();
             })
         .exceptionally(this::failUnexpectedly);
+  }
+
+  private boolean isLarge() {
+    return work.inputs() > Loop.SLICE;
+  }
+
+  /** Before a step that takes long in a large stage. */
+  private CompletableFuture<Void> ownTurn() {
+    return isLarge() ? pod.loop().later() : CompletableFuture.completedFuture(null);
   }
 
   private List<Task<R>> cutFirstTasks(
@@ -248,7 +262,7 @@ public final class TaskScheduler<R> {
     }
     if (!ticking && tasks.hasWorkLeft()) {
       ticking = true;
-      pod.loop().schedule(TICK_MILLIS, () -> orFail(this::tick));
+      pod.loop().schedule(tickMillis, () -> ownTurn().thenRun(() -> orFail(this::tick)));
     }
   }
 
@@ -345,6 +359,7 @@ public final class TaskScheduler<R> {
     if (tasks.unplaced.isEmpty()) {
       crashes.releaseUnless(node -> tasks.running().stream().anyMatch(it -> it.node() == node));
     }
+    long startMillis = pod.loop().nowMillis();
     tasks.retryUnplaced();
     tasks.noticeStarts();
     speculator.recordLags();
@@ -358,6 +373,11 @@ public final class TaskScheduler<R> {
     }
     mover.leaveHeldNodes(pod.clock().nowMillis());
     stealer.feedIdleNodes(pod.clock().nowMillis());
+    if (isLarge()) {
+      // Ticks must leave a slow driver time for the tasks' outcomes.
+      long restMillis = 10 * (pod.loop().nowMillis() - startMillis);
+      tickMillis = Math.max(TICK_MILLIS, Math.min(MAX_TICK_MILLIS, restMillis));
+    }
     advance();
   }
 
@@ -375,7 +395,12 @@ public final class TaskScheduler<R> {
   }
 
   private void check(Task<R> task) {
-    if (!pod.canWork(task.node())) {
+    if (task.outcome().isDone() && task.hasStarted()) {
+      // Looks at a backlog of ended tasks would take the time in which it could be worked off.
+      recordRunning(task);
+      tasks.noticeEnd(task);
+      return;
+    } else if (!pod.canWork(task.node())) {
       checkOnLostNode(task);
       return;
     }

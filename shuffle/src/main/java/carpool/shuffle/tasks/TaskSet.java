@@ -4,7 +4,6 @@ import carpool.shuffle.health.NodeTracker;
 import carpool.shuffle.health.Setback;
 import java.util.ArrayList;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -49,7 +48,7 @@ final class TaskSet<R> {
   private final Work<R> work;
   private final Consumer<Task<R>> onAdded;
   private final List<InputState<R>> inputs = new ArrayList<>();
-  private final Map<Task<R>, Attempt> attempts = new LinkedHashMap<>();
+  private final Set<Task<R>> unfinished = new LinkedHashSet<>();
   private final Set<Task<R>> started = new LinkedHashSet<>();
   private final Map<Integer, Set<Task<R>>> queuesByNode = new TreeMap<>();
 
@@ -91,7 +90,7 @@ final class TaskSet<R> {
 
   /** A view of the tasks that are queued or running, oldest first. */
   Set<Task<R>> running() {
-    return attempts.keySet();
+    return unfinished;
   }
 
   /**
@@ -106,6 +105,11 @@ final class TaskSet<R> {
     }
   }
 
+  /** The task has ended, and needs no more looks while its outcome waits to be dealt with. */
+  void noticeEnd(Task<R> task) {
+    started.remove(task);
+  }
+
   private boolean leaveQueue(Task<R> task) {
     Set<Task<R>> queue = queuesByNode.get(task.node());
     boolean wasQueued = queue != null && queue.remove(task);
@@ -115,7 +119,7 @@ final class TaskSet<R> {
     return wasQueued;
   }
 
-  /** A view of the unfinished tasks that had started at the last {@link #noticeStarts}. */
+  /** A view of the tasks that were running at the last {@link #noticeStarts}. */
   Set<Task<R>> started() {
     return started;
   }
@@ -127,7 +131,7 @@ final class TaskSet<R> {
 
   /** Null once the task has been withdrawn. */
   Attempt attemptOf(Task<R> task) {
-    return attempts.get(task);
+    return task.attempt;
   }
 
   boolean allInputsOf(Task<R> task, Predicate<InputState<R>> condition) {
@@ -140,7 +144,7 @@ final class TaskSet<R> {
   }
 
   boolean hasWorkLeft() {
-    return !stopped && !(attempts.isEmpty() && unplaced.isEmpty() && changed.isEmpty());
+    return !stopped && !(unfinished.isEmpty() && unplaced.isEmpty() && changed.isEmpty());
   }
 
   /** Failures come in bursts, so their retries wait for the tick and are launched together. */
@@ -165,7 +169,7 @@ final class TaskSet<R> {
     if (stopped) {
       return List.of();
     }
-    tasks.forEach(task -> attempts.get(task).isSpeculative = runsElsewhereToo(task));
+    tasks.forEach(task -> task.attempt.isSpeculative = runsElsewhereToo(task));
     return tasks;
   }
 
@@ -189,7 +193,8 @@ final class TaskSet<R> {
     if (work.reruns() == Reruns.FREELY && allInputsOf(task, RetryPolicy::mayBePreempted)) {
       task.allowPreemption();
     }
-    attempts.put(task, attempt);
+    task.attempt = attempt;
+    unfinished.add(task);
     queuesByNode.computeIfAbsent(task.node(), node -> new LinkedHashSet<>()).add(task);
     task.whenStarted(() -> justStarted.add(task));
     pod.cores().assign(task.node());
@@ -204,7 +209,7 @@ final class TaskSet<R> {
 
   /** The task's node is to blame for its work being lost, if it had begun any and is awaited. */
   Optional<Setback> recordSetback(Task<R> task, String reason) {
-    return task.hasStarted() && attempts.get(task).awaited
+    return task.hasStarted() && task.attempt.awaited
         ? Optional.of(recordSetback(task.node(), reason, task.runningMillis(), task.inputs()))
         : Optional.empty();
   }
@@ -228,7 +233,7 @@ final class TaskSet<R> {
 
   /** The task runs on and may still win, but its inputs go ahead without it. */
   void stopAwaiting(Task<R> task) {
-    Attempt attempt = attempts.get(task);
+    Attempt attempt = task.attempt;
     if (attempt.awaited) {
       attempt.awaited = false;
       task.inputs().forEach(input -> inputs.get(input).awaited--);
@@ -241,7 +246,8 @@ final class TaskSet<R> {
     task.preventStart();
     pod.cores().release(task.node());
     stopAwaiting(task);
-    attempts.remove(task);
+    task.attempt = null;
+    unfinished.remove(task);
     started.remove(task);
     leaveQueue(task);
     task.inputs().forEach(input -> inputs.get(input).running.remove(task));
@@ -252,7 +258,7 @@ final class TaskSet<R> {
   /** Withdraws all tasks, and launches no more until {@link #resume}. */
   void stop() {
     stopped = true;
-    List.copyOf(attempts.keySet()).forEach(this::withdraw);
+    List.copyOf(unfinished).forEach(this::withdraw);
   }
 
   void resume() {

@@ -41,8 +41,8 @@ class WideSchedulerTest {
   private val stageCount: Int = Integer.getInteger("carpool.scale.stages", 1)
   private val r: Int = Integer.getInteger("carpool.scale.r", 4)
 
-  /** At Larkspur's size a task has 33 chunks, and would really take ten times as long. */
-  private val taskMillis = if (isLarkspur) 30000L / stageCount else 400L
+  /** At Larkspur's size a task has 33 chunks, and would really take ten times as long. Many stages have shorter tasks. */
+  private val taskMillis = if (isLarkspur) (30000L / stageCount).max(10000) else 400L
 
   private val patience = if (isLarkspur) (4 + stageCount).minutes else 2.minutes
 
@@ -202,6 +202,8 @@ private[spark] final class LoopProbe(podContext: PodContext) {
     val pools = ManagementFactory.getMemoryPoolMXBeans.asScala.filter(_.getName.contains("Old"))
     heapBytes = heapBytes.max(pools.map(_.getUsage.getUsed).sum)
   }
+
+  podContext.every(60000)(println(report())) // A large run takes many minutes.
 
   def report(): String =
     s"In ${(System.nanoTime - startNanos) / 1000000000} s the loop worked for ${cpuNanos / 1000000} ms. " +
