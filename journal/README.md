@@ -81,6 +81,7 @@ mostly taken once, on a busy machine; [BENCHMARKS.md](../BENCHMARKS.md) has the 
 - [Idle nodes take queued tasks](task-stealing.md)
 - [An executor that only collects garbage](out-of-memory.md)
 - [What a fault cost](fault-costs.md)
+- [The driver's loop with a whole night's stages](driver-loop.md)
 - [Simulating the exchange](simulation.md)
 - [Where the driver and the shuffle can be extended](driver-interfaces.md)
 - [Skew](skew.md)

@@ -1,0 +1,25 @@
+# The driver's loop with a whole night's stages
+
+**The problem.** [On 600 nodes](fleet.md) the driver's loop was silent for over a second 29 times, once for 9.5 s, with twelve jobs and 3.7 million maps. The simulation of [one large stage](large-stages.md) had not shown that.
+`benchmarks/bin/larkspur-stage night` now starts twelve stages of 77,000 inputs at once, at r=4, on 600 simulated nodes. That makes 240,000 tasks. A probe asks the loop a question every 5 ms, and notes the loop's own CPU time until the answer.
+
+**No run was taken to its end,** and the host was overloaded in all, so wall times are far too long. The last covered the start of all stages, a dead node in the maps and one in the sending. Two of the twelve stages were shuffled when it was stopped, 20 s after its last reading.
+
+| Build, each with the changes above it | Run for | Host's load, on 32 cores | Silences of over 1 s, wall time | What the loop did |
+|---|--:|--:|--:|---|
+| Before | 200 s | 40 | 29, up to 6.4 s | 86% ticks, each of which looked at every queued task several times. Six full collections took 2.0 to 4.2 s |
+| Ticks look at running tasks and at one task of each queue; G1 | 300 s | 50 | 12 or more | Still 85% ticks: ended tasks waited in a backlog, and counted as running. They filled the heap, which cost one full collection of 2.0 s. Other pauses took up to 0.18 s |
+| Ended tasks are dropped from ticks; tasks of 10 s in place of 2.5 s | 570 s | 110 | 12 or more | 76% ticks. No stage had begun to send |
+| One long step in each turn, 64 outcomes in each turn, and ticks that rest | 180 s | 110 | 3, up to 2.3 s | **At most 0.27 s of its own CPU time between two answers.** The longest collection took 0.98 s of wall time |
+
+**Wrong guess: that the ticks were only too slow.** The backlog of outcomes ran one action in each pass through the loop's queue. When ticks filled the passes, outcomes starved, ended tasks piled up, and ticks grew longer still.
+So a large stage's tick now rests ten times as long as it took, up to 2 s, and the backlog runs 64 actions at a time.
+
+**Slices were not enough for twelve stages.** Each stage yielded after a slice, but a ping then waited for one slice of every stage. `Loop.later` now lets one deferred step into the queue at a time, whichever stage it belongs to.
+
+**The collector.** A driver with a heap of 4 GB or more gets G1. Smaller ones keep the parallel collector, whose full collections are short there. G1 has run only in this simulation.
+
+**The driver's pauses count against no node.** Pings were already counted and not timed, but tasks were timed. When only one or two nodes had tasks, a pause of 5.5 s was held against them (`PausedDriverTest`).
+Tasks are now judged by `AwakeClock`, which advances at most half a second between two ticks. The median that they are compared with still includes the pauses: a task that worked through a pause would otherwise seem quick, and make the next ones look late.
+
+**Still open.** Spark's DAG thread takes about 60 µs to decode each map's report, which limits a driver to some 16,000 maps a second. The simulation has no reduce stages.
