@@ -17,7 +17,7 @@ is short of a node, and does the same for inputs that are placed again. A health
 since that is what travels, and so a node that has fetched a share is preferred for its other partitions. While no node has failed, moves may fetch only 3% of the stage's input: a coded stage sends about a fifth of it, and P6 allows half of that again.
 Only tasks that have not started move, and never a replica, so nothing is repeated and no group of a code shrinks.
 
-`SpreadingTest` has 400 partitions of 5 s on 20 nodes, in simulated time. With a node absent, lost in the stage or slowed to a tenth, the stage stays within 15% of its usual 100 s. Even shares would take 5% more.
+`SpreadingTest` has 400 partitions of 5 s on 20 nodes, in simulated time. With a node absent, lost in the stage or slowed to a tenth, the stage stays within 15% of its usual 100 s. Even shares would take 5% more. The case of 60 reducers has not been timed again on a real pool.
 
 **Limits.** A task that is running on a slow node is copied only after three times its peers' time. So a stage that has one task for each core can still take four times as long, unless the partner is writing the same parts.
 Copying sooner would repeat work in every stage that has some skew, and was not tried. Nodes that share an executor have one queue, and move nothing.
