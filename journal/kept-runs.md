@@ -33,6 +33,9 @@ That maps those chunks once more, but sends only a lost node's part.
 **Sorts by range are not kept.** Their bounds come from a sample of the whole table, so one append changes them all. Keeping them was built first, and only filled the disks with runs that no night read.
 Last night's bounds could be used again only if the reference took them from the recorded plan, where today it works them out and compares.
 
+**A bug that the filter brought.** A large share is divided for all its partitions at once. After a shuffle for only some of them, that kept empty runs for the others, under their proper names, and a later reader lost their rows.
+No test had both lost runs and large shares. Such a share is now divided for one partition at a time (`PartitionSpec.amongOnly`).
+
 **A wrong first guess.** A restarted job would have found the runs of the partitions that its first try had reached, planned a smaller shuffle with another name, and so mapped again what it had already mapped.
 Runs are therefore ignored while the shuffle that made them, for the very same stage, is still in the journal.
 

@@ -116,7 +116,7 @@ final class KeptPartitions(
           val all = layout(slices)
           shuffles += shuffle
           for (partition <- lacking if supplies(partition) eq supply)
-            sources(partition).redirect(specOf(shuffle, all, partition))
+            sources(partition).redirect(specOf(shuffle, all, partition).amongOnly(lacking))
           shuffle
         }
       )

@@ -7,7 +7,7 @@ import carpool.shuffle.protocol.{Messages, PartitionHandle, RunKey}
  * What a task needs to know to read one reduce partition.
  *
  * @param slot which of the share's partitions it is, as a `BlockDecoder` is told
- * @param sharePartitions the partitions of its share, by slot
+ * @param sharePartitions the partitions of its share, by slot; or only itself, if it is to be divided alone
  * @param jobs how many read its stage
  * @param sortedBy the columns that the reader gets its rows in order of, ascending and with nulls
  *   first. Rows that are equal in them, or all rows if there are none, come in the order of the
@@ -23,7 +23,15 @@ final case class PartitionSpec(
     jobs: Int,
     sortedBy: Seq[Int] = Nil,
     kept: Option[KeptSlices] = None
-)
+) {
+
+  /**
+   * For a shuffle that has the rows of only these partitions. A share with any other must not be divided
+   * as a whole, since that would keep empty runs under the other's name.
+   */
+  def amongOnly(shuffled: Int => Boolean): PartitionSpec =
+    if (sharePartitions.forall(shuffled)) this else copy(sharePartitions = Seq(partition))
+}
 
 /**
  * Consecutive chunks of a table, whose rows have runs of their own.

@@ -124,7 +124,9 @@ private[spark] object KeptStage {
   ): Future[Option[KeptStage]] = {
     import podContext.onLoop
     val stage = whole.stage
-    if (!isCandidate(stage) || whyNot(stage, options).nonEmpty) Future.successful(None)
+    def hasAnInputForEachChunk = whole.count == stage.scans.head.snapshot.chunks.size
+    if (!isCandidate(stage) || !hasAnInputForEachChunk || whyNot(stage, options).nonEmpty)
+      Future.successful(None)
     else {
       val order = new RunOrder(stage)
       val isSorted =

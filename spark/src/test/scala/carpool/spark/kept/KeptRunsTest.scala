@@ -2,6 +2,7 @@ package carpool.spark.kept
 
 import java.nio.file.{Files, Path}
 import java.sql.DriverManager
+import java.util.concurrent.ConcurrentHashMap
 
 import scala.jdk.CollectionConverters._
 import scala.util.{Random, Using}
@@ -144,6 +145,38 @@ class KeptRunsTest {
       assertEquals((2, 1), (done.stages.get(0).sharedBy, remakes(done)))
     }
     local.withDriver() { driver => driver.serve(); check(local.awaitEnd("sorted")) }
+  }
+
+  /** The table has enough rows for shares of several partitions, and the node divides them whole. */
+  @Test def shufflingOnePartitionAgainKeepsNoEmptyRunsForTheOthersOfItsShare(): Unit = {
+    val file = root.resolve("wide.parquet")
+    val columns = "(hash(range) >> 1)::BIGINT AS id, (hash(-range) % 50000)::INT AS parcel"
+    sql(s"CREATE TABLE wide AS SELECT $columns FROM range(1100000)")
+    sql(s"COPY wide TO '$file'")
+    local.load("wide", file, "--chunk-bytes", "64000")
+    def job(least: Int) = Seq(
+      "wide" -> s"""SET spark.sql.shuffle.partitions = 32; SET spark.carpool.hotKeys.minRows = 99999999;
+        SELECT count(*) AS n, max(x) AS most
+        FROM (SELECT lag(id) OVER (PARTITION BY parcel ORDER BY id) AS x FROM wide) WHERE x > $least"""
+    )
+    val before = runFiles()
+    def own = runFiles().diff(before)
+    val seen = ConcurrentHashMap.newKeySet[String]
+    // The other runs are lost just after the shuffle of the first one's partition has been planned.
+    val tasks = new LocalTaskLauncher({ title =>
+      if (title.contains("(wide to hash") && seen.add(title) && seen.size == 3)
+        own.foreach(Files.delete)
+      false
+    })
+    System.setProperty("carpool.share.bytes", "1")
+    try
+      local.withDriver(tasks) { driver =>
+        driver.serve()
+        run(driver, job(1))
+        Files.delete(own.head)
+        assertTrue(remakes(run(driver, job(2))("wide")) > 1)
+      }
+    finally System.clearProperty("carpool.share.bytes")
   }
 
   /** A table with a folder for each day, whose source files stay equal to it. */
