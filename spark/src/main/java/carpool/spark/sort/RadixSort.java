@@ -65,10 +65,10 @@ public final class RadixSort {
   }
 
   public void by(NumberKey key) {
-    // In one long loop the cache misses overlap.
-    boolean fetchAll = tiedCount > size / 4;
+    boolean isOneStretch = tiedCount == size - 1;
+    boolean fetchAll = !isOneStretch && tiedCount > size / 4;
     if (fetchAll) {
-      key.fetch(order, 0, size, keys);
+      fetchAll(key);
     }
     for (int from = nextStretch(0, size), to; from < size; from = nextStretch(to, size)) {
       to = endOfStretch(from);
@@ -76,6 +76,23 @@ public final class RadixSort {
         key.fetch(order, from, to, keys);
       }
       sortNumbers(key, from, to);
+    }
+  }
+
+  /** Reads the keys in the rows' own order, and then picks them out while they are in the cache. */
+  private void fetchAll(NumberKey key) {
+    long[] byRow = scratch();
+    int[] rows = new int[Math.min(size, Page.MAX_ROWS)];
+    for (int start = 0; start < size; start += rows.length) {
+      int count = Math.min(rows.length, size - start);
+      for (int i = 0; i < count; i++) {
+        rows[i] = start + i;
+      }
+      key.fetch(rows, 0, count, keys);
+      System.arraycopy(keys, 0, byRow, start, count);
+    }
+    for (int i = 0; i < size; i++) {
+      keys[i] = byRow[order[i]];
     }
   }
 

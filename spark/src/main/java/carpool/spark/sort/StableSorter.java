@@ -56,6 +56,9 @@ public final class StableSorter extends MemoryConsumer implements PageSource {
   /** While reading: whether those rows are still unencoded. */
   private boolean newestIsInPages;
 
+  /** Of the pages that have been read since memory was last given back. */
+  private long readBytes;
+
   /** Null until reading begins. */
   private PageSource output;
 
@@ -116,6 +119,7 @@ public final class StableSorter extends MemoryConsumer implements PageSource {
     long sortBytes = (long) buffer.size() * RadixSort.BYTES_PER_ROW;
     newest = buffer.sorted(order);
     newestIsInPages = true;
+    readBytes = 0;
     task.taskMetrics().incPeakExecutionMemory(Math.max(0, used - peakBytes));
     peakBytes = Math.max(peakBytes, used);
     release(sortBytes);
@@ -132,11 +136,15 @@ public final class StableSorter extends MemoryConsumer implements PageSource {
     output = runs.size() == 1 ? runs.get(0) : new MergedPages(runs, order);
   }
 
-  /** A page's memory is given back with the page, since whoever reads it may need that. */
+  /** Memory is given back as pages are read, since their reader may need it. */
   private Page nextOfNewest() {
     Page page = newest.next();
     if (page != null && newestIsInPages) {
-      release((long) page.size * order.schema().size() * Long.BYTES);
+      readBytes += (long) page.size * order.schema().size() * Long.BYTES;
+      if (readBytes >= Math.min(MAX_REQUEST_BYTES, used / 8)) {
+        release(readBytes);
+        readBytes = 0;
+      }
     }
     return page;
   }

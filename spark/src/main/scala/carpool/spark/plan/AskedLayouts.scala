@@ -6,7 +6,7 @@ import org.apache.spark.sql.execution.{SortExec, SparkPlan}
 import org.apache.spark.sql.execution.exchange.ShuffleExchangeExec
 
 /**
- * Spark drops a `DISTRIBUTE BY` or a `SORT BY` if the operators beneath it happen to leave the rows
+ * Spark drops a `DISTRIBUTE BY` or a sort if the operators beneath it happen to leave the rows
  * that way. Those operators must then keep their layout, but the physical plan no longer shows it.
  */
 object AskedLayouts {
@@ -14,7 +14,7 @@ object AskedLayouts {
 
   /** Call it with each logical operator as that is planned. */
   private[plan] def note(operator: LogicalPlan): Unit = operator match {
-    case _: RepartitionByExpression | Sort(_, false, _, _) =>
+    case _: RepartitionByExpression | _: Sort =>
       operator.children.foreach(_.foreach { below =>
         below.setTagValue(Above, below.getTagValue(Above).getOrElse(Nil) :+ operator)
       })

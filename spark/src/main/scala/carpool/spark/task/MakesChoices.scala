@@ -15,6 +15,7 @@ final case class Choice(kind: String, place: String, values: Seq[String])
 object Choice {
   val RangeBounds = "rangeBounds"
   val SkewSplits = "skewSplits"
+  val SplitWindows = "splitWindows"
   val Unsplit = "unsplit"
   val Broadcasts = "broadcasts"
   val EmptySides = "emptySides"

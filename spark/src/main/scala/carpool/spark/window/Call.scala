@@ -3,7 +3,9 @@ package carpool.spark.window
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.expressions.aggregate._
 import org.apache.spark.sql.catalyst.expressions.codegen.CodegenFallback
+import org.apache.spark.sql.internal.SQLConf
 import org.apache.spark.sql.types._
+import org.apache.spark.sql.types.DayTimeIntervalType.DAY
 
 /** A call of a window function, of a kind that code can be generated for. */
 private sealed trait Call
@@ -67,6 +69,22 @@ private object Bound {
   /** Where a row would be sorted whose keys are `keys`, which are computed from the current row. */
   final case class Range(keys: Seq[Expression]) extends Bound
 
+  /** The same expressions as in Spark's `WindowEvaluatorFactoryBase`. */
+  private def moved(key: Expression, step: Expression): Option[Expression] = {
+    val zone = Some(SQLConf.get.sessionLocalTimeZone)
+    PartialFunction.condOpt((key.dataType, step.dataType)) {
+      case (DateType, IntegerType) => DateAdd(key, step)
+      case (DateType, _: YearMonthIntervalType) => DateAddYMInterval(key, step)
+      case (DateType, DayTimeIntervalType(DAY, DAY)) => DateAdd(key, ExtractANSIIntervalDays(step))
+      case (TimestampType | TimestampNTZType, _: YearMonthIntervalType) =>
+        TimestampAddYMInterval(key, step, zone)
+      case (TimestampType | TimestampNTZType, CalendarIntervalType | _: DayTimeIntervalType) =>
+        TimestampAddInterval(key, step, zone)
+      case (decimal: DecimalType, _: DecimalType) => DecimalAddNoOverflowCheck(key, step, decimal)
+      case (number: NumericType, same) if number == same => Add(key, step)
+    }
+  }
+
   def of(kind: FrameType, bound: Expression, order: Seq[SortOrder]): Option[Bound] =
     (kind, bound, order) match {
       case (RowFrame, CurrentRow, _) => Some(Rows(0))
@@ -74,12 +92,7 @@ private object Bound {
       case (RangeFrame, CurrentRow, _) => Some(Range(order.map(_.child)))
       case (RangeFrame, offset: Literal, Seq(key)) =>
         val step = if (key.isAscending) offset else UnaryMinus(offset)
-        (key.dataType, offset.dataType) match {
-          case (IntegerType, IntegerType) | (LongType, LongType) =>
-            Some(Range(Seq(Add(key.child, step))))
-          case (DateType, IntegerType) => Some(Range(Seq(DateAdd(key.child, step))))
-          case _ => None
-        }
+        moved(key.child, step).map(bound => Range(Seq(bound)))
       case _ => None
     }
 }

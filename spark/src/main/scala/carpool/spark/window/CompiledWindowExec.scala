@@ -50,10 +50,7 @@ case class CompiledWindowExec(
   /** Spark defines the ranking functions with INT counters. Other functions have no such limit. */
   private def tooManyRows: Option[String] =
     Call.allIn(windowExpression).map(_.windowFunction).collectFirst {
-      case ranking: AggregateWindowFunction =>
-        s"a window partition has over 2.1 billion rows, and ${ranking.prettyName}() counts rows " +
-          "in an INT. Add a column to PARTITION BY, or number the rows with " +
-          "count(*) OVER (... ROWS UNBOUNDED PRECEDING), which is a BIGINT"
+      case ranking: AggregateWindowFunction => CompiledWindowExec.tooManyRows(ranking.prettyName)
     }
 
   override protected def doProduce(ctx: CodegenContext): String = {
@@ -87,4 +84,11 @@ case class CompiledWindowExec(
 
   override protected def withNewChildInternal(newChild: SparkPlan): CompiledWindowExec =
     copy(child = newChild)
+}
+
+object CompiledWindowExec {
+  def tooManyRows(ranking: String): String =
+    s"a window partition has over 2.1 billion rows, and $ranking() counts rows in an INT. Add a " +
+      "column to PARTITION BY, or number the rows with count(*) OVER (... ROWS UNBOUNDED " +
+      "PRECEDING), which is a BIGINT"
 }

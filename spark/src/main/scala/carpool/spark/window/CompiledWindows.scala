@@ -2,6 +2,7 @@ package carpool.spark.window
 
 import carpool.spark.plan.rules.StableSortExec
 import org.apache.spark.sql.catalyst.expressions._
+import org.apache.spark.sql.catalyst.expressions.aggregate.AggregateExpression
 import org.apache.spark.sql.catalyst.util.UnsafeRowUtils
 import org.apache.spark.sql.execution.SparkPlan
 import org.apache.spark.sql.execution.window.{WindowExec, WindowGroupLimitExec}
@@ -19,10 +20,9 @@ object CompiledWindows {
    */
   def apply(plan: SparkPlan, firstIndex: Long = 0): SparkPlan = plan.transformUp {
     case limit @ WindowGroupLimitExec(keys, order, _: RowNumber, rows, _, child)
-        if rows > 0 && hasPlainKeys(limit, keys) =>
+        if rows > 0 && whyNot(limit, keys).isEmpty =>
       CompiledWindowExec(Nil, keys, order, Some(rows), firstIndex, pulled(child))
-    case window @ WindowExec(columns, keys, order, child)
-        if hasPlainKeys(window, keys) && Call.allIn(columns).forall(Call.of(_, order).isDefined) =>
+    case window @ WindowExec(columns, keys, order, child) if whyNot(window).isEmpty =>
       child match {
         case limit @ CompiledWindowExec(Seq(), `keys`, `order`, _, _, _) =>
           limit.copy(windowExpression = columns)
@@ -30,10 +30,32 @@ object CompiledWindows {
       }
   }
 
-  private def hasPlainKeys(operator: SparkPlan, keys: Seq[Expression]): Boolean =
-    operator.expressions.forall(_.deterministic) && keys.forall { key =>
-      key.foldable || key.isInstanceOf[Attribute] && equalAsBytes(key.dataType)
+  /** For `carpool explain`: a sentence for each window of the plan that is left to Spark. */
+  def fallbacksIn(plan: SparkPlan): Seq[String] = plan.flatMap {
+    case window: WindowExec =>
+      val keys = window.partitionSpec.flatMap(_.references).map(_.name).mkString(", ")
+      val name = if (keys.isEmpty) "with no PARTITION BY" else s"by $keys"
+      whyNot(window).map(reason => s"The window $name runs in Spark's operator: $reason.")
+    case _ => None
+  }
+
+  private def whyNot(window: WindowExec): Option[String] =
+    whyNot(window, window.partitionSpec).orElse {
+      Call.allIn(window.windowExpression).find(Call.of(_, window.orderSpec).isEmpty).map { call =>
+        val name = call.windowFunction match {
+          case aggregate: AggregateExpression => aggregate.aggregateFunction.prettyName
+          case other => other.prettyName
+        }
+        s"Carpool generates no code for $name() with this frame and these options"
+      }
     }
+
+  private def whyNot(operator: SparkPlan, keys: Seq[Expression]): Option[String] =
+    if (!operator.expressions.forall(_.deterministic)) Some("it is not deterministic")
+    else
+      keys
+        .find(key => !key.foldable && !(key.isInstanceOf[Attribute] && equalAsBytes(key.dataType)))
+        .map(key => s"it has a key of type ${key.dataType.sql}")
 
   /** Partitions are told apart by their keys' bits. */
   private def equalAsBytes(dataType: DataType): Boolean = dataType match {

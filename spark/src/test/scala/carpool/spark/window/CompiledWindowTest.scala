@@ -55,6 +55,42 @@ class CompiledWindowTest {
     }
 
   @Test
+  def rangesOfTimeAndOfFractionsGiveSparksRows(): Unit =
+    withTable(rows = 400, "spark.sql.session.timeZone" -> "Europe/Paris") { spark =>
+      // Spark's operator reads the zone in its task, to which only an action passes the settings.
+      spark.session.sparkContext.setLocalProperty("spark.sql.session.timeZone", "Europe/Paris")
+      // The clocks change within these hours.
+      val time = "timestamp_seconds(1711800000 + id * 7 % 400 * 900 + i)"
+      for {
+        (key, offset) <- Seq(
+          time -> "INTERVAL 1 DAY",
+          time -> "INTERVAL 90 MINUTES",
+          s"CAST($time AS TIMESTAMP_NTZ)" -> "INTERVAL 1 MONTH",
+          "day" -> "INTERVAL 3 DAYS",
+          "day" -> "INTERVAL 1 MONTH",
+          "d" -> "0.1",
+          "m" -> "0.25",
+          "h" -> "100000000000000000000",
+          "tinyint(i)" -> "2"
+        )
+        direction <- Seq("", "DESC")
+      } {
+        val window = s"PARTITION BY b ORDER BY $key $direction RANGE BETWEEN $offset PRECEDING"
+        val sql = s"SELECT id, sum(l) OVER ($window AND $offset FOLLOWING) FROM t"
+        assertThat(compare(spark, sql)).as(sql).isTrue
+      }
+    }
+
+  @Test
+  def saysWhyAWindowIsLeftToSpark(): Unit = withTable(rows = 1) { spark =>
+    def reasons(call: String) =
+      CompiledWindows.fallbacksIn(spark.repeatablePlan(s"SELECT $call FROM t")).mkString
+    assertThat(reasons("sum(l) OVER (PARTITION BY k)")).isEmpty()
+    assertThat(reasons("sum(l) OVER (PARTITION BY c)")).contains("by c", "UTF8_LCASE")
+    assertThat(reasons("collect_list(l) OVER ()")).contains("no PARTITION BY", "collect_list()")
+  }
+
+  @Test
   def worksAmongOtherOperators(): Unit = withTable(rows = 400) { spark =>
     val lagged = "SELECT *, lag(s) OVER (PARTITION BY k ORDER BY i, id) p FROM t"
     Seq(

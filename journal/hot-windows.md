@@ -1,0 +1,51 @@
+# Windows with a hot key
+
+A window gives all the rows of a key to one task. One of Larkspur's customers has a tenth of the scans, and one hub nearly as many, so at the full size
+jobs 28 and 33 to 36 each had a task of between 47 minutes and 37 hours. Stock Spark has no remedy: its adaptive execution splits only joins.
+
+## Options
+
+1. **Partition the whole input by range**, on the keys and then the order, with the sample that `ORDER BY` uses. No key need be found hot. But then any key can straddle a
+   bound, so every partition needs totals. Ties cannot be cut, and most of job 36's delays are zero. This was the first plan, and it was dropped on paper.
+2. **Take totals in a scan before the shuffle,** and put them in the plan as constants. It needs no second read of the shuffle. But the answer would then be right only if two runs of the input
+   agreed row for row, which a shared scan or a sum of doubles beneath need not. Dropped on paper too.
+3. **Cut only the hot keys, and take totals from the shuffle itself.** The cuts then affect only the balance. Whatever the sample says, the answer is the same.
+
+We took the third. `adaptive.SplitWindows` decides, and `RangedRows` builds the plan, nearly all of it from Spark's own operators.
+
+## How it works
+
+- A seeded sample of keys and `ORDER BY` values gives the hot keys, and cuts at their quantiles. The recorded plan has a digest of each key's cuts.
+- `RouteToRangesExec` gives each row the number of a range, which is also its partition, modulo their count. Other keys are hashed. A range has about a quarter of a mean partition,
+  so the sample's errors even out, and an order that follows the chunks still codes.
+- The window then runs by range and key. What it needs from other ranges comes in three ways:
+
+| Function | What it gets | How |
+|---|---|---|
+| Ranks; running and whole `count`, `sum`, `min`, `max`, `first`, `last` | The other ranges' totals | A stage sorts the hot rows and keeps each range's last running value. One task combines those, and they are broadcast and joined |
+| `lag`, `lead`, `ROWS` frames | Edge rows | A stage keeps each range's first and last rows. They are broadcast, and `EdgeRowsExec` adds them as copies. An empty or short range is passed over |
+| `RANGE` frames with offsets | All rows within reach | These can be millions, so the map sends copies. Ranges are made wider until a row has at most four copies on average |
+
+- Copies take part in frames, and are dropped before anything else is computed. So a bounded frame is folded from the same rows in the same order, and even a sum of doubles is exact.
+- Peers stay together for ranks and `RANGE` frames. Otherwise a value that several cuts share is dealt to those ranges by the number of its chunk, which keeps the peers' order of arrival.
+- A later window over whole partitions of the same keys, as in jobs 28 and 36, uses the same ranges, and needs no second shuffle.
+- Positions are added as BIGINTs. `row_number`, `rank` and `dense_rank` fail beyond an INT, and the other ranking functions do not.
+
+One difference remains. With ANSI on, a sum of BIGINTs fails if one range's own sum overflows, although the running sum might not have. It never gives another number.
+
+## The least size
+
+A split costs a sample, a second sort of the hot rows, two small stages, and the job's place in a shared scan. One task gets through five million rows in about a second, so smaller keys are left alone.
+At 30M rows no key of the night is that large, and no window of it is split.
+
+## What went wrong
+
+- The first `EdgeRowsExec` gave only the last range of each partition its edge rows. A `for` over a Scala `Range` is strict, and all its elements were one reused row. The differential test showed it at once.
+- Spark drops an `ORDER BY` whose rows a window with no `PARTITION BY` has sorted already. A split would have lost that order, so `AskedLayouts` now covers global sorts, and such a window stays whole.
+
+## Not done
+
+- That case could be split too, if the dropped sort were put back.
+- `avg` of decimals, `nth_value` and frames that end at the partition's end could be combined exactly, and are not.
+- `lag ... IGNORE NULLS` can reach any distance. `last(...) IGNORE NULLS` over the earlier rows is split.
+- Pandas window functions are not looked at.

@@ -1,0 +1,131 @@
+package carpool.spark.adaptive
+
+import carpool.link.Digest
+import carpool.spark.adaptive.Decision.Made
+import carpool.spark.task.{Choice, KeySampleExec}
+import carpool.spark.window.WindowKeys
+import org.apache.spark.sql.catalyst.expressions._
+import org.apache.spark.sql.execution.{ProjectExec, SparkPlan}
+import org.apache.spark.sql.execution.window.WindowExec
+import org.apache.spark.sql.types.{BinaryType, DoubleType, StringType}
+
+/**
+ * Cuts each key of a window that is larger than a mean partition into ranges of its `ORDER BY`. The
+ * result is partitioned by no key, and says so. See journal/hot-windows.md.
+ */
+private object SplitWindows extends AdaptiveRule {
+
+  /** A split costs a sample, a second look at the key's rows, and any sharing of the shuffle. */
+  private val MinRowsFactor = 10
+
+  private val SamplesPerPartition = 64
+  private val MinSamples = 8192
+  private val MaxWeight = 1024
+  private val SampledChars = 256
+
+  override def apply(operator: SparkPlan, context: AdaptiveContext): Decision[SparkPlan] =
+    (operator, operator.children.map(context.shuffledRows)) match {
+      case (window: WindowExec, Seq(Some(rows))) =>
+        val needs = new WindowNeeds(window)
+        val keys = keysOf(window)
+        val earlier = RangedRows.beneath(rows).filter { case (ranged, _) =>
+          ExpressionSet(ranged.keys) == ExpressionSet(keys)
+        }
+        earlier.filter(_ => needs.isOfWholePartitions && needs.obstacle.isEmpty) match {
+          case Some((ranged, withRange)) => Made(ranged.planLater(window, needs, withRange))
+          case None => splitIfHot(window, needs, rows, context)
+        }
+      case _ => Made(operator)
+    }
+
+  private def keysOf(window: WindowExec) = window.partitionSpec.filterNot(_.foldable)
+
+  private def splitIfHot(
+      window: WindowExec,
+      needs: WindowNeeds,
+      rows: SparkPlan,
+      context: AdaptiveContext
+  ): Decision[SparkPlan] = {
+    val partitions =
+      if (window.partitionSpec.isEmpty) window.conf.numShufflePartitions
+      else window.outputPartitioning.numPartitions
+    val minRows = context.minRows.min(Long.MaxValue / MinRowsFactor) * MinRowsFactor
+    val keys = keysOf(window)
+    val mostOfAKey =
+      if (partitions == 1 || PlanFacts.maxRows(rows) <= minRows) Made(0.0)
+      else if (keys.isEmpty) Made(Double.PositiveInfinity)
+      else new HotKeys(rows, keys, partitions, context).bound.map(_.rowsOfAKey)
+    mostOfAKey.flatMap { most =>
+      if (most <= minRows) Made(window)
+      else
+        cutsOf(window, needs, rows, partitions, minRows, context).map {
+          _.fold[SparkPlan](window)(split(window, needs, rows, _, context))
+        }
+    }
+  }
+
+  /** None if the rows must not be computed twice. */
+  private def cutsOf(
+      window: WindowExec,
+      needs: WindowNeeds,
+      rows: SparkPlan,
+      partitions: Int,
+      minRows: Long,
+      context: AdaptiveContext
+  ): Decision[Option[WindowCuts]] = {
+    val by = WindowKeys.of(keysOf(window), window.orderSpec)
+    val sampled = (by.keys ++ by.order.map(key => shortened(key.child))).map(Alias(_, "key")())
+    val cut = context.draft.cut(ProjectExec(sampled, rows))
+    val size = (SamplesPerPartition * partitions).max(MinSamples)
+    val maxWeight =
+      if (context.scaleOf.nonEmpty) 1 else (minRows / size).max(1).min(MaxWeight).toInt
+    ThinnedPlan.of(cut, cut.outputSet, maxWeight, partitions) match {
+      case None => Made(None)
+      case Some(ThinnedPlan(thinned, weight)) =>
+        val standsFor = AttributeReference("weight", DoubleType, nullable = false)()
+        val sample = KeySampleExec(size, standsFor, thinned)
+        val scale = context.scaleOf.fold(1.0)(_(context.draft.gather(sample)))
+        context.rowsOf(sample).map { samples =>
+          Some(new WindowCuts(samples, weight * scale, by, needs, partitions, minRows))
+        }
+    }
+  }
+
+  /** Any value will do as a cut, and the driver could not hold a sample of huge ones. */
+  private def shortened(value: Expression): Expression = value.dataType match {
+    case _: StringType | BinaryType => Substring(value, Literal(1), Literal(SampledChars))
+    case _ => value
+  }
+
+  private def split(
+      window: WindowExec,
+      needs: WindowNeeds,
+      rows: SparkPlan,
+      cuts: WindowCuts,
+      context: AdaptiveContext
+  ): SparkPlan = {
+    val keys = keysOf(window)
+    val place =
+      if (keys.isEmpty) "the window with no PARTITION BY"
+      else
+        keys
+          .map(_.transform { case column: Attribute => column.withQualifier(Nil) }.sql)
+          .mkString("the window by ", ", ", "")
+    def describe(key: WindowCuts.HotKey) =
+      s"${if (keys.isEmpty) "" else s"${key.shown}: "}about ${key.rows.round} rows"
+    val (cut, whole) = cuts.hot.partition(_.ranges.count > 1)
+    if (whole.nonEmpty) {
+      val why = needs.obstacle.getOrElse("has frames or peers that span nearly all of a key's rows")
+      context.record(Choice(Choice.Unsplit, s"$place, which $why", whole.map(describe)))
+    }
+    if (cut.isEmpty) window
+    else {
+      val described = cut.map { key =>
+        val digest = Digest.of(Array.concat(key.ranges.cuts: _*)).hex.take(8)
+        s"${describe(key)} in ${key.ranges.count} ranges, cuts $digest"
+      }
+      context.record(Choice(Choice.SplitWindows, place, described))
+      new RangedRows(rows, keys, window.orderSpec, cuts.ranges).plan(window, needs)
+    }
+  }
+}
