@@ -87,10 +87,12 @@ mostly taken once, on a busy machine; [BENCHMARKS.md](../BENCHMARKS.md) has the 
 - [Skew](skew.md)
 - [Plans that follow the rows](plans-from-the-rows.md)
 - [Joining the smaller tables first](join-order.md)
+- [Windows with a hot key](hot-windows.md)
 - [Loading and checking in shards](shards.md)
 - [Catalogs of a million chunks](large-catalogs.md)
 - [Two cores](small-hosts.md)
 - [A stable sort](stable-sort.md)
+- [The sort keeps rows in columns](columnar-sort.md)
 - [The store and the daemon](store.md)
 - [A node with several disks](several-disks.md)
 - [A rolling restart](rolling-restart.md)

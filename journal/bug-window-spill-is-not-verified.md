@@ -6,6 +6,6 @@
 
 **Fix.** [`CheckedCodec`](bug-spark-spills-are-not-verified.md) verifies each record before its rows are used. That matters here, since a reader may stop before the end.
 
-**Test.** `OverflowFileTest`, with a flipped bit and with a file that is cut short.
+**Test.** `PartitionRowsTest`, with a flipped bit and with a file that is cut short.
 
 **Cost.** That of the codec.

@@ -3,6 +3,8 @@
 Spark's sort breaks ties differently when it spills, and its radix sort moves rows with null keys (both from the design), so
 [P1](byte-identical-output.md) needs another. Most of the night's jobs sort all their rows, so it also has to be fast.
 
+[The sort now keeps rows in columns](columnar-sort.md). This page is about its first form, which copied unsafe rows.
+
 ## Options
 
 1. **Spark's `SortExec` with an arrival ordinal as the last key.** A few lines. It loses Spark's radix sort, which takes one key only.

@@ -15,6 +15,7 @@ partitions are one shipment's few scans, so that overhead is all there is.
 
 We took the second.
 
+- Since [the columnar sort](columnar-sort.md), a partition is a range of the sorter's pages, and `RANGE` offsets of any type are compiled. The rest of this page is as first written.
 - A partition's rows lie end to end in one reused array. Past 8 MB they move to a file. At first they moved to the spilling buffer that `WindowExec` uses,
   which [ran out of memory](fleet.md#what-broke) when two windows shared a large partition.
 - Aggregates keep their buffers in fields. A frame is folded first row to last, and only refolded when its start moves, so sums of

@@ -87,7 +87,7 @@ class HotWindowsTest {
         print(tuple(rows.withColumn("task", F.spark_partition_id()).agg(F.count("*"), wrong, tasks).first()))
         """;
 
-    var run = pool.carpool("run", pool.folder().write("numbers.py", script)).succeeds();
+    var run = pool.carpool("run", pool.folder().write("numbered.py", script)).succeeds();
 
     assertThat(run.out()).isEqualTo("(400000, 0, True)\n");
   }

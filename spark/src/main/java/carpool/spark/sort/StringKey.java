@@ -49,8 +49,12 @@ public final class StringKey {
   void fetch(int[] rows, int from, int to, int skipped, long[] keys) {
     long byteFlip = isSigned ? SIGN_BITS : 0;
     long wordFlip = isAscending ? Long.MIN_VALUE : Long.MAX_VALUE;
+    // In a loop of their own, the cache misses for the spans overlap.
     for (int i = from; i < to; i++) {
-      long span = span(rows[i]);
+      keys[i] = span(rows[i]);
+    }
+    for (int i = from; i < to; i++) {
+      long span = keys[i];
       int left = Math.min((int) span - skipped, Long.BYTES);
       long address = Platform.BYTE_ARRAY_OFFSET + (long) text.offset(span) + skipped;
       long bytes = Platform.getLong(text.slab(span), address) ^ byteFlip;

@@ -2,9 +2,12 @@ package carpool.spark.adaptive
 
 import carpool.link.Digest
 import carpool.spark.adaptive.Decision.Made
+import carpool.spark.plan.StageScan
 import carpool.spark.task.{Choice, KeySampleExec}
 import carpool.spark.window.WindowKeys
 import org.apache.spark.sql.catalyst.expressions._
+import org.apache.spark.sql.catalyst.plans.physical.SinglePartition
+import org.apache.spark.sql.execution.exchange.ShuffleExchangeExec
 import org.apache.spark.sql.execution.{ProjectExec, SparkPlan}
 import org.apache.spark.sql.execution.window.WindowExec
 import org.apache.spark.sql.types.{BinaryType, DoubleType, StringType}
@@ -56,12 +59,19 @@ private object SplitWindows extends AdaptiveRule {
       else if (keys.isEmpty) Made(Double.PositiveInfinity)
       else new HotKeys(rows, keys, partitions, context).bound.map(_.rowsOfAKey)
     mostOfAKey.flatMap { most =>
-      if (most <= minRows) Made(window)
+      if (most <= minRows || !isShuffledOnce(rows, context)) Made(window)
       else
         cutsOf(window, needs, rows, partitions, minRows, context).map {
           _.fold[SparkPlan](window)(split(window, needs, rows, _, context))
         }
     }
+  }
+
+  /** The totals are right only if their stage reads the very rows that the window reads. */
+  private def isShuffledOnce(rows: SparkPlan, context: AdaptiveContext): Boolean = {
+    val exchange = ShuffleExchangeExec(SinglePartition, rows)
+    def stageIds = context.draft.cut(exchange).collect { case scan: StageScan => scan.stage.id }
+    stageIds == stageIds
   }
 
   /** None if the rows must not be computed twice. */

@@ -117,7 +117,7 @@ private object WindowCuts {
    */
   private val RangesPerPartition = 4.0
 
-  private val MaxEdgeRowsInAll = 1000000.0
+  private val MaxEdgeRowsInAll = 100000.0
   private val MaxCopies = 4L
   private val MaxShownChars = 40
 
