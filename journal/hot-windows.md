@@ -38,6 +38,25 @@ One difference remains. With ANSI on, a sum of BIGINTs fails if one range's own 
 A split costs a sample, a second sort of the hot rows, two small stages, and the job's place in a shared scan. One task gets through five million rows in about a second, so smaller keys are left alone.
 At 30M rows no key of the night is that large, and no window of it is split.
 
+## Measured
+
+16M rows in 32 partitions, with 100,000 even keys, or with 40% of the rows in one of them. Tasks ran one at a time in one process, on a host loaded to four times its cores. The *path* is what 32 cores
+would need for the tasks alone: for each stage, its longest task or a 32nd of all its tasks, whichever is more. It leaves out the link, and the time to start a stage. Each build ran in one process, with three warm runs, so the builds did not alternate.
+"Before" also lacks the columnar sort and maps. The answers were the same.
+
+| CPU seconds | Even keys: all tasks | Path | A hot key: all tasks | Path |
+|---|--:|--:|--:|--:|
+| Running sum and `row_number`, before | 6.9-7.1 | 0.26-0.31 | 8.0-9.0 | 3.5-4.2 |
+| After | 3.1-3.5 | 0.14 | 5.4-6.1 | 0.23-0.26 |
+| `lag`, before | 5.2-5.6 | 0.22-0.25 | 6.9-7.5 | 3.4-3.6 |
+| After | 2.9-3.3 | 0.13-0.14 | 5.9-6.3 | 0.26-0.29 |
+
+So a hot key costs 1.6 to 2.2 times the path of even keys, where it cost 12 to 16 times. **That misses the target of 1.5.** No pool was timed, and neither was stock Spark. A profile shows three costs:
+
+- Looking a row's key up in a Scala map took a tenth of the tasks' time. It is now a Java map, which was not timed again.
+- The map's columns all go through rows. `ColumnarMaps` could pass over `RouteToRangesExec`, as it does a broadcast join. `EdgeRowsExec` makes rows too.
+- The hot rows are sorted twice. Totals other than `first`, `last` and `dense_rank` need no sort, and edge rows need only a heap.
+
 ## What went wrong
 
 - The first `EdgeRowsExec` gave only the last range of each partition its edge rows. A `for` over a Scala `Range` is strict, and all its elements were one reused row. The differential test showed it at once.

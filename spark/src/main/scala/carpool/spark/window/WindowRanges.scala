@@ -1,7 +1,5 @@
 package carpool.spark.window
 
-import scala.collection.mutable
-
 import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.catalyst.expressions._
 
@@ -74,9 +72,8 @@ final class RangeRouter(ranges: WindowRanges, by: WindowKeys, input: Int, inputs
   }
 
   private val ordering = by.ordering
-  private val hot = mutable.HashMap.from(ranges.hot.map { plan =>
-    RangeRouter.row(plan.key, by.keys.size) -> new Cuts(plan)
-  })
+  private val hot = new java.util.HashMap[UnsafeRow, Cuts]
+  ranges.hot.foreach(plan => hot.put(RangeRouter.row(plan.key, by.keys.size), new Cuts(plan)))
   private var current: Cuts = _
 
   /** The range that the last row belongs to. */
@@ -87,7 +84,7 @@ final class RangeRouter(ranges: WindowRanges, by: WindowKeys, input: Int, inputs
 
   /** Takes the next row's key. If that is hot, it returns true, and [[place]] must be called. */
   def isHot(key: UnsafeRow): Boolean = {
-    current = hot.getOrElse(key, null)
+    current = hot.get(key)
     if (current == null) {
       own = Math.floorMod(key.hashCode, ranges.partitions)
       first = own

@@ -123,6 +123,13 @@ class SplitWindowsTest {
     assertThat(result.choices(Choice.Unsplit).map(_.place).mkString).contains(reason)
   }
 
+  @Test def aWindowThatRepliesToItsRowsHoldersIsSplitToo(): Unit = {
+    val w = "PARTITION BY k ORDER BY l, id"
+    val sql = s"SELECT id, s, a, lag(i) OVER ($w), row_number() OVER ($w) FROM t"
+    val result = jobs.checked(sql, SplitAll + (JobSettings.RepliesKey -> "0"))
+    assert(isSplit(result) && result.last.plan.exists(_.nodeName == "Attach"))
+  }
+
   @Test def aRunningSumThatOverflowsStillFails(): Unit = {
     val sql = s"SELECT sum(id - id + ${Long.MaxValue / 500}) OVER (ORDER BY id) FROM t"
     assertThat(Try(jobs.run(sql)).failed.get).hasStackTraceContaining("ARITHMETIC_OVERFLOW")
