@@ -12,7 +12,15 @@ import org.apache.spark.sql.execution.exchange.{EnsureRequirements, Exchange}
  */
 object AdaptivePlanner {
   private val Rules: Seq[AdaptiveRule] =
-    Seq(SplitJoins, SmallSides, SplitWindows, KeptPartitions, FiltersAtHolders, DistinctsByGroup, UselessPartials)
+    Seq(
+      SplitJoins,
+      SmallSides,
+      SplitWindows,
+      KeptPartitions,
+      FiltersAtHolders,
+      DistinctsByGroup,
+      UselessPartials
+    )
 
   /**
    * The stage to run in place of `last`. The stages that no rule changes keep their ids.
