@@ -53,6 +53,39 @@ Spark's own under each of 15 extreme guesses: filters that keep all or a hundred
 **Wrong guesses.** The guess of no multicast was at first combined with that of narrow strings, and refused a plan that sends a fifth. A job that searches one window's results (04) saved
 57% by itself, but in the night its shuffle is sent anyway for other jobs, so such a job gets no reply.
 
+## What it gave
+
+Eight deeper jobs and four of the night's, on 3 million rows, with `--no-share`, on 2,10,3 nodes with a shared executor and a link of 40 Mbit/s. There is **one run of each**, of 24d70f09 and of this change with
+[listeners](listeners.md) and [the other rules](fewer-exchanges.md). The second also had other work on aggregates, sorts and joins. Its rows were DuckDB's.
+The jobs' figures are the report's shuffles and copies, in MB.
+
+| Job | Before | After | Part | What changed |
+|---|--:|--:|--:|---|
+| 23 dedupe | 39.1 | 9.4 | 0.24 | One reply |
+| 24 sort | 39.1 | 36.3 | 0.93 | |
+| 25 enrich | 28.0 | 27.6 | 0.99 | |
+| 26 segments | 19.1 | 11.5 | 0.61 | `LateColumns` |
+| 41 sessions | 219.0 | 41.9 | 0.19 | Three replies |
+| 42 fact table | 294.5 | 156.9 | 0.53 | `EarlyLookups`, listeners |
+| 43 as-of features | 132.2 | 67.0 | 0.51 | Two replies, `KeptPartitions` |
+| 44 distinct counts | 23.9 | 24.0 | 1.00 | |
+| 45 ledger | 46.2 | 21.2 | 0.46 | Three replies |
+| 46 slow dwell | 18.0 | 16.9 | 0.94 | `LateColumns` |
+| 47 snapshot | 78.3 | 63.8 | 0.81 | Listeners |
+| 48 claims | 130.7 | 48.2 | 0.37 | Three replies |
+| **41 to 48** | 943 | 440 | **0.47** | The goal was 0.4 |
+| **All, by the kernel's count** | 1,084 | 552 | **0.51** | |
+| CPU seconds | 674 | 928 | 1.38 | The host was far busier for the second run |
+| Seconds | 232 | 241 | 1.04 | The second run was short of cores, and the first of the link |
+| MB written to disk | 5,837 | 5,582 | 0.96 | |
+| The outputs' size | 501 | 536 | 1.07 | A reply leaves one file for each chunk |
+
+Every job was within 1.16 of its computed load. The steps were not run one by one, so their parts come from the stages: listeners took job 47's second copy from 15.1 MB to 1.2,
+`KeptPartitions` removed a shuffle of 25.9 MB from job 43, and `EarlyLookups` took job 42's shuffles from 209 MB to 146.
+Nothing was run without multicast. The report's uncoded figure, which is about what the shuffles would then send, fell from 1,060 MB to 713.
+
+The largest stage that is left is job 42's join, at 120 MB. Its replies would be wide, and failed the guess of no multicast.
+
 ## What is not done
 
 - **Programs.** A shipped stage would have to say which table it replies to, and a cached frame or a writer may rely on the partitions.
