@@ -65,6 +65,10 @@ private[spark] final class OutputWatch(podContext: NightContext, limits: OutputW
     if (jobs.isEmpty) Nil
     else journal.lastNight.toScala.toSeq.flatMap(last => jobs.filter(_.night == last.id))
 
+  private def jobThatNeeds(name: String): Option[String] = journal.jobs.asScala
+    .find(other => !other.state.finished && other.job.needs.containsValue(name))
+    .map(_.job.name)
+
   private def recover(seen: JobRecord, loss: Loss, mayGiveUp: Boolean): Unit = {
     val run = RunKey(seen.job.name, seen.firstNight)
     val missingFor = Deadline.now - missingSince.getOrElseUpdate(run, Deadline.now)
@@ -80,7 +84,8 @@ private[spark] final class OutputWatch(podContext: NightContext, limits: OutputW
         case None =>
           if (journal.recompute(job)) {
             recomputations(run) += 1
-            journal.logs.append(run.job, s"its output is being made again: $what")
+            val need = jobThatNeeds(run.job).fold("")(name => s"$name needs it, and ")
+            journal.logs.append(run.job, s"its output is being made again: $need$what")
           }
         case Some(why) =>
           if (mayGiveUp && missingFor >= limits.waitForHolders)

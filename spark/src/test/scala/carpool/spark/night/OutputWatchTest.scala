@@ -2,10 +2,11 @@ package carpool.spark.night
 
 import java.nio.file.{Files, Path}
 
+import scala.concurrent.Await
 import scala.concurrent.duration._
 import scala.jdk.CollectionConverters._
 
-import carpool.metadata.jobs.JobRecord
+import carpool.metadata.jobs.{Job, JobRecord, Night}
 import carpool.metadata.jobs.JobRecord.State
 import carpool.metadata.journal.Recomputation
 import carpool.metadata.metrics.FaultCost
@@ -69,6 +70,29 @@ class OutputWatchTest {
       files.foreach { case (path, bytes) => Files.write(path, bytes) }
 
       TwoNodes.await(() => local.record("stamp").hasSucceeded)
+    }
+  }
+
+  /** It need not wait for the leader, which may have just been lost too. */
+  @Test def aJobThatNeedsALostOutputHasItMadeAgainByItself(): Unit = {
+    val source = new Job("source", Job.SQL, "SELECT max(id) AS top FROM t")
+    val reader = new Job("reader", Job.SQL, "SELECT top FROM source")
+      .withNeeds(Map("source" -> "source").asJava)
+    val complete = local.withDriver(new LocalTaskLauncher(_.contains("job=reader"))) { driver =>
+      driver.serve()
+      val jobs = Seq(source, reader).asJava
+      local.pool.journal.submit(new Night("chain", jobs, 1, true, false, System.currentTimeMillis))
+      local.awaitEnd("source")
+    }
+    lose(complete)
+
+    // This driver does not lead, and so watches no output.
+    local.withDriver() { driver =>
+      val verdict = driver.ask(new LostInputRecovery(driver).restore("reader", Nil))
+      assertEquals(LostInputRecovery.Coming, Await.result(verdict, 1.minute))
+      assertEquals(Recomputation.QUEUED, local.record("source").recomputation)
+      driver.serve()
+      assertEquals(Seq("100"), local.rowsOf(local.awaitEnd("reader").output))
     }
   }
 
