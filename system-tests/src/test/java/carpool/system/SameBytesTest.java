@@ -97,11 +97,24 @@ class SameBytesTest {
             "SELECT batch, note FROM " + NOISY_IN_ORACLE);
   }
 
+  /** A shuffle is never turned into sorted runs by a double, so each reducer sorts all its rows. */
   @Test
   void aSortWithTiesAndNullKeys() {
-    FileTree output =
-        runSpilling(
-            "sorted", "SELECT sensor, id, note FROM " + NOISY + " ORDER BY sensor NULLS FIRST");
+    String sql = "SELECT sensor, id, note FROM " + NOISY + " ORDER BY double(sensor) NULLS FIRST";
+    FileTree output = runSpilling("sorted", sql);
+
+    pool.oracle().assertAnswers(output, "SELECT sensor, id, note FROM " + NOISY_IN_ORACLE);
+    assertSortedBySensor(output);
+  }
+
+  /**
+   * By a plain column, a shuffle this large becomes sorted runs, which the reference does not use.
+   */
+  @Test
+  void aSortWithTiesThatSortedRunsServe() {
+    String sql = "SELECT sensor, id, note FROM " + NOISY + " ORDER BY sensor NULLS FIRST";
+    pool.run(2, pool.job("from_runs", sql));
+    FileTree output = identicalOutput("from_runs");
 
     pool.oracle().assertAnswers(output, "SELECT sensor, id, note FROM " + NOISY_IN_ORACLE);
     assertSortedBySensor(output);
