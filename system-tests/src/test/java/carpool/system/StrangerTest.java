@@ -121,9 +121,10 @@ class StrangerTest {
         .contains(SPARK, PYTHON_GATEWAY, MUTUAL_TLS, PRIVATE_UNIX);
     assertThat(kindsOf("python")).containsOnly(PRIVATE_UNIX);
     assertThat(kindsOf("Main")).contains(GRPC);
-    for (String command : List.of("LoadMain", "ShowMain", "ExplainMain", "ReferenceMain")) {
+    for (String command : List.of("LoadMain", "ExplainMain", "ReferenceMain")) {
       assertThat(kindsOf(command)).as(command).contains(SPARK);
     }
+    assertThat(kindsOf("ShowMain")).as("it starts no Spark context").doesNotContain(SPARK);
     assertThat(pool.nodes()).map(TestNode::isKeeper).contains(true, false);
     for (TestNode node : pool.nodes()) {
       assertThat(kindsOf(socket -> isOn(node, socket)))
