@@ -75,13 +75,20 @@ class NextNightTest {
 
     long before = runBytes();
     for (int table = 0; runBytes() == before; table++) {
-      pool.load(Parcels.table(pool.oracle(), "filler" + table, 500_000, 0), 4);
+      assertThat(table).as("tables loaded before a run made way").isLessThan(30);
+      pool.load(filler(table), 4);
     }
     pool.tables().stream()
         .filter(table -> table.startsWith("filler"))
         .forEach(table -> pool.carpool("drop", table).succeeds());
     Meanwhile.await("the dropped tables' chunks to go", () -> blobBytes() < 120_000_000);
     nextNight();
+  }
+
+  /** Each has other rows, since a node does not store a chunk again that it has. */
+  private Path filler(int number) {
+    String rows = "SELECT i AS id, (hash(i, %d) >> 1)::BIGINT AS seal FROM range(500000) t(i)";
+    return pool.oracle().makeTable("filler" + number, rows.formatted(number));
   }
 
   private Report nextNight() {
