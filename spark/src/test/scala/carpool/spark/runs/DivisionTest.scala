@@ -17,7 +17,8 @@ import carpool.spark.columnar.RandomRows.canonical
 import carpool.spark.common.Settings
 import carpool.spark.plan.LocalSpark
 import carpool.spark.scratch.Damage
-import org.apache.spark.TaskContext
+import org.apache.commons.lang3.reflect.{FieldUtils, MethodUtils}
+import org.apache.spark.{TaskContext, TaskKilledException}
 import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.types.{IntegerType, StructType}
 import org.junit.jupiter.api.{AfterAll, Test, TestInstance}
@@ -99,6 +100,22 @@ class DivisionTest {
     val metrics = TaskContext.get().taskMetrics().inputMetrics
     assertRows(1, Seq(0), Seq(Key), Seq(fileOf(division, 1)))
     assertTrue(metrics.bytesRead > 0 && metrics.bytesRead < Files.size(division.pathOf(1)) / 4)
+  }
+
+  @Test def anotherTaskGoesOnWhereAKilledOneStopped(@TempDir dir: Path): Unit = inTask(dir) { dir =>
+    val (task, opened) = (TaskContext.get(), new AtomicInteger)
+    val division = share(dir, Seq(Key), memoryBytes = 1) {
+      opened.incrementAndGet()
+      MethodUtils.invokeMethod(task, "markInterrupted", "cancelled")
+      new ByteArrayInputStream(encoded)
+    }
+    assertTrue(Try(division.help(task)).failed.get.isInstanceOf[TaskKilledException])
+
+    FieldUtils.writeField(task, "reasonIfKilled", None, true)
+    assertTrue(divide(division, task))
+    assertEquals(1, opened.get)
+    for (slot <- 0 until Partitions)
+      assertRows(slot, Schema.indices, Seq(Key), Seq(fileOf(division, slot)))
   }
 
   @Test def nobodyGetsAPartOfAShareThatCannotBeReadToItsEnd(@TempDir dir: Path): Unit =
