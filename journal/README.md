@@ -102,6 +102,7 @@ mostly taken once, on a busy machine; [BENCHMARKS.md](../BENCHMARKS.md) has the 
 - [Replica writers listen to the last uncoded shuffle](listeners.md)
 - [Fewer and narrower exchanges](fewer-exchanges.md)
 - [Requests and replies](replies.md)
+- [The whole night, as the faster operators landed](night-figures.md)
 - [Mirrored pairs: can a partner listen?](mirrored-pairs.md)
 - [What one wide pod costs, outside its shuffle](wide-pod-costs.md)
 - [Mirrored tables: pairs, chunks, appends and replacement](mirrored-tables.md)

@@ -1,0 +1,42 @@
+# The whole night, as the faster operators landed
+
+**Problem.** Each operator was measured alone, in thread CPU time. The targets are for the whole night: 0.6 of the time and CPU of 24d70f09 when cold,
+and on the next night 0.35 of the time and 0.25 of the bytes.
+
+**Method.** 30M rows, nodes 2,10,3, a link of 294 Mbit/s, and a fresh pool for each run, on an idle host of 32 cores. Each commit ran three times, alternating with 24d70f09.
+Bytes are the kernel's counts. Bytes read include sockets and the page cache, and memory was ample, so they do not answer the question about scarce memory.
+
+## The code cache and Parquet's writer (44518c8a)
+
+| | 24d70f09 | 44518c8a | Ratio of medians |
+|---|---|---|--:|
+| Night, seconds | 125.2, 107.5, 115.0 | 106.4, 102.9, 150.7 | 0.93 |
+| Night, CPU seconds | 3,317, 2,924, 3,077 | 2,874, 2,808, 3,305 | 0.93 |
+
+The ranges overlap, so this shows no gain. All 40 outputs kept their bytes.
+
+## With columnar maps and sorts, batched aggregates, split joins, replies and kept runs (85345b92)
+
+The first night lacks about the last day of the logs. That day is then appended, and the night runs again. In every run the next night's 40 outputs equalled DuckDB's rows.
+
+| | 24d70f09 | 85345b92 | Ratio of medians | Target |
+|---|---|---|--:|--:|
+| Load, seconds | 69.8, 60.0, 61.9 | 37.0, 36.3, 37.0 | 0.60 | 0.6 |
+| First night, seconds | 121.4, 101.0, 104.0 | 96.1, 95.8, 94.4 | 0.92 | 0.6 |
+| First night, CPU seconds | 3,236, 2,768, 2,817 | 2,552, 2,560, 2,530 | 0.91 | 0.6 |
+| First night, MB on the link | 1,802, 1,654, 1,763 | 1,406, 1,508, 1,475 | 0.84 | 0.7 |
+| First night, GB read | 72.2, 72.0, 69.2 | 51.4, 50.9, 51.3 | 0.71 | |
+| First night, GB written | 21.2, 21.9, 21.4 | 22.5, 22.3, 22.4 | 1.05 | |
+| Append, seconds | 24.0, 22.7, 22.8 | 9.8, 9.5, 9.6 | 0.42 | |
+| Next night, seconds | 111.2, 106.6, 109.5 | 54.8, 53.3, 53.3 | 0.49 | 0.35 |
+| Next night, CPU seconds | 2,955, 2,910, 2,909 | 1,398, 1,377, 1,388 | 0.48 | |
+| Next night, MB on the link | 1,723, 1,724, 1,698 | 768, 768, 767 | 0.45 | 0.25 |
+
+**The operators' gains do not add up to the night's.** Alone, maps took 0.71 of their CPU, reducers' sorts about 0.5 and aggregates 0.44 to 0.63, but the cold night took 0.91.
+It has not been profiled. The suspects are work that was added at the same time: the second scan for [replies](replies.md), which took 1.38 times the CPU on deep jobs, writing [runs to keep](kept-runs.md),
+replica writers that listen, and compiling more kinds of code on a fresh pool. `spark.carpool.replies.minRows = never` and `CARPOOL_KEEP_RUNS=0` would separate the first two.
+
+**The next night still sends 768 MB.** Range shuffles, such as job 24's, and requests and replies are not kept.
+
+**Jobs 04 and 23 had other bytes in each run,** and the other 38 had those of 24d70f09. The likely cause is that a job that ends with a reply writes one file for each chunk, and an append's cuts are seeded
+by the random id of the segment before it. [P1](../docs/guarantees.md#what-can-make-two-runs-differ) allows that, but these outputs were not compared with their references.
