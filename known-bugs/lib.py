@@ -13,7 +13,7 @@ import time
 import traceback
 from pathlib import Path
 
-TOOLS = Path(__file__).resolve().parents[1] / "tools"
+ONELINK = Path(__file__).resolve().parents[1] / "benchmarks/bin/onelink"
 CARPOOL = Path("carpool").resolve()
 os.environ["PATH"] += ":/usr/sbin"
 os.environ.setdefault("PYSPARK_PYTHON", sys.executable)
@@ -45,7 +45,7 @@ def own_network(mbit=0):
         if not CARPOOL.exists():
             give_up("run this from the project's root")
         carpool("--version", timeout=1200)
-        os.execve(TOOLS / "onelink", ["onelink", str(mbit), sys.executable, *sys.argv], os.environ | {"BUG_ON_LINK": "1"})
+        os.execve(ONELINK, ["onelink", str(mbit), sys.executable, *sys.argv], os.environ | {"BUG_ON_LINK": "1"})
 
 
 def attempt(*words, timeout=600, **options):
