@@ -1,474 +1,148 @@
 # The journal
 
-One file for each design decision: the problem, the options with their numbers, the wrong guesses, and the choice. Times here were
-mostly taken once, on a busy machine; [BENCHMARKS.md](../BENCHMARKS.md) has the careful ones.
+One page for each design decision: the problem, the options with their numbers, the wrong guesses, and the choice. Times here were
+mostly taken once, on a busy machine; [BENCHMARKS.md](../BENCHMARKS.md) has the careful ones. The pages on single bugs are in [bugs/](bugs/README.md).
 
-- [Users' own Spark programs](applications.md)
-- [Working on a Hive metastore](metastore.md)
-- [Resuming SQL scripts](resuming-scripts.md)
-- [Starting programs sooner, and more at once](starting-programs.md)
-- [Caching a lake](lake-cache.md)
-- [Starting a program again after it has written](restarting-programs.md)
-- [A retry says that it is one](run-ids.md)
-- [A night does not succeed while one of its outputs is lost](lost-outputs.md)
-- [The batched aggregate](batched-aggregate.md)
-- [Byte-identical output](byte-identical-output.md)
-- [Distinct counts, and partial aggregates that shrink nothing](distinct-counts.md)
-- [Range bounds by row number, and a reference with no pool](recorded-plans.md)
-- [Settings that take effect or are refused](spark-settings.md)
-- [The order of an RDD's records](rdd-order.md)
-- [Coding and reusing more of a program's stages](program-reuse.md)
-- [A changing pool, and the doctor](changing-pool.md)
-- [Faults on a real pool](chaos.md)
-- [Choosing r, and the order of the night](choosing-r.md)
-- [Where the night's time goes, and the order of its work](night-order.md)
+## The coded shuffle
+
 - [The codes](codes.md)
-- [Counts have 64 bits](64-bit-counts.md)
-- [The memory of broadcast joins](broadcast-tables.md)
-- [The block format of chunks and pieces](columnar-encoding.md)
-- [Maps that keep their columns](columnar-maps.md)
-- [Reading only a scan's columns](column-reads.md)
-- [Shares: encoding an owner's partitions together](shares.md)
-- [Sorted runs: an owner sorts a shuffle once, for all its readers](sorted-runs.md)
-- [Kept runs: the next night shuffles only what is new](kept-runs.md)
-- [Codebooks: one model for all of a stage's blocks](codebooks.md)
-- [Congestion control for multicast frames](congestion-control.md)
-- [Frames on a wide pod: pacing, addresses, and multicast that stops](wide-pod-frames.md)
-- [The dashboard: where it runs, what it costs, and how good its estimate is](dashboard.md)
 - [The exchange: who knows what](exchange.md)
 - [Rounds: a shuffle in which nobody lists the groups](shuffle-rounds.md)
-- [A shuffle of twice the memory](depth.md)
-- [Small commands: `show` and a small append](small-commands.md)
-- [What a small stage costs, and what slowness costs](fixed-costs.md)
-- [Predicting a job's shuffles](explain.md)
-- [Fingerprints](fingerprints.md)
-- [The JVMs' flags, and the warm-up](jvm-and-warm-up.md)
-- [Stages of terabytes](large-stages.md)
-- [The launcher](launcher.md)
-- [Running the whole suite in one pass](test-runner.md)
-- [The layout of the sources](layout.md)
-- [Keeping the link to holders of the pool secret](link-security.md)
-- [What other users see, and what a job's text can do](safe-by-default.md)
-- [What a connection may do before it has authenticated](unauthenticated-connections.md)
-- [Loading](load.md)
-- [A table knows its files: safe appends, syncs and drops](append-and-sync.md)
-- [What a table stores about itself, and what we leave to other formats](table-definitions.md)
-- [Comparing tables and statements with stock Spark](differential-test.md)
-- [Night files: dependencies, history, and jobs that kill drivers](nights.md)
-- [Timing a night when clocks disagree](night-clock.md)
+- [Shares: encoding an owner's partitions together](shares.md)
+- [Choosing r, and the order of the night](choosing-r.md)
+- [Mirrored pairs: can a partner listen?](mirrored-pairs.md)
+- [Mirrored tables: pairs, chunks, appends and replacement](mirrored-tables.md)
+- [The output's second copy](twins.md)
+- [Replica writers listen to the last uncoded shuffle](listeners.md)
+- [Requests and replies](replies.md)
+- [Codebooks: one model for all of a stage's blocks](codebooks.md)
+- [The block format of chunks and pieces](columnar-encoding.md)
+- [Congestion control for multicast frames](congestion-control.md)
+- [Frames on a wide pod: pacing, addresses, and multicast that stops](wide-pod-frames.md)
 - [Coding a job that reads another's output](needed-outputs.md)
-- [SQL jobs that give what stock Spark gives](stock-sql.md)
-- [WITH RECURSIVE](recursion.md)
-- [Tables in many pods, and six hundred daemons](pods-store.md)
-- [A local `get` that is all or nothing](local-get.md)
+
+## Shuffling less
+
+- [Sharing a shuffle between jobs](sharing.md)
+- [Kept runs: the next night shuffles only what is new](kept-runs.md)
+- [Stage files are a cache](stage-cache.md)
+- [Fingerprints](fingerprints.md)
+- [Fewer and narrower exchanges](fewer-exchanges.md)
+- [Plans that follow the rows](plans-from-the-rows.md)
+- [Joining the smaller tables first](join-order.md)
+- [Skew](skew.md)
+- [Windows with a hot key](hot-windows.md)
+- [Distinct counts, and partial aggregates that shrink nothing](distinct-counts.md)
+- [Coding and reusing more of a program's stages](program-reuse.md)
+
+## Operators and processor time
+
+- [How we sit on Spark](running-on-spark.md)
+- [Maps that keep their columns](columnar-maps.md)
+- [Reading only a scan's columns](column-reads.md)
+- [The batched aggregate](batched-aggregate.md)
+- [Sorted runs: an owner sorts a shuffle once, for all its readers](sorted-runs.md)
+- [A stable sort](stable-sort.md)
+- [The sort keeps rows in columns](columnar-sort.md)
+- [A window operator in generated code](window-operator.md)
+- [The memory of broadcast joins](broadcast-tables.md)
 - [Writing the output files](output-files.md)
 - [Executors' CPU: the cache of generated classes, and Parquet's writer](executor-cpu.md)
-- [Pods at work: the leader, and executors that nodes share](pods.md)
-- [Files that are out of reach, and programs on a faulty node](out-of-reach.md)
+- [The JVMs' flags, and the warm-up](jvm-and-warm-up.md)
+- [What a small stage costs, and what slowness costs](fixed-costs.md)
+- [Small commands: `show` and a small append](small-commands.md)
+
+## The same answer every time
+
+- [Byte-identical output](byte-identical-output.md)
+- [Range bounds by row number, and a reference with no pool](recorded-plans.md)
+- [The order of an RDD's records](rdd-order.md)
+- [SQL jobs that give what stock Spark gives](stock-sql.md)
+- [WITH RECURSIVE](recursion.md)
+- [Settings that take effect or are refused](spark-settings.md)
+- [Counts have 64 bits](64-bit-counts.md)
+
+## The night
+
+- [Night files: dependencies, history, and jobs that kill drivers](nights.md)
+- [Where the night's time goes, and the order of its work](night-order.md)
+- [The whole night, as the faster operators landed](night-figures.md)
+- [A retry says that it is one](run-ids.md)
 - [A night reads the tables as they were at its submission](snapshots.md)
-- [Jobs that kill drivers](deadly-jobs.md)
-- [The planner](planner.md)
-- [Counting disks and network cards](planner-disks.md)
-- [Projecting the night from thin samples of the full-size data](full-size-projection.md)
-- [Real machines: what broke when the nodes stopped sharing a host](real-machines.md)
-- [One pod of 600 nodes on 214 machines](fleet.md)
-- [How we sit on Spark](running-on-spark.md)
-- [Partition folders, and Hadoop's file systems](partition-folders.md)
-- [Sharing a shuffle between jobs](sharing.md)
-- [Losing a node of a wide pod](wide-pod-faults.md)
+- [A night does not succeed while one of its outputs is lost](lost-outputs.md)
+- [Timing a night when clocks disagree](night-clock.md)
+- [Predicting a job's shuffles](explain.md)
+- [The dashboard: where it runs, what it costs, and how good its estimate is](dashboard.md)
+
+## Faults
+
 - [Sick nodes, and losing the driver](sick-nodes.md)
+- [Losing a node of a wide pod](wide-pod-faults.md)
 - [A new driver adopts the parts that are already written](finished-parts.md)
 - [Idle nodes take queued tasks](task-stealing.md)
 - [An executor that only collects garbage](out-of-memory.md)
+- [Files that are out of reach, and programs on a faulty node](out-of-reach.md)
+- [Jobs that kill drivers](deadly-jobs.md)
 - [What a fault cost](fault-costs.md)
-- [The driver's loop with a whole night's stages](driver-loop.md)
-- [Simulating the exchange](simulation.md)
-- [Where the driver and the shuffle can be extended](driver-interfaces.md)
-- [Skew](skew.md)
-- [Plans that follow the rows](plans-from-the-rows.md)
-- [Joining the smaller tables first](join-order.md)
-- [Windows with a hot key](hot-windows.md)
-- [Loading and checking in shards](shards.md)
-- [Catalogs of a million chunks](large-catalogs.md)
-- [Two cores](small-hosts.md)
-- [A stable sort](stable-sort.md)
-- [The sort keeps rows in columns](columnar-sort.md)
-- [The store and the daemon](store.md)
-- [A node with several disks](several-disks.md)
-- [A rolling restart](rolling-restart.md)
-- [Streaming jobs](streaming.md)
-- [Queries that nobody here wrote: TPC-H and TPC-DS](tpc.md)
-- [The output's second copy](twins.md)
-- [Replica writers listen to the last uncoded shuffle](listeners.md)
-- [Fewer and narrower exchanges](fewer-exchanges.md)
-- [Requests and replies](replies.md)
-- [The whole night, as the faster operators landed](night-figures.md)
-- [Mirrored pairs: can a partner listen?](mirrored-pairs.md)
-- [What one wide pod costs, outside its shuffle](wide-pod-costs.md)
-- [Mirrored tables: pairs, chunks, appends and replacement](mirrored-tables.md)
 - [Racks as failure domains](racks.md)
-- [A window operator in generated code](window-operator.md)
 - [ZooKeeper: what it doesn't give, and what we added](zookeeper.md)
 - [A ZooKeeper server restarts while another is down](zookeeper-restart-with-a-server-down.md)
+
+## Tables and storage
+
+- [The store and the daemon](store.md)
+- [Loading](load.md)
+- [A table knows its files: safe appends, syncs and drops](append-and-sync.md)
+- [What a table stores about itself, and what we leave to other formats](table-definitions.md)
+- [Partition folders, and Hadoop's file systems](partition-folders.md)
+- [Loading and checking in shards](shards.md)
+- [Catalogs of a million chunks](large-catalogs.md)
+- [Tables in many pods, and six hundred daemons](pods-store.md)
+- [A node with several disks](several-disks.md)
+- [A local `get` that is all or nothing](local-get.md)
+
+## Users' programs and lakes
+
+- [Users' own Spark programs](applications.md)
+- [Starting programs sooner, and more at once](starting-programs.md)
+- [Starting a program again after it has written](restarting-programs.md)
+- [Resuming SQL scripts](resuming-scripts.md)
+- [Working on a Hive metastore](metastore.md)
+- [Caching a lake](lake-cache.md)
+- [Streaming jobs](streaming.md)
 - [A save to a path that is whole](saving-to-paths.md)
 - [Writes that last, and are repeated only when allowed](lasting-writes.md)
 - [Commits on an object store, where a rename is many copies](object-store-commits.md)
 
-## Bugs
+## Scale and planning
 
-One page for each bug. [The README](../README.md#known-issues) says how to avoid the open ones.
+- [The planner](planner.md)
+- [Counting disks and network cards](planner-disks.md)
+- [Projecting the night from thin samples of the full-size data](full-size-projection.md)
+- [Pods at work: the leader, and executors that nodes share](pods.md)
+- [What one wide pod costs, outside its shuffle](wide-pod-costs.md)
+- [The driver's loop with a whole night's stages](driver-loop.md)
+- [Stages of terabytes](large-stages.md)
+- [A shuffle of twice the memory](depth.md)
+- [Real machines: what broke when the nodes stopped sharing a host](real-machines.md)
+- [One pod of 600 nodes on 214 machines](fleet.md)
+- [Two cores](small-hosts.md)
 
-### Open
+## Operations and security
 
-- [A cache cannot be read on another node if its constant has a field that is computed on first use](bug-cache-of-a-constant-with-a-lazy-field-is-refused.md)
-- [A cache cannot be read on another node if it refers to a singleton that differs there](bug-cache-that-refers-to-a-lazy-table-or-a-singleton-is-refused.md)
-- [A checkpoint does not free the stages before it](bug-checkpoints-do-not-free-earlier-stages.md)
-- [A client that is killed as it exits has its programs repeated by the retry](bug-client-killed-as-it-exits-repeats-its-programs.md)
-- [A program finds that its catalog is called `carpool`, and not `spark_catalog`](bug-default-catalog-is-called-carpool.md)
-- [An INSERT outside the pool commits apart from the rest of its statement](bug-insert-outside-the-pool-commits-by-itself.md)
-- [A job that crashes executors can fail a sound job that cannot be kept apart from it](bug-job-that-crashes-executors-fails-its-neighbours.md)
-- [A job that shared a scan maps again when it is run again by itself](bug-job-that-shared-a-scan-maps-again-alone.md)
-- [A large aggregation of objects on a partitioned RDD runs out of memory](bug-large-aggregate-of-objects-on-a-partitioned-rdd-does-not-spill.md)
-- [A notebook's statement with several INSERTs fails if its server's session expires while it runs](bug-notebooks-joint-inserts-fail-if-their-session-ends.md)
-- [A program fails if it changes exactly one byte of its copy of an added file](bug-one-changed-byte-of-an-added-file-passes-for-damage.md)
-- [A task on a paused node can write after it wakes](bug-paused-task-writes-after-it-wakes.md)
-- [A random script or function that runs only once gets no note that P1 cannot apply](bug-random-script-that-runs-once-gets-no-note.md)
-- [A program that is run again after a cancel, or after its own failure, maps again whatever parses a timestamp](bug-rerun-maps-again-whatever-parses-a-timestamp.md)
-- [A restarted program maps again after `rand()` or a sample without a seed](bug-restarted-program-maps-again-with-bad-lines-or-rand.md)
-- [After one retry from another folder, a program that only reads is refused in every later night](bug-retry-from-another-folder-stops-a-reading-program-in-every-later-night.md)
-- [Small shuffles send more than 1.5 times their computed load](bug-small-shuffles-exceed-their-load.md)
-- [`carpool reference` fails for a program that has removed the rows which it read](bug-some-programs-have-no-reference.md)
-- [A stuck task that may have side effects is awaited for ever](bug-stuck-task-with-side-effects-is-awaited-for-ever.md)
-- [Nodes that were down refuse the right catalog after a backup has been tried](bug-two-nodes-that-were-down-refuse-the-right-catalog.md)
+- [A changing pool, and the doctor](changing-pool.md)
+- [A rolling restart](rolling-restart.md)
+- [The launcher](launcher.md)
+- [Keeping the link to holders of the pool secret](link-security.md)
+- [What other users see, and what a job's text can do](safe-by-default.md)
+- [What a connection may do before it has authenticated](unauthenticated-connections.md)
 
-### Stated limits
+## The code and its tests
 
-- [A jar's cache holds copies of its objects, and not the objects themselves](bug-cached-objects-are-copies.md)
-- [Other tools can see half of a killed save](bug-other-tools-see-half-of-a-killed-save.md)
-- [A program sees no metrics of its shuffles, its caches or its plans' operators](bug-program-sees-no-shuffle-or-plan-metrics.md)
-
-### Fixed
-
-- [`TRUNCATE TABLE ... PARTITION` accepts a partition that does not exist](bug-truncate-accepts-a-partition-that-does-not-exist.md)
-- [After `--accept-catalog`, a table could not be read although all its chunks were on the nodes](bug-accepted-catalog-cannot-find-chunks-that-have-moved.md)
-- [An `add` that waited for a large machine failed the programs of a healthy pod](bug-add-that-waits-for-a-large-machine-fails-programs.md)
-- [A file from `addFile` was not verified on the program's own node](bug-added-file-is-not-verified.md)
-- [An added folder did not reach the tasks](bug-added-folder-does-not-reach-the-tasks.md)
-- [The advice of a refused submission repeated programs that it did not name](bug-advice-of-a-refused-submission-repeats-other-programs.md)
-- [An append added a file's rows again after it had grown or been touched](bug-append-adds-a-changed-file-twice.md)
-- [An append beside an overwrite kept a part of its rows](bug-append-beside-an-overwrite-keeps-part-of-its-rows.md)
-- [An append brought back the days that `drop --before` had removed](bug-append-brings-back-dropped-days.md)
-- [An append through a glob lost the folders' columns, and added every day again](bug-append-doubles-rows-when-folder-columns-vanish.md)
-- [An append dropped the values of columns that had changed](bug-append-drops-changed-columns.md)
-- [An append passed over a file that it had never had](bug-append-passes-over-a-file-it-never-had.md)
-- [An append that had committed said that it was safe to try again](bug-append-says-try-again-after-it-has-committed.md)
-- [`saveAsTable` in append mode filled a missing column with nulls](bug-append-that-lacks-a-column-saves-nulls.md)
-- [A save to a path that the nodes do not share lived on one disk](bug-appends-to-a-local-path-stay-on-one-node.md)
-- [Approximate actions ran outside the pool](bug-approximate-actions-run-outside-the-pool.md)
-- [A notebook's artifact with the name of a shipped file broke its session](bug-artifact-with-a-shipped-files-name-breaks-its-session.md)
-- [An asynchronous action could not be cancelled](bug-asynchronous-actions-block.md)
-- [A barrier stage ran as an ordinary one](bug-barrier-stages-run-without-a-barrier.md)
-- [A brief cut as a program started made it wait, and moved the driver](bug-brief-cut-at-a-programs-start-moves-the-driver.md)
-- [On a congested link a broadcast was cut off every 4 s and begun again](bug-broadcast-join-never-ends-on-a-slow-link.md)
-- [When the link got busier, healthy nodes were taken for cut off](bug-busy-link-makes-healthy-nodes-look-cut-off.md)
-- [A cache that referred to a constant which two classes keep failed its job when a node was lost](bug-cache-with-an-aliased-constant-fails-after-a-node-is-lost.md)
-- [A cached object's reference to a shared constant became a copy](bug-cached-constant-of-another-class-becomes-a-copy.md)
-- [A cached encrypted column changed at each read](bug-cached-encrypted-column-changes-at-each-read.md)
-- [Cached files were read again after a setting changed](bug-cached-files-are-read-again-after-a-setting.md)
-- [A cached frame could not be read after nodes were replaced](bug-cached-frame-cannot-be-read-after-its-chunks-have-moved.md)
-- [A cached frame was computed again when a chunk of its table moved](bug-cached-frame-changes-when-chunks-move.md)
-- [Cached objects got a singleton that had never been set up](bug-cached-objects-silently-get-an-unset-singleton.md)
-- [A cached RDD broke the program's next Spark context](bug-cached-rdd-breaks-the-next-context.md)
-- [`cache()` on an RDD zeroed its objects' transient and inherited fields](bug-cached-rdd-loses-fields-of-its-objects.md)
-- [A cached frame changed when its parent was uncached](bug-cached-rows-differ-between-readers.md)
-- [`cancel --night` stopped nothing once a later `run` had joined the night's jobs](bug-cancel-of-a-night-that-was-joined-stops-nothing.md)
-- [`cancelJobGroup` did nothing](bug-cancelled-job-group-runs-on-and-writes.md)
-- [A cancelled job's trial maps went on running](bug-cancelled-job-keeps-its-trial-running.md)
-- [A cancelled query kept computing, and later jobs waited behind it](bug-cancelled-query-holds-its-cores.md)
-- [A cancelled run completed in the name of its rerun](bug-cancelled-run-completes-for-its-rerun.md)
-- [A program failed if it changed its own copy of an added file](bug-changed-copy-of-an-added-file-fails-the-job.md)
-- [A file that was replaced with the same size and time was read from Carpool's old copy](bug-changed-file-is-read-from-an-old-copy.md)
-- [A client lived on for a third of a second after it had removed its pending exit](bug-client-lives-on-after-it-has-removed-its-pending-exit.md)
-- [The retry of a client that was lost just after a `--detach` had joined its night repeated its programs](bug-client-lost-just-after-a-detach-joined-repeats-its-programs.md)
-- [A program that coalesced a shuffle after an action had read it fetched its rows more than once](bug-coalesce-after-an-action-fetches-shares-again.md)
-- [A coalesce of a shuffle and a table together fetched the shuffled rows again](bug-coalesce-of-a-table-and-a-shuffle-fetches-rows-again.md)
-- [A job that coalesced its partitions sent nine times its computed load](bug-coalesce-sends-the-shuffle-again.md)
-- [A codebook's sample doubled the bytes of a middling shuffle, and the report left it out](bug-codebook-samples-exceed-the-load.md)
-- [Columns whose names differ only in case were read with one value](bug-columns-that-differ-in-case-get-one-value.md)
-- [What a task's completion listener added to an accumulator was lost](bug-completion-listeners-add-nothing-to-accumulators.md)
-- [A copy of a pool's folder ran on the original's data](bug-copied-pool-folder-works-on-the-original.md)
-- [Copies on a failed disk were never replaced](bug-copies-on-a-failed-disk-are-never-replaced.md)
-- [Corrupt CSV records were not marked](bug-corrupt-csv-records-are-not-marked.md)
-- [A decimal comma was dropped](bug-csv-decimal-comma-is-dropped.md)
-- [A CSV file's first line was misjudged](bug-csv-first-line-is-misjudged.md)
-- [CSV files with their columns in another order were loaded by position](bug-csv-header-order-is-not-checked.md)
-- [One CSV file's quoting changed the values of the other files](bug-csv-quoting-guess-changes-other-files.md)
-- [A CSV row of nulls was dropped as an empty line](bug-csv-row-of-nulls-is-taken-for-an-empty-line.md)
-- [Two CSV rows became one where a file's line endings changed](bug-csv-rows-are-joined-where-line-endings-change.md)
-- [A CSV file that was not UTF-8 lost its letters](bug-csv-that-is-not-utf8-loses-its-letters.md)
-- [A load changed values that did not fit their type](bug-csv-values-are-changed-silently.md)
-- [A CTE with a nondeterministic Python UDF did not equal itself](bug-cte-with-python-udf-is-drawn-twice.md)
-- [A program found that its database was called `pool`, and not `default`](bug-default-database-is-called-pool.md)
-- [Delta Lake's optimized write failed with "Connection closed"](bug-delta-optimized-write-fails-with-connection-closed.md)
-- [Delta Lake's names for paths, `TRUNCATE … PARTITION` and a table function over no rows failed](bug-delta-path-and-truncate-partition-statements-fail.md)
-- [Delta Lake's `MERGE`, `UPDATE` and `DELETE` answered that they had changed no rows](bug-delta-statements-say-they-changed-no-rows.md)
-- [A Delta table on a disk that the machines did not share was scattered over them](bug-delta-table-on-a-local-disk-is-scattered.md)
-- [After a `--detach` had joined the night of a client that was just killed, the next run did nothing](bug-detach-just-after-a-killed-client-spoils-the-next-run.md)
-- [After a `--detach` had joined an interrupted night and succeeded, the next run wiped rows or did nothing](bug-detach-that-joins-an-interrupted-night-spoils-the-next.md)
-- [A stranger whom Spark dialled could have it deserialise any object](bug-dialled-spark-connections-are-not-guarded.md)
-- [`down` missed a pool's link and its dashboard's door if `run/` was lost](bug-down-misses-the-link-without-its-records.md)
-- [After an older catalog was accepted, a drain could never finish](bug-drain-counts-on-retired-nodes.md)
-- [A drain of the second rack's last node put all copies in one rack](bug-drain-gives-up-the-second-rack.md)
-- [Draining the driver's node killed the programs that had started meanwhile](bug-drain-kills-a-program-that-started-meanwhile.md)
-- [A drain put both copies of a file on one host](bug-drain-puts-both-copies-on-one-host.md)
-- [A driver whose scratch folder was gone failed sound jobs](bug-driver-that-lost-its-scratch-folder-fails-jobs.md)
-- [A dynamic overwrite kept the old rows of some partitions](bug-dynamic-overwrite-keeps-old-rows-of-odd-partitions.md)
-- [A client of an earlier build rewrote an upgraded pool's records](bug-earlier-client-erases-what-it-does-not-know.md)
-- [Keepers that had run without their disks replaced the catalog with an empty one](bug-empty-keepers-outrank-the-catalog.md)
-- [An error in a join key or a partition key reached the program without its class](bug-error-in-a-join-key-loses-its-class.md)
-- [A task that threw an `Error` ended the job, although the program caught the failure](bug-error-of-a-programs-own-class-ends-the-job.md)
-- [A `--force-quorum` that had failed stayed in force](bug-failed-force-quorum-stays-in-force.md)
-- [A job that failed on full disks kept them full](bug-failed-job-keeps-the-disks-full.md)
-- [A repair that failed for one file forgot the new copies of a program's others](bug-failed-repair-forgets-a-programs-new-copies.md)
-- [A refused `up` deleted a running pool's catalog](bug-failed-up-deletes-a-running-pools-catalog.md)
-- [Three failures did not say what to change](bug-failures-that-gave-no-useful-advice.md)
-- [A file that was replaced during a load gave rows of both versions](bug-file-replaced-during-a-load-is-mixed.md)
-- [A program read its old copy of some files after a Hadoop setting had changed how they are read](bug-files-are-read-from-an-old-copy-after-a-hadoop-setting.md)
-- [A loop of small queries on local data failed, because finished queries still counted against the limit](bug-finished-queries-use-up-the-local-data-limit.md)
-- [A notebook's query kept failing after the nodes were back](bug-finished-stage-stays-failed.md)
-- [`take`, `first` and `show` computed partitions that Spark would skip](bug-first-rows-need-every-partition.md)
-- [A filter on a partition folder made a shuffle that a query reads twice run twice](bug-folder-filter-makes-a-shared-shuffle-run-twice.md)
-- [A folder's name replaced the values of a file's own column](bug-folder-name-overwrites-a-files-own-column.md)
-- [The folders `v=1` and `v=1.` became one value](bug-folder-with-a-trailing-point-joins-its-number.md)
-- [Folders whose values were equal as numbers became one partition](bug-folders-that-are-equal-as-numbers-become-one.md)
-- [`--force-quorum` could start an empty catalog, and then delete the damaged one](bug-force-quorum-starts-empty-over-damaged-data.md)
-- [`foreachPartition` sent rows twice in a notebook, and in a script with threads](bug-foreach-sends-rows-twice-from-threads-and-notebooks.md)
-- [A frame of a dropped table read a new table of the same name](bug-frame-of-a-dropped-table-reads-its-namesake.md)
-- [Full disks hid a job's own error](bug-full-disks-hide-a-jobs-own-error.md)
-- [`get` deleted the user's files whose names begin with `part-`](bug-get-deletes-users-files-named-part.md)
-- [`get` exited with 1 when the pool stopped under it](bug-get-exits-1-when-the-pool-stops-under-it.md)
-- [`get` left checksums that made the output unreadable](bug-get-leaves-checksums-that-make-the-output-unreadable.md)
-- [`get` left the folders of an earlier output](bug-get-leaves-folders-of-the-earlier-output.md)
-- [`get` deleted another tool's parts from a folder that it never wrote](bug-get-replaces-hadoops-parts-in-an-unlisted-folder.md)
-- [`get --night` to a Hadoop file system could deliver a later night's output](bug-get-to-hadoop-gives-a-later-nights-output.md)
-- [A glob loaded the files in hidden folders](bug-glob-loads-hidden-folders.md)
-- [A CSV file of text with no header lost its first line](bug-headerless-csv-of-text-loses-its-first-line.md)
-- [`history` showed a failed night as complete](bug-history-shows-a-failed-night-as-complete.md)
-- [An overwrite deleted the other partitions of some Hive tables](bug-hive-style-tables-lose-their-other-partitions.md)
-- [An idle notebook's stages were never evicted](bug-idle-notebook-holds-its-stages.md)
-- [`input_file_name()` named the wrong file when the query also had a Python UDF](bug-input-file-name-is-another-file-after-a-udf.md)
-- [`input_file_name()` named a file for rows that came from none](bug-input-file-name-is-left-over-after-a-coalesce.md)
-- [`DataFrame.inputFiles()` was empty for a frame that reads files](bug-input-files-of-a-frame-is-empty.md)
-- [An INSERT made a renamed or dropped table again](bug-insert-makes-a-renamed-table-again.md)
-- [The INSERTs of one statement committed separately](bug-inserts-of-one-statement-commit-separately.md)
-- [A notebook's interrupted query went on running](bug-interrupted-notebook-query-holds-its-cores.md)
-- [After `takeAsync`, a JDBC write repeated a lost task](bug-jdbc-rows-are-written-twice-after-take-async.md)
-- [An SQL or streaming job was marked complete with copies that had been lost](bug-job-completes-with-copies-that-were-lost.md)
-- [Jobs that ran out of memory killed executors until a sound job beside them failed](bug-job-out-of-memory-fails-its-neighbours.md)
-- [Every job and load failed while `add` waited for a pool's second machine](bug-jobs-fail-while-add-waits-for-a-second-machine.md)
-- [At r=2 the two sides of a join went to different partners, so one side was sent again](bug-join-sides-go-to-different-partners.md)
-- [A statement with several INSERTs committed chunks that no node had](bug-joint-inserts-commit-chunks-that-no-node-has.md)
-- [JSON values whose key was spelt in another case became NULL](bug-json-keys-in-another-case-become-null.md)
-- [With an encoding, a JSON load kept only the first record of a file or line](bug-json-with-an-encoding-keeps-only-the-first-record.md)
-- [`--keep` ran a restartable program again, which wiped the kept program's rows](bug-keep-reruns-the-program-that-wipes-the-kept-rows.md)
-- [A keeper that crashed during a handover stopped the pool for good](bug-keeper-crash-during-handover-stops-pool-for-good.md)
-- [A keeper whose disk was wiped while it ran voted with an empty log](bug-keeper-wiped-while-running-votes-with-an-empty-log.md)
-- [The keepers stayed on one host as the pool grew](bug-keepers-stay-on-one-host-as-the-pool-grows.md)
-- [A killed `load` went on, and committed later](bug-killed-load-goes-on-and-appends.md)
-- [A killed map task could leave a short output, which a later run reused](bug-killed-map-task-leaves-a-short-output.md)
-- [A killed overwrite lost a partition's old and new files](bug-killed-overwrite-loses-old-and-new-files.md)
-- [With Kryo chosen, `collect` and broadcasts still used Java's serialisation](bug-kryo-is-not-used-for-results-and-broadcasts.md)
-- [A large `aggregateByKey` on a partitioned RDD folded copies of its values](bug-large-aggregate-loses-transient-fields-of-a-reused-value.md)
-- [A large `aggregateByKey` on a partitioned RDD no longer spilled, and ran out of memory](bug-large-aggregate-on-a-partitioned-rdd-no-longer-spills.md)
-- [Five of Spark's settings were refused as unknown](bug-lazily-declared-settings-are-refused.md)
-- [An RDD's save through LazyOutputFormat had none of the guarantees for files](bug-lazy-output-format-is-not-staged.md)
-- [A leftover `accept-catalog` file on a read-only disk made every `up` fail](bug-leftover-permission-on-a-read-only-disk-fails-up.md)
-- [A library's class shadowed the program's own](bug-library-jar-shadows-the-programs-own-classes.md)
-- [A load confirmed chunks that no node had](bug-load-confirms-chunks-that-no-node-has.md)
-- [`load` cut nanoseconds, and turned half a character into `?`](bug-load-cuts-nanoseconds-and-half-characters.md)
-- [A load from a pipe replaced the table with no rows](bug-load-from-a-pipe-empties-the-table.md)
-- [`load` read `BST` as Bangladesh's time, and codes as dates](bug-load-guesses-a-wrong-time-for-bst-and-codes.md)
-- [With a `timestampFormat` that has `z`, `load` read `BST` as Bougainville's time](bug-load-guesses-a-zone-for-a-pattern.md)
-- [With a `timestampFormat` that has `zzzz`, `load` read `British Summer Time` as UTC](bug-load-guesses-an-offset-for-a-zones-full-name.md)
-- [With `zzzz`, `load` stored a time in the hour that the clocks skip an hour late](bug-load-moves-a-skipped-time-with-a-zones-full-name.md)
-- [A load with `--coding` failed while no pod had that many nodes up](bug-load-of-four-copies-fails-while-a-node-is-down.md)
-- [`load` refused valid JSON that had an object or an array in a column of strings](bug-load-refuses-a-json-object-for-a-string-column.md)
-- [`toLocalIterator` doubled and lost rows if one of its files changed meanwhile](bug-local-iterator-mixes-versions-of-a-file.md)
-- [A local property whose name was in one of Spark's own groups did not reach the tasks](bug-local-property-with-a-name-of-sparks-is-dropped.md)
-- [The log of a script's own reads was not verified](bug-log-of-a-scripts-reads-is-not-verified.md)
-- [A lone keeper whose log had lost its end served without the latest writes](bug-lone-keeper-loses-the-end-of-its-log.md)
-- [A sum of 300 columns failed with a bare StackOverflowError, although Spark runs it](bug-long-expression-overflows-the-stack.md)
-- [A query of more than 32 stages ran a stage again, and mixed the rows of both runs](bug-long-query-runs-a-shared-stage-again.md)
-- [The loss of a node repeated the tasks that had finished there](bug-lost-node-repeats-finished-writes.md)
-- [One lost result repeated all the tasks of an action](bug-lost-result-repeats-all-tasks-of-an-action.md)
-- [An action failed if a large result was lost and came out shorter](bug-lost-result-that-comes-out-shorter-fails-its-action.md)
-- [One malformed value was blamed on the nodes](bug-malformed-value-benches-healthy-nodes.md)
-- [One job with many partitions ran every daemon out of memory](bug-many-partitions-wreck-every-daemon.md)
-- [A flipped bit in a map's spill gave wrong rows](bug-map-spill-is-not-verified.md)
-- [A misspelt mode turned off every check](bug-misspelt-mode-fills-bad-records-with-nulls.md)
-- [A program that moved to another node failed its neighbours](bug-moving-program-fails-its-neighbours.md)
-- [A pool that was pointed at an empty ZooKeeper deleted its data](bug-moving-to-another-zookeeper-deletes-all-data.md)
-- [A statement with several INSERTs lost the rows that it moved](bug-multi-insert-loses-the-rows-it-moves.md)
-- [A file whose name starts with `_` loaded no rows](bug-named-hidden-file-loads-no-rows.md)
-- [A needed program hid the table that it had appended to](bug-needed-program-hides-the-table-it-appends-to.md)
-- [Durations were mixed in different units](bug-nested-durations-are-mixed-in-different-units.md)
-- [A program's second Spark context got the first one's shuffles](bug-new-spark-context-gets-the-old-ones-shuffle.md)
-- [After a night in which a job failed, the next date's night refused its restartable program](bug-next-night-refuses-a-restartable-program.md)
-- [A night file's numbers were changed](bug-night-file-changes-the-numbers-in-parameters.md)
-- [A night's name matched the id of another night](bug-night-name-matches-another-nights-id.md)
-- [A night read later rows through a job that was run again](bug-night-reads-rows-appended-after-its-submission.md)
-- [A night refused an edited program that only reads, once that had been tried by itself](bug-night-refuses-an-edited-program-that-only-reads-once-it-was-tried-alone.md)
-- [A node kept its pod although none of its drivers could reach ZooKeeper](bug-node-keeps-its-seat-while-its-drivers-cannot-reach-zookeeper.md)
-- [A notebook's server kept a copy of every version of a file that it had read](bug-notebook-keeps-every-version-of-a-file.md)
-- [One query of a notebook read two versions of a table that someone else was changing](bug-notebook-query-reads-two-versions-of-one-table.md)
-- [A notebook's `WITH RECURSIVE` read another version of a table at each level](bug-notebook-recursion-reads-several-versions-of-one-table.md)
-- [A notebook could repeat its first statement on a server that had started again](bug-notebook-repeats-its-first-statement.md)
-- [While a notebook server ran, the stage files of failed jobs were never deleted](bug-notebook-server-stops-stage-sweep.md)
-- [Notebooks shared their modules](bug-notebook-sessions-share-their-modules.md)
-- [`observe()` counted no rows in a dynamic overwrite](bug-observe-counts-no-rows-in-a-dynamic-overwrite.md)
-- [A shuffle of an observed frame was computed for each of its readers](bug-observed-frame-that-is-read-twice-is-computed-twice.md)
-- [One bad disk kept `up` from starting any node](bug-one-bad-disk-keeps-up-from-starting-any-node.md)
-- [A CSV file of one column with NULLs could not be loaded whole](bug-one-column-csv-with-nulls-cannot-be-loaded.md)
-- [One job's long task stopped every other job of the pod](bug-one-hot-key-stalls-every-other-job.md)
-- [One notebook's oversized query ended the shared server and every `carpool connect`](bug-one-notebooks-large-query-ends-everyones-connect.md)
-- [One flipped bit in one keeper's log made the nodes delete a table](bug-one-rotten-bit-in-a-keeper-log-deletes-tables.md)
-- [A join without equal keys computed the broadcast side that it keeps more than once](bug-outer-join-on-a-range-computes-its-small-side-twice.md)
-- [A job completed with both copies on one machine while added machines were awaited](bug-output-stays-on-one-host-while-added-machines-are-awaited.md)
-- [An overwrite brought back rows that had been dropped](bug-overwrite-brings-back-dropped-rows.md)
-- [An overwrite ignored its own partitionOverwriteMode](bug-overwrite-ignores-its-dynamic-option.md)
-- [An overwrite deleted what a later run of a needed job had appended](bug-overwrite-loses-rows-of-a-needed-job-run-again.md)
-- [An overwrite of the partition of nulls removed the rows of the empty string](bug-overwrite-of-nulls-removes-empty-strings.md)
-- [An overwrite removed another partition whose value only compared as equal](bug-overwrite-removes-a-partition-that-only-compares-equal.md)
-- [A jar's tasks did not see the job's own settings](bug-own-settings-are-missing-in-a-jars-tasks.md)
-- [Parquet files in different units were read as if all had the first one's](bug-parquet-files-are-mixed-in-different-units.md)
-- [An overwrite of a partition put other rows in the job's output](bug-partition-overwrite-puts-other-rows-in-the-output.md)
-- [A sorted DataFrame that was saved to Delta Lake with `partitionBy` lost its order](bug-partitioned-delta-write-loses-its-sort-order.md)
-- [A sorted DataFrame that was saved with `partitionBy` lost its order](bug-partitioned-save-loses-its-sort-order.md)
-- [A cache that was partly read doubled and lost rows once one of its files had changed](bug-partly-read-cache-doubles-and-loses-rows.md)
-- [A try that woke from a pause deleted its successor's files](bug-paused-try-wakes-and-deletes-its-successors-files.md)
-- [A plain rerun took `--again` from the jobs that were still waiting](bug-plain-rerun-takes-again-from-waiting-jobs.md)
-- [A planted link made a save delete other files](bug-planted-link-makes-a-save-delete-other-files.md)
-- [A pool that began with two nodes died with one of them](bug-pool-begun-with-two-nodes-dies-with-one.md)
-- [A program's printed output was cut at 16 MB](bug-printed-output-is-cut-at-16-mb.md)
-- [A program dropped the table that its damaged file named](bug-program-drops-the-table-that-a-damaged-file-names.md)
-- [A program's listeners saw none of its tasks](bug-program-sees-no-task-metrics.md)
-- [A program wrote what it had read from a damaged file in its own process](bug-program-writes-what-it-read-from-a-damaged-file.md)
-- [A program's output was committed with copies that had been lost](bug-programs-output-is-committed-with-lost-copies.md)
-- [Programs that waited to move held up the others](bug-programs-that-wait-to-move-hold-up-others.md)
-- [A flipped bit in a Python broadcast gave a wrong answer](bug-python-broadcast-file-is-not-verified.md)
-- [Python's times shifted with the machines' zone](bug-python-times-shift-with-the-nodes-time-zone.md)
-- [A queued program overwrote a table from its need's old output](bug-queued-program-overwrites-from-a-stale-output.md)
-- [SQL that sampled, read the clock by a literal or drew its own random numbers was reported as repeatable](bug-random-sql-is-reported-as-repeatable.md)
-- [An RDD key that held `None` or a Java enum went to several partitions](bug-rdd-key-with-none-or-enum-is-split.md)
-- [`lookup` on an RDD whose keys were enums found nothing](bug-rdd-lookup-of-an-enum-key-finds-nothing.md)
-- [A read of a folder far above a killed save saw half of it](bug-read-of-a-folder-above-sees-half-of-a-killed-save.md)
-- [A recent backup of every keeper's folder passed for the present catalog](bug-recent-backup-of-the-catalog-passes-for-the-present.md)
-- [A record that was shuffled, cached or collected could not read a broadcast that it holds](bug-record-cannot-read-its-broadcast.md)
-- [A recorded plan lost rows of folders that two shards had](bug-recorded-plan-loses-rows-of-sharded-folders.md)
-- [Jobs that recurred under their names kept dropped data on the disks](bug-recurring-jobs-keep-dropped-data-for-ever.md)
-- [A disk from another pool replaced this pool's catalog](bug-recycled-disk-replaces-the-pools-catalog.md)
-- [`carpool reference` deleted the files that a job had saved](bug-reference-deletes-what-the-job-saved.md)
-- [`carpool reference` gave other rows, or failed, for a program that reads a table which it also writes](bug-reference-differs-for-programs-that-use-their-tables.md)
-- [Joining a running night started its restartable program again, which wiped another's rows](bug-rejoining-a-night-reruns-the-program-that-wipes-its-rows.md)
-- [Giving the same command while a night ran well failed that night](bug-rejoining-a-running-night-fails-it.md)
-- [A renamed column took another column's name](bug-renamed-column-takes-anothers-name.md)
-- [With a schema that renamed every column, an append ignored the order of its header](bug-renamed-csv-columns-are-appended-by-position.md)
-- [A renamed or cloned table of Spark's own catalog was hidden by a new table of the pool](bug-renamed-table-with-a-location-is-hidden-by-a-new-one.md)
-- [A repeated query got the first query's random ids](bug-repeated-query-gets-the-first-querys-random-ids.md)
-- [After a driver was lost, the report dropped the bytes already sent](bug-report-forgets-bytes-after-a-new-driver.md)
-- [The report left out most of a broadcast join's bytes](bug-report-leaves-out-broadcasts.md)
-- [The report left out the chunks that tasks fetched, and `explain` left out broadcasts](bug-report-leaves-out-fetched-chunks.md)
-- [A failed job that needed another was rerun in any pod](bug-rerun-in-another-pod-maps-again.md)
-- [The next night kept an SQL job whose timestamps had yesterday's date](bug-rerun-keeps-yesterdays-date-for-a-time-of-day.md)
-- [One unrelated query deleted a failed job's finished maps](bug-rerun-maps-again-after-another-night.md)
-- [A failed program that was run again reused what its functions had computed from old data](bug-rerun-of-a-failed-program-uses-old-rates.md)
-- [A retry of a night repeated the appends of its complete programs](bug-rerun-of-a-night-repeats-finished-appends.md)
-- [A restarted SQL job mapped again after a sample, or after reading the clock through a variable or a literal](bug-restart-maps-again-with-samples-and-clocks.md)
-- [A program that was not restartable was started again after writing to its own database](bug-restart-repeats-writes-that-carpool-cannot-see.md)
-- [A restartable program ran again and wiped the rows of one that did not start](bug-restartable-program-wipes-rows-of-one-that-does-not-start.md)
-- [A report did not say that maps were given up, if their daemon had been restarted since](bug-restarted-daemon-forgets-its-evictions.md)
-- [A restarted program that skipped a step drew that step's random numbers again](bug-restarted-program-draws-a-skipped-steps-numbers.md)
-- [A restarted program mapped its earlier steps again](bug-restarted-program-maps-its-earlier-steps-again.md)
-- [A restarted program skipped the write tasks that its lost try had finished](bug-restarted-program-skips-finished-write-tasks.md)
-- [The retry of a `--detach` that had not exited with 0 repeated its programs](bug-retried-detach-repeats-its-programs.md)
-- [A retry of a night kept a complete program although the files that it read had changed](bug-retried-night-keeps-a-program-whose-files-changed.md)
-- [A retry of a night kept a complete program whose input table had been dropped](bug-retried-night-keeps-a-program-whose-table-was-dropped.md)
-- [A retry of a night that an upgrade had interrupted repeated its complete programs](bug-retry-after-an-upgrade-repeats-a-complete-programs-append.md)
-- [The retry of a failed night wiped the rows of the next night, which had succeeded](bug-retry-after-the-next-night-wipes-its-rows.md)
-- [A retry from another working folder repeated a night's complete programs](bug-retry-from-another-folder-repeats-its-programs.md)
-- [A retry kept a stale program if a job that it needs had been run by itself](bug-retry-keeps-a-program-whose-needed-job-ran-alone.md)
-- [A retry kept a program although others had emptied the table that it created or overwrote](bug-retry-keeps-a-program-whose-new-table-was-emptied.md)
-- [A retry kept a program although the table that it saved had been replaced](bug-retry-keeps-a-program-whose-saved-rows-were-replaced.md)
-- [A retry kept a program although a link that it had resolved led to other data](bug-retry-misses-a-repointed-link.md)
-- [A retry of a night kept a program although a file that its own code read had changed](bug-retry-misses-what-a-programs-own-code-read.md)
-- [The retry of a detached night repeated a program, once each of its jobs had been run by itself](bug-retry-of-a-detached-night-repeats-a-program-once-each-job-ran-alone.md)
-- [The retry of a detached night repeated a program that was still running when the failed job was run by itself](bug-retry-of-a-detached-night-repeats-a-program-that-was-running-when-its-failed-job-ran-alone.md)
-- [The retry of a detached night repeated its programs once its failed job had been run by itself](bug-retry-of-a-detached-night-repeats-programs-once-its-failed-job-ran-alone.md)
-- [A retry repeated a program that another command had run anew since the night failed](bug-retry-repeats-a-program-that-another-night-ran-anew.md)
-- [A node that had been away brought a complete run's map outputs into the next run](bug-returning-node-brings-rows-of-a-finished-run.md)
-- [A node that was cut off while it caught up was shown up without its chunks](bug-returning-node-is-up-before-it-has-caught-up.md)
-- [`aggregateByKey` on a partitioned RDD gave wrong totals if the program reused its value object](bug-reused-value-is-summed-wrongly-without-a-shuffle.md)
-- [The pool's own catalog was refused after a backup had been tried](bug-right-catalog-is-refused-after-a-refused-backup.md)
-- [A change of the pool by root left `pool.lock` and `pool.json` to root](bug-root-takes-the-pools-files.md)
-- [`rotate-secret` in a copy of a pool's folder left the old secret in force](bug-rotate-secret-in-a-copy-leaves-the-old-secret-in-force.md)
-- [One frame of files gave its rows other ids, and other samples, in another query](bug-row-ids-differ-between-queries-on-one-frame.md)
-- [On over 50,000 files, a query that left out `input_file_name()` gave the rows other ids](bug-row-ids-differ-on-over-50000-files.md)
-- [A running program's output was not mended when a disk lost a file](bug-running-programs-output-is-not-mended-after-disk-damage.md)
-- [`saveAsTable` could not reach a table with a `LOCATION`](bug-save-as-table-cannot-reach-a-table-with-a-location.md)
-- [A program's save failed if its node was cut off for a few seconds](bug-save-fails-if-its-node-is-briefly-cut-off.md)
-- [A save, a load or a submission failed if its session ended before its commit](bug-save-fails-if-its-session-ends-just-before-its-commit.md)
-- [A save of long values ran the program out of memory](bug-save-of-long-values-runs-the-program-out-of-memory.md)
-- [Saved files were confirmed before they were on disk](bug-saved-files-are-not-synced.md)
-- [A save to a local path failed while `add` waited for a pool's second machine](bug-saves-fail-while-add-waits-for-a-second-machine.md)
-- [A save mixed up columns whose names differ in case](bug-saves-mix-up-columns-whose-names-differ-in-case.md)
-- [A save to a relative path vanished with the program](bug-saves-to-a-relative-path-vanish-with-the-program.md)
-- [Files on HDFS, and Delta Lake's data files, were confirmed before they were on disk](bug-saves-to-hdfs-and-delta-lake-are-not-synced.md)
-- [A flipped bit in a streaming script's lines gave wrong output](bug-script-output-spool-is-not-verified.md)
-- [A script that set TZ and its own functions saw different times](bug-script-that-sets-tz-disagrees-with-its-udfs.md)
-- [A second `carpool connect` waited for ever](bug-second-notebook-server-never-starts.md)
-- [Two shards loaded one file twice through a link](bug-shards-load-one-file-twice-through-a-link.md)
-- [Shards that were run again after an overwrite added their rows again](bug-shards-run-again-after-an-overwrite-add-their-rows-twice.md)
-- [With a shared driver, a broadcast's rows crossed the link twice](bug-shared-driver-reads-broadcast-rows-again.md)
-- [A shipped script lost to a system command of its name](bug-shipped-script-loses-to-a-system-command.md)
-- [A pause of 8 s repeated finished `foreachPartition` tasks, or failed a write to a database](bug-short-pause-repeats-finished-tasks.md)
-- [`show` printed times in UTC without saying so](bug-show-ignores-the-jobs-time-zone.md)
-- [`show` did not fill the cache of a join or an aggregate, as it does in Spark](bug-show-no-longer-fills-a-cached-join.md)
-- [The SKEW hint made a correct job fail, on rows that the job had already filtered out](bug-skew-hint-fails-on-filtered-rows.md)
-- [With disks slower than the link, frames were dropped and sent again](bug-slow-disks-drop-acknowledged-frames.md)
-- [A node on a small file system kept no finished maps for a rerun](bug-small-file-system-keeps-no-maps.md)
-- [Some sound files could not be loaded with any option](bug-some-sound-files-cannot-be-loaded.md)
-- [A sort into one partition was split](bug-sort-in-one-partition-is-split.md)
-- [Under `spark_catalog` a program missed the pool's tables, or found others](bug-spark-catalog-names-other-tables.md)
-- [A flipped bit in one of Spark's spills gave wrong rows](bug-spark-spills-are-not-verified.md)
-- [Two readers of a cached table saw other rows](bug-sql-cached-table-does-not-equal-itself.md)
-- [An SQL job could read Spark's secret](bug-sql-sandbox-leaks-sparks-secret.md)
-- [A job's settings did not reach its shuffle keys](bug-sql-settings-do-not-reach-shuffle-keys.md)
-- [SQL's xpath functions opened files and URLs](bug-sql-xpath-opens-files-and-urls.md)
-- [On a shared disk, a stage failed once the first 20 of its files were gone](bug-stage-fails-once-its-first-20-files-are-gone.md)
-- [`run` exited with 3 after it had noted its success, and the retry appended again](bug-status-3-after-success-repeats-appends.md)
-- [A streaming aggregate forgot earlier batches](bug-streaming-aggregate-forgets-earlier-batches.md)
-- [A blank combiner or reducer dropped every line](bug-streaming-blank-command-drops-every-line.md)
-- [A streaming job never ended if its script left a detached child](bug-streaming-job-hangs-on-a-detached-child.md)
-- [A streaming job took the map outputs that a job of another name had left](bug-streaming-job-takes-a-failed-jobs-maps.md)
-- [A row with a line break reached a mapper as two lines](bug-streaming-row-with-a-line-break-is-two-lines.md)
-- [A struct with a repeated field gave a corrupt file](bug-struct-with-repeated-field-gives-corrupt-file.md)
-- [A stuck task of a small stage was awaited for ever](bug-stuck-task-of-a-small-stage-is-awaited-for-ever.md)
-- [A submission took back the note of a client that went on to exit with 0](bug-submission-takes-back-the-success-of-a-live-client.md)
-- [A subquery was run again at each of its uses, so a join lost rows when its value changed](bug-subquery-is-run-again-at-each-of-its-uses.md)
-- [The success of one night ended the retries of another that shared its program](bug-success-of-one-night-ends-anothers-retries.md)
-- [A table of many chunks could not be read](bug-table-of-many-chunks-cannot-be-read.md)
-- [An error in a task reached the program without its class](bug-task-errors-lose-their-class.md)
-- [A task that was too large for a small node was retried on small nodes only](bug-task-short-of-memory-never-reaches-a-large-node.md)
-- [A program's tasks shared an attempt id, and a retry had the attempt number 0](bug-tasks-share-an-attempt-id.md)
-- [A program's threads could not overwrite different partitions of one table](bug-threads-cannot-overwrite-different-partitions.md)
-- [A time of day in `from_json`, `from_csv` or a nested cast kept an earlier night's date](bug-time-of-day-in-json-or-an-array-keeps-its-date.md)
-- [A time of day with an offset of its own kept an earlier date in a program that was run again](bug-time-of-day-with-an-offset-keeps-its-date.md)
-- [Two saves of one new table both added their rows](bug-two-saves-of-a-new-table-both-add-rows.md)
-- [Two saves to one new path both succeeded](bug-two-saves-to-a-new-path-both-succeed.md)
-- [Two uses of a recursive DataFrame with a random function gave the same rows](bug-two-uses-of-a-random-recursive-frame-give-the-same-rows.md)
-- [Some compressed files were loaded as no rows, or as part of their rows](bug-unreadable-compressed-files-load-as-no-rows.md)
-- [Files that only the program's node had were taken for deleted](bug-unshared-files-pass-for-missing.md)
-- [`up` on a full disk left a daemon that `down` missed](bug-up-on-a-full-disk-leaves-a-daemon-that-down-misses.md)
-- [After an upgrade, a job was completed from the earlier build's wrong map outputs](bug-upgrade-reuses-the-earlier-builds-wrong-map-outputs.md)
-- [A flipped bit in a window's overflow file gave wrong rows](bug-window-spill-is-not-verified.md)
-- [`insertInto`, `writeTo` and `REPLACE WHERE` did not find a Delta Lake table by its path](bug-writers-do-not-find-a-delta-path.md)
+- [The layout of the sources](layout.md)
+- [Where the driver and the shuffle can be extended](driver-interfaces.md)
+- [Simulating the exchange](simulation.md)
+- [Faults on a real pool](chaos.md)
+- [Comparing tables and statements with stock Spark](differential-test.md)
+- [Queries that nobody here wrote: TPC-H and TPC-DS](tpc.md)
+- [Running the whole suite in one pass](test-runner.md)

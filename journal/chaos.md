@@ -414,7 +414,7 @@ Each of these ran once, on the default six nodes, at a load average of 80 to 200
 
 | Seed | Options | Faults | Commands | Outputs compared | Violations | |
 |---|---|--:|--:|--:|--:|---|
-| 60611 | `--python --minutes 20` | 66 | 856 | 436 | **2** | All 18 kinds struck. Both violations are one `get`: [a program's output had lost a copy before its commit](bug-programs-output-is-committed-with-lost-copies.md) |
+| 60611 | `--python --minutes 20` | 66 | 856 | 436 | **2** | All 18 kinds struck. Both violations are one `get`: [a program's output had lost a copy before its commit](bugs/programs-output-is-committed-with-lost-copies.md) |
 | 60612 | `--only read_only_disk,disks_lost_in_load,rotten_keeper,wiped_keeper` | 13 | 426 | 234 | 0 | |
 | 60613 | `--only disks_lost_in_load --rows 200000 --no-night-files` | 2 | 278 | 154 | 0 | After that fix, and with the larger load below |
 

@@ -47,7 +47,7 @@ A first long run ended eight of its 256 sequences early, all because stock Spark
 - Its in-memory catalog loses the partitions of a renamed table, so its side repairs them. It crashes on `PARTITION (number = NULL)`, which is not drawn.
 - Whether it shows a write to a DataFrame that was made earlier depends on its file caches, so such a frame is not read again.
 
-It also found that [the default database had another name](bug-default-database-is-called-pool.md).
+It also found that [the default database had another name](bugs/default-database-is-called-pool.md).
 
 The tables are small and no node fails: `carpool chaos` covers faults. Nothing is loaded or dropped from outside while a program runs.
 
@@ -72,6 +72,6 @@ Seed 11 ran on a later build, with the reworked SQL jobs and restarts. Its one d
 failed with an internal error instead of its reason. That is fixed, and the sequence then passed; the others were not run again.
 
 Seed 3001 ran after the rarer steps had been added: sequences 4 to 51, with 1,916 steps, of which 1,809 were accepted. Its one difference, in sequence 31, was
-[a script's own time zone](bug-python-times-shift-with-the-nodes-time-zone.md). No table differed.
+[a script's own time zone](bugs/python-times-shift-with-the-nodes-time-zone.md). No table differed.
 
 Seed 60621 ran on a late build of 0.3.0. It was stopped for lack of time after 27 sequences, with 1,080 steps, of which 1,010 were accepted. It found no difference.

@@ -34,7 +34,7 @@ This depends on names inside Spark. `ForeachTest` loses an executor under a scri
 
 ## A statement that mixes the pool's tables with other targets
 
-The catalog shares no transaction with a file system or a database. [Ordering the commits](bug-insert-outside-the-pool-commits-by-itself.md) narrowed the gap, but could not close it.
+The catalog shares no transaction with a file system or a database. [Ordering the commits](bugs/insert-outside-the-pool-commits-by-itself.md) narrowed the gap, but could not close it.
 Such a statement is now refused during analysis, and the code that ordered its commits is gone. Separate statements make the order visible to their author.
 
 ## `TRUNCATE` of a missing partition

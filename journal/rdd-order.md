@@ -38,4 +38,4 @@ operator spilled 21 to 29 MB on each small node and nothing on the large ones. T
 
 ## Keys
 
-A key's hash must be the same in every process. [Another page](bug-rdd-key-with-none-or-enum-is-split.md) has the keys whose hashes come from addresses.
+A key's hash must be the same in every process. [Another page](bugs/rdd-key-with-none-or-enum-is-split.md) has the keys whose hashes come from addresses.

@@ -31,7 +31,7 @@ write repeats another depends on what the program means, which we cannot see.
 | **Fails and lists what it wrote, unless its user says that it is restartable** | A person must look, and the night may be late. P4 allows that. |
 
 That rule first held only from a program's first recorded write. It now holds from its first line, since we cannot see every write
-([bug-restart-repeats-writes-that-carpool-cannot-see.md](bug-restart-repeats-writes-that-carpool-cannot-see.md)).
+([bug-restart-repeats-writes-that-carpool-cannot-see.md](bugs/restart-repeats-writes-that-carpool-cannot-see.md)).
 
 ## The record
 

@@ -2,7 +2,7 @@
 
 **The problem.** A scheduler gives the same command for a retry and for the next run. Keeping a program that should have run loses its writes, and running one that
 should have been kept doubles them. Release 0.3.0 guessed which was meant. A command was a retry if it came within 20 hours of a `run` that had not exited with 0, and a program
-was kept if everything that it was seen to read was unchanged. Each hole in that guess got a fix of its own (the `bug-retry-*` and `bug-detach-*` pages), and four were still open:
+was kept if everything that it was seen to read was unchanged. Each hole in that guess got a fix of its own (the `bugs/retry-*` and `bugs/detach-*` pages), and four were still open:
 
 | Case | What happened |
 |---|---|

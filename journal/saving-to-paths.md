@@ -29,5 +29,5 @@ Hadoop's generic calls. Three kinds of save were also killed and overtaken at ea
 
 ## What is left
 
-- Between a kill and the undo, another tool can find a part of the save. So can a program that asks whether a path exists or uses `open()`: see [that bug](bug-other-tools-see-half-of-a-killed-save.md).
+- Between a kill and the undo, another tool can find a part of the save. So can a program that asks whether a path exists or uses `open()`: see [that bug](bugs/other-tools-see-half-of-a-killed-save.md).
 - A sink that does not commit through Hadoop is not checked for a shared file system.

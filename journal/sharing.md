@@ -16,7 +16,7 @@ A partition's rows keep their order, so outputs are byte-identical: `SqlTest` co
 | also aggregates, keeps a window's first rows, or has a filter that could throw | if another rider takes nearly all rows, and it adds at most one column | alone it might send almost nothing |
 | aggregates by more keys, and then again | on the same terms | any subset of its keys brings its groups together |
 
-- **A job that coalesces a shuffle, or takes its cartesian product,** shares no stage, because [its partitions are sent to the few nodes that read them](bug-coalesce-sends-the-shuffle-again.md).
+- **A job that coalesces a shuffle, or takes its cartesian product,** shares no stage, because [its partitions are sent to the few nodes that read them](bugs/coalesce-sends-the-shuffle-again.md).
 - **A wide column for a few rows** would be sent for all rows. So a column is blanked in the rows that none of its readers wants.
 - **One job's failure stays its own.** Only tests that cannot throw go into the shared filter.
 - **A resumed night must find the same stages.** So finished jobs are planned too, though they don't run.

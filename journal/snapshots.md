@@ -57,7 +57,7 @@ a dropped table back, and two `CREATE TABLE ... AS` statements that both kept th
 | **Scan the segments that the table has gained, as part of the commit** | Chosen (`AppendCondition`). It costs nothing unless writes overlap |
 
 The same hook refuses to create a table that exists by then. Spark plans `saveAsTable` alike in its default mode and in append mode, so we cannot refuse the one without
-failing jobs that append to a table on its first night, unless we learn the mode from the writer itself. `SaveAsTable` [does that](bug-two-saves-of-a-new-table-both-add-rows.md).
+failing jobs that append to a table on its first night, unless we learn the mode from the writer itself. `SaveAsTable` [does that](bugs/two-saves-of-a-new-table-both-add-rows.md).
 
 ## Running a night again
 

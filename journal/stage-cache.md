@@ -6,7 +6,7 @@ and is evicted sooner only when a node needs the room. No answer depends on a de
 - **`StageRetention` has the rules.** The classes below only carry them out.
 - **The driver says which stages are in use** (`UnusedStages`): every ten seconds, and at once when a stage that is kept goes out of use.
 - **Each node evicts by itself** (`StageCache`), the oldest stage first. `Disk` asks it to when a reservation does not fit, when spills overfill the budget, and
-  when the file system has under four reserves left (at most 1 GB, and [less on a small one](bug-small-file-system-keeps-no-maps.md)), since other nodes may share that. So a load or a repair never waits for a driver.
+  when the file system has under four reserves left (at most 1 GB, and [less on a small one](bugs/small-file-system-keeps-no-maps.md)), since other nodes may share that. So a load or a repair never waits for a driver.
 - **The time of last use is that of the stage's folder**, so it outlasts daemons and drivers. Nothing expires while a driver resumes an earlier driver's job.
 - **A node remembers its evictions** in a small file, and tells the next attempt at the stage. That attempt forgets the accepted checksums, so that a random mapper may
   give other rows, and writes a note for the report. Once a minute the driver also forgets the checksums of the stages that no node has.

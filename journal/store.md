@@ -27,7 +27,7 @@ reference. `Collector` has the argument, and `CollectorTest` plays each of these
 - *The wrong ZooKeeper.* If the pool knows no file at all, blobs found at start wait 30 minutes.
 
 A lease alone is not enough: a paused loader loses it, its chunks go, and it wakes to commit. So the
-commit is one ZooKeeper write with a check on the lease (`DurabilityTest`). A loader that finds its chunks gone [stores them again](bug-save-fails-if-its-session-ends-just-before-its-commit.md).
+commit is one ZooKeeper write with a check on the lease (`DurabilityTest`). A loader that finds its chunks gone [stores them again](bugs/save-fails-if-its-session-ends-just-before-its-commit.md).
 
 ## Replacing a holder
 
@@ -41,7 +41,7 @@ Killing the leader of five nodes, which held 31 chunks of a table at r=2: anothe
 That leader returned, was told by the
 catalog that it held nothing, and deleted its 31 copies. Now it would take them back: see [changing-pool.md](changing-pool.md).
 
-A holder that is up, has lost a copy and cannot store it again [finds its own replacement](bug-copies-on-a-failed-disk-are-never-replaced.md).
+A holder that is up, has lost a copy and cannot store it again [finds its own replacement](bugs/copies-on-a-failed-disk-are-never-replaced.md).
 
 ## Transfers
 

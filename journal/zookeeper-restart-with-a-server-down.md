@@ -49,7 +49,7 @@ A snapshot of A's whole block device or virtual machine keeps inodes and change 
 
 No rule can go on in the first and wait in the second. We go on, and in the second the write is lost. That needs all of: a block-level snapshot no older than the last that B heard from A (about two seconds before B went away),
 a revert to it, B away until then, and C down. A disk that acknowledges syncs and then loses both the log's end and the note has the same effect.
-The [witnesses' stamps](bug-recent-backup-of-the-catalog-passes-for-the-present.md) on other nodes still make those nodes refuse the older catalog, so they delete nothing by it.
+The [witnesses' stamps](bugs/recent-backup-of-the-catalog-passes-for-the-present.md) on other nodes still make those nodes refuse the older catalog, so they delete nothing by it.
 The guide says to delete `zookeeper/` after reverting a snapshot.
 
 The rule errs to the side of waiting after `chown -R`, a move to another file system, or a first start after an upgrade. Such a server needs the others once, as every server did before.

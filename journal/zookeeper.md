@@ -26,7 +26,7 @@ next loss of a leader stopped the pool. A test reproduced it; `Position` now mak
 
 **The price.** While one keeper was down, another that restarted waited for it, and the pool had no quorum. We thought that nothing could tell that
 from the dangerous case, and [were mostly wrong](zookeeper-restart-with-a-server-down.md): now only one that cannot verify its disk waits. If the first is lost for good the operator says so (`carpool up --force-quorum`), and it must come back,
-if ever, with an empty folder. The argument covers one bad disk at a time. A pool of one keeper has no protection, so [a pool of two nodes has two](bug-pool-begun-with-two-nodes-dies-with-one.md).
+if ever, with an empty folder. The argument covers one bad disk at a time. A pool of one keeper has no protection, so [a pool of two nodes has two](bugs/pool-begun-with-two-nodes-dies-with-one.md).
 
 Data that cannot be read is set aside and copied from the others. If all three are damaged the pool stays down rather than
 start empty, since an empty catalog would disown every blob. The last data that was set aside stays in `zookeeper/set-aside`. A server whose log write fails is restarted from its disk, in

@@ -76,7 +76,7 @@ class DocsTest {
 
   static List<Path> pages() throws IOException {
     List<Path> pages = new ArrayList<>();
-    for (String folder : List.of("", "docs", "journal")) {
+    for (String folder : List.of("", "docs", "journal", "journal/bugs")) {
       pages.addAll(pagesIn(folder));
     }
     return pages;

@@ -81,7 +81,7 @@ object Settings {
     "spark.ui.showConsoleProgress" -> "false",
     // It gives each session its own modules and Python workers. The jobs of a driver have no use
     // for that, so only a notebook's server turns it on. Its cost was not measured. See
-    // journal/bug-notebook-sessions-share-their-modules.md.
+    // journal/bugs/notebook-sessions-share-their-modules.md.
     "spark.sql.artifact.isolation.enabled" -> "false",
     "spark.sql.codegen.cache.maxEntries" -> "1000"
   )

@@ -53,7 +53,7 @@ object LimitedCodec {
    * With this setting, files are read by Hadoop's own streams, which skip what is damaged. It is
    * off because rows would be lost without an error. Carpool turns it on for a plan that an earlier
    * release recorded, which must give the same bytes, and a user has no reason to. There is no gain
-   * to measure. See journal/bug-unreadable-compressed-files-load-as-no-rows.md.
+   * to measure. See journal/bugs/unreadable-compressed-files-load-as-no-rows.md.
    */
   val SkipsDamageKey = "carpool.codecs.skip-damage"
 

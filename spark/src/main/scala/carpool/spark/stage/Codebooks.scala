@@ -25,7 +25,7 @@ private[spark] object Codebooks {
    * quarter more bytes without one. It is off because the sample and the codebook's copies cost
    * more than that: one such job sent 5.4 MB with them and 2.7 MB without. Turn it on only in
    * tests, whose tables are too small to afford a codebook. See
-   * journal/bug-codebook-samples-exceed-the-load.md.
+   * journal/bugs/codebook-samples-exceed-the-load.md.
    */
   private val IgnoresBudget = java.lang.Boolean.getBoolean("carpool.codebook.unbudgeted")
 

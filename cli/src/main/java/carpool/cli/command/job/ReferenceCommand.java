@@ -78,7 +78,7 @@ public final class ReferenceCommand extends PoolCommand {
    * Gives a reference for a program that needs HDFS or a database, or on a host without user
    * namespaces, and saves the second or two that confinement takes. It is off because the program
    * then repeats its own writes and deletions. Turn it on only if those are harmless. See
-   * journal/bug-reference-deletes-what-the-job-saved.md.
+   * journal/bugs/reference-deletes-what-the-job-saved.md.
    */
   @Option(
       names = "--run-code",

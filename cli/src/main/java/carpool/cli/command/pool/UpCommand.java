@@ -79,7 +79,7 @@ public final class UpCommand extends PoolCommand {
    * Lets the remaining keepers elect a leader without one whose machine is gone. It is off because
    * the missing keeper may alone hold the last confirmed changes. Turn it on only if that machine
    * is lost for good and the pool will not start without it. There is no gain to measure. See
-   * journal/real-machines.md and journal/bug-force-quorum-starts-empty-over-damaged-data.md.
+   * journal/real-machines.md and journal/bugs/force-quorum-starts-empty-over-damaged-data.md.
    */
   @Option(
       names = "--force-quorum",
@@ -92,7 +92,7 @@ public final class UpCommand extends PoolCommand {
    * Lets a pool start on a catalog that is empty or older than its nodes' files. It is off because
    * the nodes then delete every file that this catalog does not list. Turn it on only if the newer
    * catalog is lost for good, and you can do without what it alone listed. There is no gain to
-   * measure. See journal/bug-moving-to-another-zookeeper-deletes-all-data.md.
+   * measure. See journal/bugs/moving-to-another-zookeeper-deletes-all-data.md.
    */
   @Option(
       names = "--accept-catalog",

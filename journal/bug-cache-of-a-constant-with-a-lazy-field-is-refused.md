@@ -1,13 +1,0 @@
-# Open: A cache cannot be read on another node if its constant has a field that is computed on first use
-
-**How it shows.** A jar's cached objects refer to a constant whose getter fills a field on first use. The job fails and names it, if the node that reads the cache has not called that getter.
-
-**Found by.** A tester of [the fix for singletons that were never set up](bug-cached-objects-silently-get-an-unset-singleton.md), which caused it.
-
-**Cause.** Every field counts when two processes compare a constant, but for Scala's lazy values.
-
-**State.** Open. Two attempts to recognise such a field by its class's code both let an empty singleton pass for one that was set up. That gave wrong answers, which is worse.
-
-**For users.** Compute the field in the constructor, or use a Scala `lazy val`.
-
-**Test.** `known-bugs/run cache-of-a-constant-with-a-lazy-field-is-refused` is expected to fail.

@@ -1,13 +1,0 @@
-# Open: `carpool reference` fails for a program that has removed the rows which it read
-
-**How it shows.** A program rewrites a table from itself, and is complete with the right rows. `carpool reference` exits with 1, and says that the rows are gone. It also exits with 1 for a program that has deleted a path which it read, whose RDDs read files that have since changed, or that has made many hundreds of changes to one table.
-
-**Cause.** The pool frees a table's chunks when they are replaced, and the job's record keeps at most 256 kB of what the program saw.
-
-**State.** Open. [An earlier fix](bug-reference-differs-for-programs-that-use-their-tables.md) covers the rows that a program saved itself, and made the other cases fail with a message. Keeping every chunk that a job has read was rejected, since dropping a table would then remove no rows.
-
-The limit was once about a hundred changes, since each recorded version of a table repeated its schema and all its segments' ids. A version now leaves out what it shares with the one before (`ProgramReads.compacted`, tested by `ProgramReadsTest`). That added two fields to the job's record. Deleted and changed files have no fix but to keep a copy of them, which was rejected for the same reason as the chunks.
-
-**For users.** The job's own result is not affected. To check such a program, have it save under another name.
-
-**Test.** `known-bugs/run some-programs-have-no-reference` is expected to fail. [Its folder](../known-bugs/some-programs-have-no-reference/README.md) has the full description.

@@ -1,0 +1,17 @@
+# Open: A random script or function that runs only once gets no note that P1 cannot apply
+
+**How it shows.** A streaming job with a random reducer, or a random mapper at `--coding 1`, completes with no note, and its reference then has other bytes. No row is lost or repeated.
+
+**Found by.** A developer, while writing the tests of settings and damaged files.
+
+**Cause.** Carpool cannot see into a script or a function. It knows that one is random only when two runs on the same input differ.
+
+**What was fixed.** Two kinds of such evidence were thrown away. A part that was written twice with other bytes, by a replica writer or after a loss, now gives the note
+(`OutputCommitterTest.writersWhoseBytesDifferAreNoticed`). And a job whose output stood, because nothing had changed, lost the note of the run that had made that output.
+The manifest now keeps it, in the new field `varies` (`StreamTest.aMapperOfRandomKeysLosesAndDuplicatesNothing`).
+
+**What is left.** An input that runs once gives no evidence. Running one input twice was considered and not built: it repeats side effects, and misses a script that reads the date or is random only for some rows.
+
+**For users.** `carpool reference` shows whether a job repeats its bytes. Mark a random Python function with `asNondeterministic`.
+
+**Test.** `known-bugs/run random-script-that-runs-once-gets-no-note` is expected to fail. [Its folder](../../known-bugs/random-script-that-runs-once-gets-no-note/README.md) has the full description.
