@@ -76,6 +76,7 @@ mostly taken once, on a busy machine; [BENCHMARKS.md](../BENCHMARKS.md) has the 
 
 ## Faults
 
+- [Why the promises hold](promises.md)
 - [Sick nodes, and losing the driver](sick-nodes.md)
 - [Losing a node of a wide pod](wide-pod-faults.md)
 - [A new driver adopts the parts that are already written](finished-parts.md)

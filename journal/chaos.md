@@ -432,3 +432,47 @@ and the client does what it says, until a run completes. The table must then hav
 | d465f757 | 60611 | `--python --minutes 20` | 80 | 875 | 0 | The run above, after its fix and before this check. All 18 kinds struck |
 | 82639b37 | 70601 | `--python --minutes 8` | 44 | 455 | 0 | All 18 kinds struck. Two programs failed before any write, and were run again |
 | 82639b37 | 70603 | `--python --only kill,partial_partition --on driver,worker,keeper` | 15 | 256 | 0 | Five nodes, and programs edited to sleep 20 s after their append. One failed there, and was undone and run again |
+
+## What a run does, and what the checker excuses
+
+`carpool chaos` makes a throw-away pool in which each node has its own network namespace on a bridge, and its own file system in memory. That takes
+user namespaces, iproute2 and nftables, but no root. Clock jumps also need libfaketime; without it they are left out, and it says so.
+After a night without faults, which gives the references and P6, seven clients
+use the command line while faults strike: they load, append, run, cancel and get, SQL jobs and a night file in which one needs a
+streaming job. One of them drops, cuts, appends to or reloads a table while a night reads it, and expects the rows that the night was submitted on. Another acts as a scheduler: it runs `load --sync`, and retries a job under its `--run-id`. Then every process is killed after the maps, for P5. P5 and P6 are judged for SQL, the streaming job and each program.
+
+| Option | Adds |
+|---|---|
+| `--python` | A DataFrame program; an RDD program with `sc.textFile`, an accumulator and a cache; and a notebook, through Spark Connect |
+| `--jar` | An RDD program in Java. Each program must count once, and the RDDs' results depend on their records' order |
+| `--changes` | An operator who adds, drains and replaces nodes. Only brief faults strike while a keeper hands over |
+| `--racks 3` | Racks, and faults that take out a whole one. Copies in one rack count as one |
+| `--mirrored` | A main table on mirrored pairs, jobs at r=4, and faults that take out both nodes of a pair |
+| `--share-executors` | One crew for all pods. Its driver and executor are struck, but it is never cut off |
+
+| | |
+|---|---|
+| Kinds | `kill`, `pause`, `slow` (10x), `partition`, `one_way`, `loss` (5%), `partial_partition` (from some nodes only), `large_packet_loss` (over 1,200 bytes), `throttle` (2 Mbit/s), `clock_jump` (a minute to a month, either way, and back), `full_disk`, `wiped_disk`, `old_disk`, `flipped_bits` (in blobs, shuffle data and tasks' temporary files), `rotten_keeper` (a bit of a log or snapshot), `wiped_keeper` (under its running daemon), `read_only_disk` (files that are already open stay writable), `disks_lost_in_load` (a worker's and a keeper's, one after the other, during a slow load) |
+| Roles | A client, driver, executor or daemon process; or a whole node: a worker, a pod's leader, a keeper, or ZooKeeper's leader. With three pods or more, a whole pod, or the one that leads the pool: killed, paused or cut off. The same for both nodes of a pair, and for a rack, whose disks may also be wiped |
+| Phases | Load, map, shuffle, reduce and commit, told from the files that the nodes are writing. A fault waits 4 s for its own, then takes any |
+
+Each program runs with and without `--restartable`, and every process is killed after its writes in both modes. Without the option it must
+begin at most once and append at most once, and must have appended unless a fault ended it first. With it, it must complete and lose no append. In both, the pool's list of its appends must match the table, and a folder
+that it saved must be whole and from one try.
+
+Most faults last up to 9 s. A fifth of those that can (`--lasting`) stay until every command under way has ended and a new night is complete.
+Those that take a node or the driver away come one at a time, each once the pool has healed. Milder ones (on
+clients and executors, loss, slowness and clock jumps) overlap them. A fault counts only with evidence, such as the kernel's count of dropped packets.
+
+`history.jsonl` has every command with what it printed, and every fault. The checker reads nothing else. It is stricter than P4: *any*
+failure of a command is a violation, unless its own client was killed, paused or cut off, or lost its large packets. There are a few more excuses. While a whole pod is
+away, a `get` may fail if every copy of a file is in that pod, and so may a job on rows that have reached no other pod yet. While both nodes of a pair are away, a command may fail if it names a file that only they hold. The loss of a rack excuses nothing. A change of nodes may fail if a fault
+overlapped it, but must succeed when it is repeated. A program that is not restartable may fail only by a fault during its last try: the node of that try
+was killed, paused, cut off, or could not write to its disk; or its driver was replaced during a fault on that driver or node; or that node lost both its session and its driver during a fault
+on a ZooKeeper server. It must list every write that it had begun, and a plain rerun must then be
+refused with the same list. The client then follows the error's advice: it drops any append and gives `--forget-writes`, or just runs the program again if no write was listed.
+That must leave the rows in the table exactly once. Only the slow load of `disks_lost_in_load` may fail for lost copies, and only if as many disks were wiped during it as it has copies.
+It must say that nothing was changed, and must succeed when it is run again. A notebook may lose its session with the server's driver, but a new session must answer.
+No excuse covers a hang or a wrong answer. The jobs audit their input, whose rows
+balance to zero, and their row counts are known without Spark. One job routes its rows at random. Fetched files are compared with the
+reference by their digests; their rows and copies are counted from the journal. A run also fails if it fetched an output that has no reference, or never checked a promise that its options cover. `CheckerTest` in `cli` shows that each broken promise is found.

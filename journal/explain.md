@@ -26,3 +26,15 @@ A program is not sampled. It makes its stages as it goes, from the results of ea
 Its last run stands in, found by name: a night file's dates make it a different job every day, so asking for an equal job found nothing.
 
 Three jobs took 29 s on a busy machine, and all 43 took 140 s before the second sample was added.
+
+## What a prediction leaves out
+
+It fetches about 16 MB of each table and runs the job on that, on your machine. It runs a streaming job's commands, or SQL that calls code, only with `--run-code`. *Predicted* is the code's load without headers or skew:
+expect a little more. It does not foresee a [codebook](codebooks.md), so for a large mirrored table it can be half too high.
+A broadcast has two lines: its rows' way to the driver, and a copy for each executor. Chunks that tasks would fetch, as for a coalesce of a table, are not foreseen.
+A `~` marks a later stage, whose size is only a rough guess. With `auto`, a driver applies the same
+rules to a trial of its own, and may choose another r; in a night, jobs may also share a shuffle. Several jobs are added up at the end.
+Under the table it names each operator that is left to Spark's slower one, and why: for example, an aggregate whose key has a collation.
+
+For a job that has run under that name, the measured stages of its last run follow (`last_run` in `--json`), and it says if the job has changed since. A program plans as it runs, and
+`explain` doesn't run it, so it has only those. The exit status is 1 if a job's shuffles can't be told: it has a mistake, or it is a program or needs a job that has never run.

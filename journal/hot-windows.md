@@ -68,3 +68,18 @@ So a hot key costs 1.6 to 2.2 times the path of even keys, where it cost 12 to 1
 - `avg` of decimals, `nth_value` and frames that end at the partition's end could be combined exactly, and are not.
 - `lag ... IGNORE NULLS` can reach any distance. `last(...) IGNORE NULLS` over the earlier rows is split.
 - Pandas window functions are not looked at.
+
+## Which windows are split
+
+| These can be split | Over |
+|---|---|
+| `row_number`, `rank`, `dense_rank`, `percent_rank`, `cume_dist` and `ntile` | Their own frames |
+| `lag` and `lead`, without `IGNORE NULLS` | Up to 10,000 rows |
+| Any aggregate | A `ROWS` frame of up to 10,000 rows, or a `RANGE` of numbers or of days. For a `TIMESTAMP`, the session's zone must be UTC |
+| `count`, `min`, `max`, `first`, `last`, and `sum` of integers or decimals | The whole partition, or from its start to the current row or the one before |
+
+Any other function keeps the key in one task. The report says why, and `carpool explain` warns of it beforehand. The usual one is a running or whole-partition `sum` or `avg` of doubles, which ranges would round differently: sum a `DECIMAL`, and divide by a `count`.
+Collated and nested keys stay whole too, and so do the rows that tie in `ORDER BY`, if there is a rank or a `RANGE` frame.
+
+A window is not looked at where [a join would not be](../docs/sql.md#a-join-with-a-hot-key), or if it has no `PARTITION BY` and the query then sorts by the window's own order.
+A split window shares no shuffle with other jobs, and its rows come out in another order. What follows it on the same key is shuffled again, except for a window over whole partitions.

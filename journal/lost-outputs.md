@@ -35,3 +35,15 @@ So the first two options above have now been built as well, and all four users s
 **Programs.** Nearly every output of a program is also a write to a table or a path, so allowing only those without writes would have allowed none. A restartable program may repeat its writes, but its user
 meant a restart before its end, when nothing has read them. So it is not run again once a program that needs it has started, whose rows it could overwrite, nor after an append that Carpool can tell from other writes.
 A save to a new path and an append to a path are recorded alike, so there `restartable` is taken at its word. What the program printed may differ, so only its parts are compared.
+
+## Which outputs are made again
+
+The pool makes a lost output again as soon as it notices, if its night is unfinished or a job needs it. It does the same for the SQL jobs of the last night that was submitted. For any other, run its job with `--again`.
+The job stays `complete` all the while, and also if that run fails or you cancel it. Its `logs` show the run.
+
+A new output replaces the lost one only if it has the same bytes. So these are not run again, and a job that needs their output fails and says why:
+
+- A job that is not deterministic, or whose tables have changed.
+- A program that is not `restartable`. One that is repeats its writes, so it is not run again if it has appended to a table, or if it has written and a program that needs it has started.
+
+A night does not succeed while one of its outputs is missing, even if it is detached. `history` shows it as `running` meanwhile. If the output cannot be made again, the pool waits a minute for a node to return, and then the night fails.

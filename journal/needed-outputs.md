@@ -51,3 +51,13 @@ the computed load was 134.3 and the measured 136.0; the closed form is 122.9. `a
 
 Only copies in the reader's pod can be mapped there, so the leader posts a reader to the pod that wrote its input, if that pod has its other
 tables. Elsewhere it borrows the parts and is uncoded, as it is where the second copies went to another pod's host. Its report says so.
+
+## Reading a needed output
+
+A streaming job's output is a table of one column, `value`. A needed job hides a loaded table of the same name. A program that writes no output,
+or several, gives no table, so `needs` then only waits for it: that is how to read a table that it saves. A program's output never hides a table that the program wrote to.
+To read only the rows that the program `ledger` has just written to the table `ledger`, give them another name: `needs = { fresh = "ledger" }`.
+
+An output is read where it lies. Both of its copies are mapped, so a job that shuffles it is coded at r=2, even with a higher `--coding`, and
+sends about half. If its readers together shuffle over four times its size, a table at r=4 costs less:
+save one from a program, and let them need that program.

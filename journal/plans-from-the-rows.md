@@ -38,3 +38,18 @@ They were not timed. A query with many shuffled joins waits for one or two small
 ## Old recorded plans
 
 These rules give some jobs other bytes. Raising the engine's format would have made every earlier plan unusable, so a plan has a `revision` instead, and the reference applies only that revision's rules.
+
+## The choices that a user sees
+
+| When | Carpool |
+|---|---|
+| Filters or aggregates leave one side of a large join under `spark.sql.autoBroadcastJoinThreshold` | Broadcasts it, and does not shuffle the other side. A join hint prevents this |
+| That side is empty | Does not read the other side of an inner or semi join |
+| A partition folder's column is compared with a subquery, or joined to a broadcast side | Reads only the folders that can match |
+
+It does not merge small partitions into fewer files. From the tables' sizes alone, it joins `orders` to `customers` first where `log JOIN orders JOIN customers` would shuffle a far larger, unfiltered `log` twice.
+
+Two more choices follow a sample of a table's chunks. They change no file, so they are not recorded. An aggregate with several `DISTINCT`s shuffles once instead of twice if its groups spread evenly.
+And from 50 million rows, a partial aggregate is left out if it would only add bytes. A very large `spark.carpool.hotKeys.minRows` turns both off.
+
+A job that coalesces a shuffle or takes its cartesian product shares no shuffle with other jobs.

@@ -17,3 +17,8 @@ Ten queries (trees, nested recursions, subqueries, limits, nulls, seeds) gave st
 Those ten missed three differences that [Spark's own tests](stock-sql.md) found: `LIMIT ALL`, the first step's seed, and the limit on rows.
 
 What it costs: the job's fingerprint is known only at its end, so it is run again even if nothing has changed. It shares no scans, and `explain` can't predict it.
+
+## Limits that a user sees
+
+`WITH RECURSIVE` works in SQL jobs and programs, a level at a time, within Spark's limits of 100 levels and a million rows. `MAX RECURSION LEVEL` raises the
+first, and `SET spark.sql.cteRecursionRowLimit` the second. A `LIMIT` on the result, even `LIMIT ALL`, lifts the second too. Such a job is never kept from an earlier night, and `explain` has its shuffles only once it has run.

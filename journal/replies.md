@@ -92,3 +92,17 @@ The largest stage that is left is job 42's join, at 120 MB. Its replies would be
 - **Very large tables.** A reply has a piece for each partition and chunk, and is refused beyond 4 million. Larkspur's job 23 would have several hundred million. It needs an owner's partitions to
   reply as one input, and a batch's chunks to be one share. Nothing here has run on a pod of more than 15 nodes.
 - **Kept requests.** A request numbers its chunks, so it is not kept from night to night.
+
+## Which jobs get replies
+
+```sql
+SET spark.carpool.replies.minRows = never;  -- or a number of rows. 0 uses every reply that is possible, whatever it costs
+```
+
+These get no replies:
+
+- programs and scripts that run as programs;
+- a job that sets `spark.sql.shuffle.partitions`, since that fixes its number of files, unless it also sets `minRows`;
+- a table whose partition folders a join or a subquery might leave out;
+- a job with a cached query, a recursion, or a function that is not deterministic;
+- a table whose chunks, times the job's partitions, come to over 4 million.

@@ -50,3 +50,22 @@ was kept if everything that it was seen to read was unchanged. Each hole in that
 **What is left.** Under the same id, a complete program with no recorded write runs anew if it was edited, or if a later run has replaced its output. That repeats the writes that Carpool cannot see.
 
 **Tests.** `RunIdTest` has each rule, `RetryHistoriesTest` plays random histories against four invariants, and `RetriesTest` goes through the command line.
+
+## Fine points of a retry, and of nights that take turns
+
+- A program is kept even if a loaded table that it read has changed. The programs that need it then may not remove that table's new rows, or write to it at all if rows were dropped.
+- An SQL job's retry sees the time and the random values of its first attempt.
+- A night has succeeded once all its jobs are complete, even if it was late or its client was killed. Only an id makes the next command a retry of it.
+- A night that was given no id has its own id as its run id. `carpool history --json` shows it.
+
+- A job that is run again and gives the same bytes does not rerun the plain SQL that needs it.
+
+- **A name belongs to whoever submitted it.** Others can join or retry that run, but need `--replace` to replace its output. You are known by your account's name, or by `$CARPOOL_USER`.
+- **Nights take turns.** A name has one job and one output, and a run with another `date` replaces both. So it waits, and says so, while
+  a client waits for the earlier night or fetches an output of it, or while that night was detached and is unfinished. It then waits
+  10 seconds more, so that a `get` can follow that night's `run`. Nights with no names in common never wait. Nor do the same jobs, unless they hold your code and have another id.
+- Running only some of a night's jobs again waits until its other jobs that need them have ended, since those must read their own night's run. `--replace` cancels them instead.
+- A night whose client was interrupted is not waited for, except by another id: edit the query and run it again. `--replace` waits for none. The earlier `run` then
+  exits with 1, and its jobs that need a replaced one are cancelled.
+- Where time passes between `run` and `get`, as between two Airflow tasks, use `get --night RUN_ID`, or the night's name. It fails if another night has had its turn since.
+  Use it too if another night may be submitted at that very moment: one that comes after `run` has exited, and before `get` has started, does not wait.

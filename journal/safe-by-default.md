@@ -76,3 +76,21 @@ Someone who had not written the fixes looked for ways round them, and found thes
 | A value was safe from the shell in `sed s/a/${v}/`, but was code to sed. Even plain characters were, since a `/` ends a pattern. | Part of a word counts as part of a program. A value there cannot have the word's delimiter, and a number stays a number. |
 | A value in `conf` reached SQL unquoted as a variable, and one at the start of a path could make it absolute. | Both are refused. |
 | `explain` ran no mapper, but still uploaded every file that the night file named, from anywhere on the reviewer's machine. | It takes only their digests, unless it is to run the job. |
+
+## Where a parameter may land
+
+`${name}` is replaced in the file's strings and in SQL files. An unknown name is an error; write `$${name}` to keep the text,
+as for a shell's variable. SQL may also write `${hivevar:name}`, keeps the variables that it has `SET` itself, and takes `--set` without a night file. The file's own values are pasted as they are, but `1_000` as `1000`. A value from `--set` is always data, and never code:
+
+| Where it lands | It may be |
+|---|---|
+| In an SQL string: `'${city}'`, `DATE '${date}'`, `LIKE '${prefix}%'` | Anything. It is escaped. |
+| Elsewhere in SQL: `FROM ${table}`, `LIMIT ${n}`, `IN (${ids})` | A name, a number, or numbers with commas. Only numbers if the file's own value is one. |
+| As a word of a command: `grep -F ${city}` or `--city=${city}`, with or without quotes | Anything but an option. It stays one word. |
+| Within a longer word or quoted text of a command: `awk '$1 < ${limit}'`, `sed s/a/${b}/` | Letters, digits, spaces and `_ . - / : , @ % +`, but none of the last six that the word has on both sides of it. Only a number if the file's own value is one. Pass anything else in `env`. |
+| In `args`, `env` or `conf` | Anything. But only a name or numbers in a setting that the job's SQL uses as a variable. |
+| In the path of a file to run or ship | Anything but `..`. It may begin an absolute path only if the file's own value does. |
+
+Carpool does not know what a command does with its words. If you write a parameter where a program belongs, as in `awk "${v}"`, its value is that program.
+
+Other values are refused. For a parameter that is meant to be code, such as a whole condition, put `verbatim = ["condition"]` at the top of the file.

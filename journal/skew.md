@@ -81,3 +81,15 @@ deterministic, which would leave the stage uncoded; hence `NumberedExec`.
 | `SKEW` | 6.2 | 0.6 | 1.9 | 5 | 152 | 107 |
 
 The shuffle grows, by the lane's column and because the hot key's rows no longer lie together. So on a slow link the hint can lose.
+
+## Which joins are split
+
+You need do nothing. Before a shuffled join, Carpool samples its keys, and spreads over many tasks each key that has more rows than a mean partition and at least 500,000.
+The rows that have no key count as one key, and so do the pairs of rows that a key makes. This works for inner, outer, semi and anti joins, with either side hot or both, in SQL jobs and in programs.
+
+A split join sends somewhat more, and shares no shuffle with other jobs. What follows it on the same key is shuffled again. A key stays in one task in these cases:
+
+- The join tests more than equal keys, and splitting would repeat a side whose unmatched rows it keeps. The report says so, and `carpool explain` warns of it beforehand.
+- The job asks for the join's own layout, with `DISTRIBUTE BY`, `SORT BY` or `coalesce`, or by caching its result.
+- The join is in a scalar subquery, a cached SQL query or a `MERGE`, or in a nondeterministic query that is read twice.
+- The key comes straight from a source outside the pool, from `mapPartitions` or from a nondeterministic function, none of which may run twice.

@@ -72,3 +72,19 @@ That snapshot is kept until the programs that need it have ended, and limits wha
 A stage knows its chunks' holders from when it was planned. The first version of the test killed and drained both holders of a chunk, one after the other, during
 one stage. The chunk had been copied in time, but the job waited 90 s and failed, because a pool of one pod never planned a job again. It now does, if a
 chunk with no live holder in the plan has one in the catalog. The 90 s remain.
+
+## The rules for programs that write
+
+- A program also sees what it has written itself. So do the jobs that need it, directly or through others. Other jobs of the night do not.
+- A program's write applies to the latest table, so an append loses nobody's rows. What it sees changes by that write alone: overwriting one partition
+  does not show it what others have appended or dropped.
+- A program may remove only rows that were there at the submission, or that it or a job that it needs has written. An overwrite, `TRUNCATE`, `DROP` or `RENAME`
+  that would take others fails, says so and changes nothing. That holds even if it never read the table, since a job that it needs may have.
+  Let programs that rewrite the same table `need` one another.
+- A write fails if its table has been dropped or renamed since the submission. An overwrite also fails if others have dropped rows that it would replace, since it could bring them back.
+  So does emptying or dropping a table that has lost rows, or putting another table in its place.
+- Overwriting a partition also fails if rows are added to it meanwhile, or if a segment that it shares with other partitions was dropped or rewritten by others since the submission.
+- A program sees tables that were created after the submission. A notebook always sees the latest tables, and its overwrite fails only if rows are added or dropped while it runs.
+- Running a night again is a new submission, with the tables as they are by then. A job that is still running starts again if its tables differ.
+  A program that is still running keeps the tables that it began with, and the programs that need it may not remove rows that it does not see.
+  It neither sees nor may remove what later runs of the jobs that it needs write. A job that has not started waits for those runs.

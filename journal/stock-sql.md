@@ -73,3 +73,21 @@ wrongly, and 31 more for want of their `CHAR` table. The review counted 15 failu
 
 The first judge had two faults. It shuffled rows in memory, where Spark has no file names either, so it passed an empty `input_file_name()` as "another
 order". And it gave an empty table an empty file, on which Spark runs a task and can fail, where Spark's own test has no file.
+
+## What an SQL job may hold
+
+A job ends in one `SELECT`, whose result is its output. These may come before it:
+
+| | |
+|---|---|
+| `CREATE TEMP VIEW`, `DROP VIEW` | As in Spark, a view is its text: it sees a later `CREATE OR REPLACE` of what it names, and is computed wherever it is used. |
+| `CACHE TABLE`, with or without `AS` | Every reader sees the same rows, even of a `LIMIT` or of ties, and its shuffles run once. As in Spark, a query that calls `uuid()` may give each reader other values. It is computed only if the query reads it. |
+| `CREATE TEMPORARY FUNCTION ... RETURN`, `DECLARE`, `SET VAR` | Functions and variables in SQL. A variable's value cannot come from a table: use a subquery. |
+| `UNCACHE TABLE`, `CLEAR CACHE`, `DROP TEMPORARY ...` | They undo those. `ANALYZE TABLE` and `REFRESH TABLE` are accepted too: a table always has its size and its present rows. |
+| `SET spark.sql...`, `SET TIME ZONE` | For this job only. One that would have no effect [is refused](../docs/spark-settings.md). |
+| `SET name=value` | For `${name}` in later statements. A name that was not set is refused, where Spark would silently put nothing. |
+
+Any other statement is refused. A table with a plain name is in the database `default`, so `default.scans` is the table even if a view is named `scans`.
+
+- The output is Parquet. A second column or struct field named `x` becomes `x_2`, or `x_3` if another has that name. A type that Parquet cannot hold is refused.
+- `input_file_name()` is refused on a table, which does not keep its rows' files. So is a `SET` after `CACHE TABLE` that could change the cached rows.
