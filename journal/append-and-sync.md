@@ -89,3 +89,47 @@ Demanding the option for every file was rejected, because ordinary exports must 
 
 A file in Hadoop's LZ4 or Snappy format is a series of blocks with no count, checksum or end mark. Cut between two blocks, it has exactly the bytes that Hadoop writes for the shorter text. A full last block proves nothing,
 nor does a missing line break. Spark has the same limit, and [the guide](../docs/tables.md#formats) states it.
+
+## What an append refuses
+
+`--append` reads the new files with the table's types, so a day in which every weight is whole still has `DOUBLE` weights. Files with other columns,
+at any depth, are refused, except that JSON may lack some. So is a value that the table's type would change, such as `02134` in an `INT` column.
+A table with a `CHAR` or `VARCHAR` column takes only Parquet that Spark wrote with that type; add other files with `INSERT` in a program.
+
+A table remembers every file that it has had, by its name, its partition folders and a digest of its content. An append adds only the other files.
+So it is safe to repeat, you may name either the new day's folder or the whole source, and the source may be copied, moved or restored.
+An old file is read again only once after its size, time or inode has changed.
+
+If the new files may hold rows that the table already has, the append changes nothing, and names the files:
+
+| In the source | `--append` |
+|---|---|
+| A partition has lost files that the table has had, and gained others, as after an overwrite, a compaction or a rename | Is refused |
+| The same in a folder without partition folders | Is refused, unless you name only the new files |
+| A file in a partition has other content than before, or has moved to another partition | Is refused |
+| A file outside partition folders equals one of the same name that is still in another folder | Is refused, because it may be a copy or the next day's export |
+| A file outside partition folders has other content, such as each night's `export.csv` | Adds it, unless it repeats one of 17 evenly spaced rows of an earlier version (3, if that came in a load of over 256 files). If every row was corrected, use `--sync` |
+| Files were only deleted | Keeps their rows |
+
+After a refusal, use [`--sync`](../docs/tables.md#syncing) if the files were rewritten. If old files were merely cleared away and the new ones hold only new rows, add `--confirm-new`.
+`--append --again` adds files even though the table has had them.
+
+Files from an unrelated folder count as new rows, so that several depots can each append their part of a day. An append cannot tell that such files, or a file in which all three of those rows
+have changed, restate older rows. No rows are remembered of a load of over 50,000 files. Nor does the table know which files a program read for the rows that it saved. Use `--sync` for corrections.
+
+A table goes on remembering files whose rows were dropped by age or replaced by `INSERT OVERWRITE`, so an append does not bring those rows back.
+`drop --segment`, `TRUNCATE`, replacing the table and loading it without `--append` make it forget them.
+
+## Fine points of syncs and drops
+
+- A partition that the source no longer has stays, unless you give `--delete`, which lists what it removes. If `PATH` is one partition's folder, `--delete` removes nothing outside it.
+- A source with no rows is refused, and [dropped](../docs/tables.md#dropping) partitions stay dropped.
+- A table without partition columns is one partition. After a sync it has exactly the source's rows, so the rows of deleted files are gone.
+- A sync is refused if a partition that it would change has rows that a program wrote, or rows of files that `PATH` leaves out, such as another depot's. `--delete` removes those rows too.
+- The files must have the table's columns, as for an append. A sync cannot be done in shards.
+
+Other partitions keep their chunks, unless they are [small enough to share one](../docs/tables.md#partition-folders) with a replaced partition. A job that reads only unchanged chunks keeps its output when it is run again.
+
+`--before` with only a time means `--loaded-before`. It is refused if the time could also be meant as a partition's value.
+
+The table does not record which partitions a program wrote. So a drop by partition, and a sync that changes anything, first fetch all the rows that programs have written to the table.

@@ -35,3 +35,12 @@ Least recently used would be better, but would need a write for each read. The n
 ## What was not measured
 
 The gain in time on a slow link, and the speed of filling a large table, were not measured. `LakeCacheTest` checks rows and the cache's contents after partitions are restated, compacted, extended, renamed, dropped and rewritten in place.
+
+## When a listed table is read in place
+
+Even a listed table is read in place in these cases, and the job's notes say why:
+
+- It is not Parquet or ORC, has buckets, or is an Iceberg or Delta table.
+- A subquery chooses its partitions, or the query reads over 2,000 of them.
+- The query samples, is not deterministic, or asks for its rows' files.
+- Its files are on neither HDFS, a store with ETags such as S3, nor a local disk. A local file must be two seconds old.

@@ -65,3 +65,46 @@ Measured on a host with more than twice as many busy threads as cores, so only t
 encoding scan_events took 12.8 s from the JVM's start: 4.7 s to start Spark, 3.3 s to list the files and infer the
 schema, 1.9 s for the survey and 3.0 s to cut. Start-up dominates, so the pool is contacted meanwhile. A class-data
 archive cut a tiny load from 12.9 and 11.4 s to 8.8 and 7.7 s, but is 133 MB and took about 20 s to write; not adopted.
+
+## How types and headers are decided
+
+A type is inferred only if it keeps every value. A column that has `02134`, `+4712345678`, `1D`, `08:30`, `1234-5-6`, or a number with more digits than a `DOUBLE` holds, is a `STRING`.
+So is one whose times end in an abbreviation such as `BST`, which can stand for several zones. A `TIMESTAMP` takes an offset, a region, `UTC` or `GMT`, and with `--schema`
+also `EST`, `MST`, `HST` and `JST`. For another, say what it means: `--option "timestampFormat=yyyy-MM-dd HH:mm:ss 'BST'" --option timeZone=+01:00`.
+The letter `z` of a `timestampFormat` also takes a common abbreviation that has one meaning, such as `PDT` or `CET`, at a time when its region uses it.
+`zzzz` takes a full name such as `Eastern Daylight Time` on the same condition, but not one that Java misreads, such as `British Summer Time`, nor a time that the clocks skip in spring.
+If `--schema` states the type, `007` is the number 7 and a `DOUBLE` rounds, but a time of day in a `DATE` or 1.5 in a `DECIMAL(9,0)` is refused. So is a decimal comma,
+unless you give `--option locale=de`. A Parquet file is refused unless the column's type holds every value of the file's type, with these exceptions:
+
+- A column that has only NULLs in a file fits any type. If no file gives it a type, as with `None` in pandas, it is a `STRING`.
+- `BIGINT` and `DOUBLE` files may be mixed if no value changes, since pandas writes whole numbers as `DOUBLE` where one is missing.
+- Times in nanoseconds go into a `TIMESTAMP` column if they are whole microseconds. To mix them with times in other units, state that type with `--schema`.
+  Finer times in the `INT96` of Hive and Impala are refused too, but with `--schema` they are cut to microseconds.
+
+Durations from pandas or Arrow are plain numbers, and all of a table's files must have them in one unit.
+Parquet's `UUID`, `TIME` and `INTERVAL` become strings, such as `08:30:00` and `P14M3DT4.5S`.
+
+For CSV:
+
+- If the first line is not clearly a header or a row, `load` shows it and asks for `--option header=true` or `false`.
+- Without `--schema`, it is a header if it has a word above a column of numbers or dates, no number or date above another (except a year), and no field that recurs in its column.
+  A code such as `A17` is not a word. In a file of only text, it must have nothing but
+  [common names of columns](../spark/src/main/scala/carpool/spark/load/format/ColumnNames.scala), as `name,country_code` has.
+- With `--schema`, it is a header if at least half of its fields are the columns' names. It is a row if none is, unless it has an earlier file's heading or only common names of columns.
+  If every column is a `STRING`, it must also look like a row, for example by having a number, or a field that recurs.
+- A title above the header is refused. So are spaces around headings, until you say with `--option ignoreLeadingWhiteSpace` or `ignoreTrailingWhiteSpace` whether to remove them.
+- Every file of a load must have the same header. `--schema` may rename its columns, but must keep their order. The table remembers which column each heading
+  went to, and refuses an append or a shard that would put it in another, unless you give `--option enforceSchema=true`.
+- An empty field is NULL, in quotes or not. Empty lines are passed over, except in a file of one column, where DuckDB writes a NULL so.
+  There `--option carpool.csv.empty-lines-are-nulls=true` loads each as a NULL, and `false` leaves them out.
+- The separator is a comma, or else the tab, `;` or `|` that the first line has. If the first lines fit two of them, give `--option sep`.
+- Quoted values may have line breaks, which become `\n` as in Spark; each file is then read by one thread. A quote inside one is `""`, or `\"` if that fits the files better.
+  Where both fit and give other values, say which with `--option escape`. Files of the two kinds must be loaded apart.
+
+A JSON file that is one document needs `--option multiLine=true`. CSV or JSON that is not UTF-8 needs `--option encoding=...`, such as `windows-1252` from Excel.
+A JSON key must be spelt as its column is, in the same case.
+
+## Loading a folder of tables
+
+`load --all FOLDER` loads each folder in `FOLDER` as the table of its name, in one process, which saves a few seconds a table. It takes the same options, except `--schema`, `--shard` and `--again`.
+Each table is committed by itself. If one is refused, the others are still loaded and the exit status is 1.

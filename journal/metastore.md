@@ -65,3 +65,17 @@ The script is first parsed whole in a scratch session: Spark replaces an unknown
 Two nights of ten scripts, over 300,000 scans, left all 19 tables equal to stock Spark's. Measured once, on a heavily loaded host, the nights took 163 and 138 s on four nodes,
 where one warm local Spark took 35 and 18 s. Each script starts a process and a Hive client of its own. The nights sent 854 and 806 MB. Each of the ten jobs shipped Iceberg's
 jar of 48 MB. [Starting programs](starting-programs.md) says what became of both costs.
+
+## How a job names a metastore
+
+A job names one with `hive.metastore.uris`, or with `javax.jdo.option.ConnectionURL` for direct access to its database. Give either:
+
+- with `--conf` or a night file's `conf`, after `spark.hadoop.`;
+- in a `hive-site.xml` that the job ships, or that is in your `$HADOOP_CONF_DIR`;
+- or in a program's `.config(...)`, before its first Spark context exists.
+
+New databases go in `spark.sql.warehouse.dir`, or else `hive.metastore.warehouse.dir`, or else the folder of the metastore's `default` database.
+
+**One catalog never stands in for the other.** If the metastore cannot be reached, the job fails and says so. With a metastore, a table that
+you loaded into the pool is `carpool.default.orders`. A job that names none has only the pool's tables, and so has one with
+`--conf spark.sql.catalogImplementation=in-memory`.

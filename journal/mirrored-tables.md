@@ -87,3 +87,14 @@ In a grid any node of a lane can take another's place. Here only the partner can
   With one of two racks down that would have left no pair at all.
 - Repair still restores four copies, but a stand-in keeps a chunk safe without helping the code. It belongs to a third pair, and `PairIndex` tells it from a real
   holder only while the absent partner is down. So stand-ins are recorded after every repair and move, and the partner takes its chunks back by that record.
+
+## Pairs, as an operator sees them
+
+A pod's nodes are joined into pairs once: like nodes together, in different [racks](../docs/racks.md) or else on different hosts. The leftovers of odd classes
+pair with each other and work at the smaller one's pace. One node may be left as a spare, which holds no mirrored table.
+`carpool status --json` names each node's `partner`. A partner that is down during a load fetches its chunks when it is back.
+
+A mirrored table gains only if it has enough rows for every two pairs: about 0.2 million on 60 nodes, 3 million on 150 and 200 million on 600.
+A smaller one is stored in a few large chunks, and its shuffles cost about what uncoded ones do.
+Appends to a mirrored table are mirrored too. Small ones go to some of the pairs at a time, so that the whole table codes almost as well as if it had been
+loaded at once. A job that reads only a few small appends gains little.

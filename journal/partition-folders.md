@@ -47,3 +47,11 @@ An appended day that is too small for a stripe goes to a sample of the batches, 
 Hadoop's client is among Spark's jars, which the command line does not load, so a child does this as it does `load`. Each file passes through the local disk,
 where its digest is checked, and eight at most are there at once. It is verified by reading it back: file checksums differ between file systems, and
 some have none. The folder is swapped by two renames rather than filled in place, so that no reader sees parts of two outputs. That is why it may hold nothing else.
+
+## Which folders become columns
+
+Folders named `key=value`, to any depth, become columns. So do those that the path itself ends in: `scans/day=2026-03-08` loads that day with its `day`.
+A folder `key=` has the empty string. A program's write saves that as a null, so a dynamic overwrite of the nulls beside such rows is refused: name the rows with `REPLACE WHERE`.
+Plain folders may lie above or below them, and a glob such as `'scans/*/*.csv'` gives the same columns.
+As in a file, a value such as `zip=02134` or `month=03` makes the column a `STRING`, unless `--schema` says otherwise. So do `v=1.10`, and `v=1` beside `v=1.0`.
+A file may have such a column too, if it only repeats its folder's value. If it has other values, `--option recursiveFileLookup=true` keeps those, and takes no columns from folders.

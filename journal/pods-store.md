@@ -85,3 +85,18 @@ coincided with the host running out of thread ids, so that a freed id was reused
   them by id, and an id that has passed to any thread of another process kills that process. They now check its start time.
 
 A load now also names the code that ends its process, if that is not ours.
+
+## Where a table goes when pods are down or full
+
+| When | What happens |
+|---|---|
+| The pods named by `--pods` are all on one host, or in one of several [racks](../docs/racks.md) | A pod on another host, or in another rack, is added. Failing that, each chunk gets one more copy there. |
+| Pods share a disk, as on one host | Pods are added only while the table takes at most half of that disk's free space. |
+| A pod is down, has under half its nodes, or has too few for the copies while another has enough | It fetches the table, or the appended rows, as soon as all its nodes are back, and within five minutes in any case. A new table leaves it out if the disks that are up suggest that it has no room. |
+| A pod has no room for an append | It no longer counts as storing the table. |
+| A node is away for five minutes | Its pod makes its copies anew, from any pod. A last copy is duplicated after ten seconds. |
+| A whole pod is lost | Nothing is copied, unless that leaves a chunk on one node, on one host or in one of several racks. |
+| The network has no multicast | The client sends four copies and the holders pass them on. Every copy then crosses the network. |
+
+Frames for several pods go to `multicastAddress` in `pool.json`. Pod K's own frames go to that address plus K + 1, on the same port.
+In a [wide pod](../docs/deploying.md#the-network), frames for one or two pairs go to narrower addresses, from `multicastAddress` plus 1,024 on.

@@ -116,3 +116,29 @@ cure it. A thread dump, which the JVM takes at one instant, did. `ProgramThreads
 `chaos` wiped a worker's disk just after a task of `saveAsTextFile` had finished there. The task ran again, but its result names its own attempt, so it
 differed from the accepted one. That voided the whole try, and a program that had written could not be started again. The failure was explicit, but it was needless, since
 the program had seen none of the results. Now such a stage runs again under a new name, up to three times in all (`PodHost`). That is done only where its tasks may be repeated freely.
+
+## Fine points of moving and repeating a program
+
+A failure of its own ends the job at once. So does the loss of its node or its driver, because the pool
+[starts a program's code a second time only if it is `--restartable`](../docs/python.md#when-a-program-is-started-again). Such a program also moves to another node, at most
+three times, when it is killed or finds the disk full. Exit status 75 asks for the same. Any program moves if its node lacks the interpreter.
+A program that moves takes its pod's driver along, so it first waits until no other program and no notebook's query is running there. Open notebooks then get new sessions.
+
+- **The next night.** Another `--run-id` is new work, and is not refused. Without an id, a program with other arguments is new work, and one with the same arguments
+  is the same run, even if you have changed its code. The last 1,000 runs that wrote under a job's name are remembered, for when you come back to one.
+- **While it is still running**, the same command joins it and starts nothing. With `--restartable` it also makes that run restartable. An
+  edited program with the same arguments is refused, rather than stop one that has written.
+- **A notebook's server** is always started again, since that repeats no statement. If it fails, as when one query exhausts its memory, `carpool connect` says why
+  and starts another at the same address. Every notebook then needs a new session.
+
+[A retry with the same `--run-id`](../docs/nights.md#running-a-night-again) keeps the programs that have completed, even if they are restartable, and from whatever folder it is given.
+It cannot keep one that you have changed, one whose needed outputs have changed, or one whose output a later run has replaced. Nor can it if others have replaced the rows that the program saved to a table, and a job that needs it has yet to run.
+Such a program runs anew if it is restartable or Carpool saw no write of it. Otherwise it is refused.
+
+- If a program of the night has stopped halfway, `--forget-writes` and a newly given `--restartable` apply to that one, and repeat no complete program.
+- A program that has written does not run again while one that needs it is running, kept or refused, since it might undo that one's writes.
+- Without an id, a night that did not succeed is refused if a program has completed in it with the same arguments. If Carpool saw no write of that program, it holds up
+  only a night with the same parameters. Mark a program that only reads as restartable, and it holds up none.
+
+- A try that is killed may leave its staging folder until the job next writes to that file system. Spark and Hadoop skip it, and you may delete it
+  when the job is not running: it never holds old files.

@@ -44,3 +44,19 @@ hides a wrong row among a billion. The night's jobs never add such values up. A 
 ## On real machines
 
 174 loaders stored three billion rows in 45,023 chunks, in 46 to 72 s. [The page on that run](fleet.md) has the rest.
+
+## What a sharded load promises
+
+A shard is all the files at its path. On a shared file system, give each shard its own folder or glob: two shards that have the same file are refused,
+as are two with a file of the same name and content.
+Give all shards the same id and options, `--append` too, and give the next load a new id. They may run in any order, together or one by one. There can be 1,000.
+
+- **Jobs see all of a load or none of it.** The shard that ends last puts the rows into the table, as one segment in the order of the shards' numbers.
+  Until then the table is as it was. `carpool tables` lists the missing shards, and `carpool run` warns of them.
+- **A shard can be run again** at any time, and never adds its rows twice. Once the load is complete, that does nothing if its files are unchanged, and is refused otherwise.
+  The table remembers the id even when the rows are overwritten, replaced, or dropped by partition or by age. `drop --segment`, `TRUNCATE` and dropping the table forget it.
+- **Stored shards wait** through restarts, and are repaired like tables, also when a node is drained or replaced. `carpool drop scans --load-id 2026-03-09` gives them up.
+- **Make the shards about equally large.** The first to begin chooses the placement, as if all were like it, and each fills an equal share of the batches.
+  So the table has no more chunks than one loader would make, but for one for each shard and folder. Unequal shards are stored correctly, but coding saves less, and the last shard says so.
+
+Partition folders are pruned as in any load, but a single folder is spread less evenly over the nodes. A [recorded plan](../docs/recorded-plans.md) needs every file to have a path of its own.

@@ -27,3 +27,23 @@ A program that itself sets `mapreduce.framework.name` to `local` in its code get
 Running ordinary scripts showed that the first list was too strict. Of 32 `.config` lines, all of which start a session on stock Spark, 24 ended the program. Among them were
 `spark.files`, because Spark copies it into `spark.app.initial.file.urls`, a garbage collector's flag, and a name of one's own under `spark.app`. Eight still do: files
 that were not shipped, a JVM's system property, two that would weaken a port, and three that could change how files or classes are read.
+
+## Refused settings and options, by name
+
+Carpool keeps these at its own values, so that a job has the same stages and bytes on every run: `spark.sql.adaptive.enabled`, `exchange.reuse`,
+`execution.reuseSubquery`, `optimizer.runtime.bloomFilter.enabled`, `optimizer.dynamicPartitionPruning.enabled`, `unionOutputPartitioning`
+(all `false`) and `leafNodeDefaultParallelism` (8).
+
+An SQL job also refuses a name that Spark does not know, a static setting such as `spark.sql.extensions`, `spark.sql.runSQLOnFiles`, and
+`spark.sql.adaptive.*`, `spark.sql.files.*` and `spark.sql.parquet.*`: it reads no files, and Carpool writes its output.
+
+These are refused wherever they come from, whether `--conf`, `.config(...)`, a `SparkConf` or a system property, before Spark opens any port:
+
+- `spark.authenticate*`, `spark.network.crypto.*`, `spark.network.sasl.*` and `spark.ssl.*`;
+- `spark.ui.enabled=true`, and a `spark.driver.host` or `spark.driver.bindAddress` other than `127.0.0.1` or `localhost`;
+- `spark.connect.grpc.binding.*`, `spark.connect.grpc.port.*`, `spark.connect.authenticate.*` and Spark Connect's plug-in;
+- `spark.python.unix.domain.socket.*`.
+
+`--files`, `--class`, `--python` and arguments after `--` are refused if no job of the run takes them, and beside a night file, which has
+its own keys for them. If the pool's notebook server is running already, `connect` refuses an option that it was not started with.
+A run that joins unfinished jobs cannot change their `--coding`, `--no-share` or `--again`, and says so.

@@ -53,3 +53,26 @@ the script has ended, every process that has inherited a variable of that run is
 Killing all that at the script's exit was wrong for stdout: `tee >(sort)` lost its last lines, and the job succeeded. Java closes a child's
 pipes when it exits, so a `cat` now stands between, for one more copy of the output. A silent child cannot be told from one that is about to
 write, so after 20 s the job fails and says what to do. Hadoop would wait its ten minutes.
+
+## Fine points that a script can notice
+
+- Lines may hold any bytes, up to 128 MiB. Only a newline ends one, in `load --format text` too, so a carriage return stays in its line.
+  Loading drops a UTF-8 byte-order mark at the start of a file.
+- The job fails, and names the column, if a value has a line break, has a tab in a table of several columns, or is the string `\N`.
+  A mapper could not tell those from the end of a row, the end of a field and a null. Replace or encode them in an SQL job that the
+  streaming job needs. A table that was loaded as text, and another streaming job's output, always arrive byte for byte.
+  The values of any partition folders follow each such line, after a tab.
+
+As in a shell's pipeline, a script's output ends when its children have closed stdout too. One that holds it in silence for 20 s after
+the script has exited fails the job, so start a daemon with `>/dev/null`. Whatever is left is then killed, as it is when the job is
+cancelled or its executor ends. A daemon that has left the script's session may escape that, but it cannot hold up the job. This is no sandbox: scripts run as the pool's user, and can read what that user can.
+
+- `reporter:counter:GROUP,NAME,AMOUNT` on stderr adds to a counter, which `carpool report` shows. A job may have 1,000. Counts are part of a
+  mapper's output, so one that differs from run to run (a time, say) spoils coding as a random key does.
+- The end of the rest of stderr goes to `carpool logs JOB`: 2,000 characters of each run, for the first 50 runs of a stage that print any.
+- A script that exits with any status but 0 is tried three times on each chunk, at any r, and once more if that chunk first shared a task with others. Then the job fails with the end of its stderr. As in a shell, a pipeline's
+  status is that of its last command, and `grep` fails where nothing matches. A script need not read all its input.
+- A script that neither reads nor writes for 10 minutes fails. A line on stderr, such as `reporter:status:still busy`, restarts that clock.
+
+Carpool cannot see all that a script reads, so the same command runs the job anew. It reuses finished work only after a fault, or as
+[a retry with the same `--run-id`](../docs/nights.md#running-a-night-again), and only if its commands, variables, shipped files and tables are unchanged. A job never takes the map outputs of one with another name.
