@@ -79,3 +79,35 @@ and 397 for four at once, and took 7 s for 4 nodes and 6.5 s for 60. `tools/depl
 - With an external ZooKeeper, the doctor crashed at its first call: only the embedded one's TLS had been loading Netty's native library for clients.
 
 The release is 318 MB, nearly all of it Spark. The systemd unit has been read by `systemd-analyze verify`, but not run.
+
+## What each change moves
+
+| | What happens | What moves |
+|---|---|---|
+| `carpool add d --class mid --address 192.0.2.14` | It joins the pod with the fewest cores (or `--pod`), and reduces from the next stage on | Its share of each stored load, where that makes shuffles smaller; with `--no-move`, nothing |
+| `carpool drain b` | It gets no new work. Once all that it held is synced elsewhere, and the jobs and loads that were running have ended, it leaves and its daemon ends | Its own copies, each to the node that keeps the code most even |
+| `carpool replace b d --address 192.0.2.14` | Both, and `d` takes `b`'s very place in every code. `b` may be lost already, except in a pool of two nodes: there, first start it with an empty folder at its old address | `b`'s copies, all to `d` |
+
+A [mirrored table](../docs/tables.md#copies-and-codes) follows the pod's pairs. A replacement joins its predecessor's partner. An added node joins the spare, and
+the two get their share; if there is no spare it becomes one, and gets nothing yet. A drained node's place goes to the spare; if there is none, its partner
+becomes the spare, and the copies of both move. So add and drain nodes two at a time. `drain --cancel` moves mirrored chunks back.
+
+- **An open `carpool connect`** holds up a drain, and the freeing of dropped tables, only while one of its queries is running.
+- **A driver's node** that drains starts no more programs. They wait until the running ones have ended, and the driver then moves to another node.
+- **A keeper** that drains first hands ZooKeeper to another node, which interrupts it for a few seconds. The other keepers must be up.
+- **The keepers follow the pool.** A pool of two nodes has two, and stops without either. It gets its third with its third node.
+  From 16 nodes on it has five, and works without any two. It goes back to three when it has fewer than five nodes. After each of
+  these commands, and at `carpool up`, keepers that share a host or a rack move to one that has none. `status` and `doctor` warn until they have.
+- **A second host or rack** gets a copy of every file. `add` and `replace` wait for that, except with `--no-move`.
+
+- **A pod keeps at least two nodes.** If it is left with fewer nodes than a table has copies, the table has one copy less.
+  If the others lack room, or could only keep a file on one host or in one rack, the drain stops and says so. `drain --cancel` then keeps the node.
+
+## What the doctor tests
+
+| Tested on | |
+|---|---|
+| Every node | That it answers; its build and Java; cores, memory and disk against the pool's file; that each data folder takes writes and has room; missing copies; socket buffers, open files, its clock |
+| Every ZooKeeper server | That it confirms a write, and how fast; the session timeout that it grants |
+| A pool with racks | That it could lose any one: see [racks.md](../docs/racks.md#seeing-them) |
+| Six nodes in different racks or on different hosts, or `--sample N`, or those that you name | The disk's rate and the time of a sync. From each to the next: UDP, the largest frame that arrives, multicast, and the rate alone and all at once |

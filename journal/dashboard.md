@@ -91,3 +91,28 @@ Starting it in a driver took 0.8 s of processor time, 10 MB and 25 threads. That
 waiting, and Spark's listener keeps what the UI shows even when it is off. So a driver starts it at the first request, with nothing
 missing. It listens on loopback behind a key that never leaves the process, and its pages reach the dashboard as calls under the pool's
 TLS. There is thus one address and one token, and no port of Spark's to open between machines.
+
+## What a report counts
+
+| | |
+|---|---|
+| Uncoded | What would have changed node without coding, in large blocks, which compress best. A sample of the rows tells their size |
+| Computed | What the code should send, for the real, unequal sizes. `--json` adds *theory*, its load for equal ones |
+| Shuffled | All that went on the link, with headers, acknowledgements, repairs, and a broadcast's copy for each executor. After a lost driver it includes what was sent before, unless the sender was lost too, and *Uncoded* then covers the same rows |
+| Gain | Uncoded over shuffled. A little under 1 is usual for an uncoded stage, less on a wide pod, whose blocks are small, and anything is for one of a few kB |
+| Repairs | What frames did not deliver, and had to be pulled |
+
+An uncoded stage says why it is. `--json` also has `frame_header_bytes`, and `map_seconds` for each class of node.
+
+The report gives the copies of outputs apart (`output_copy_bytes`), and the chunks that tasks fetched from other nodes (`fetched_chunk_bytes`). It leaves out these, none of which grows with a table's rows:
+
+- tasks' code, launches and status messages, which take about 0.35 MB for a stage on 15 nodes. The code includes a sort's bounds, and any data that a program makes in its own process and does not broadcast;
+- shipped files, heartbeats and ZooKeeper's traffic.
+
+Loads, `get`, the repair of lost copies, and what a program reads or writes outside the pool are no part of a report. Nor are the chunks fetched by a task that was then killed or lost.
+
+Where frames go by unicast, each receiver gets its own copy, and *Shuffled* includes them all. The report then adds a line that counts each
+frame once, which is what a network with multicast would have carried. **That figure is counted, not metered.** In `--json` it is
+`counted_shuffle_bytes`, and `counted_computed_shuffle_bytes` is the computed load by the same count. With multicast they equal
+`shuffle_bytes` and `computed_shuffle_bytes`. `output_copy_bytes` always includes every copy. Small spans for one node share a datagram,
+and each span then counts once, with its share of the datagram's cost.

@@ -69,3 +69,22 @@ On a pool whose cores are the limit, as here, that is far less than two thirds.
 - The number of partitions follows the pod's size at the last append, so the night after a pool grows and a table is appended to is a cold one.
 - A dropped table's runs wait for their expiry, or for a disk to need the room.
 - No command shuffles an append before the night. Running the night's jobs does.
+
+## What each change makes a stage shuffle
+
+A **slice** is the chunks of one append, or of one partition folder in it. A **run** has one slice's rows for one reduce partition. A stage reads the runs of every slice that it finds, and shuffles the other chunks.
+
+| Since the last night | The stage shuffles |
+|---|---|
+| `load --append` | The new chunks |
+| `load --sync`, or `drop` of some folders | The new chunks, and what is left of a slice that lost rows. Small folders share a slice of up to 1/32 of the table |
+| A filter on partition columns has moved, as in `WHERE day >= current_date() - 28` | The new days, and a chunk that the filter's edge cuts through |
+| A job was edited after its first shuffle | Nothing more |
+| A job was edited before its first shuffle, or has another setting | All of that stage. If jobs share it, the same goes for a change in the columns and rows that they want between them, as when one of them runs alone |
+| A small table that the stage joins, or the value of a subquery, has changed | All of that stage |
+| The number of partitions has changed | All of that stage |
+| Carpool or Java was upgraded | Everything |
+| A node was lost, or a run was damaged or evicted | The slices that are missing, for those partitions only |
+| A node was added | Nothing more, and runs that a join needs on other nodes are copied there. But the next append gives the table more partitions, so the night after that shuffles all of it |
+
+`carpool run --again` uses no kept runs. It deletes those of its stages, and keeps new ones.

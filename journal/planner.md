@@ -95,3 +95,14 @@ These figures are from before the planner [counted disks](planner-disks.md), and
 
 `carpool plan` on 130, 670 and 200 nodes with the 60 TB night took 3.8, 4.5 and 4.8 s and 622 MB, JVM included, on a host with a load
 of 90. It tries four settings for each number of pods, in steps of an eighth.
+
+## Fine points of the planner's inputs
+
+`disk_speed`, `disk_seeks` and `card` are optional. Without them the plan still counts what the disks read and write, but not the time that this takes.
+Give `disk_seeks` for spinning disks. The count of seeks is a lower bound, since it leaves out those between tasks that read long files side by side.
+
+With four copies, the planner compares the grid or the complete code with mirrored pairs. Pairs gain 2, where the others gain 3 or more. But with pairs
+a large output's second copy is free, and a pod can have hundreds of nodes. So the night's mix of outputs decides, and the answer is printed as options of `load`.
+
+A sample is too small to spill, and the report does not say which columns each job reads. So a job's `spill`, `aggregate_spill` and `column_share` have defaults
+from the benchmark's night. They matter only where the disks do.

@@ -75,3 +75,21 @@ then fail only if it names a file that just those two hold. Neither option chang
 
 The first run found a slow failure. With both holders of a chunk cut off, a job was planned again three times, 90 s apart, where it should have
 failed at the second. The driver took the chunk for moved whenever another file had the same bytes, as the parts of a `wc -l` job do. It now compares names too.
+
+## The rules of placement, and of naming racks later
+
+A node's *failure domain* is its rack in a pool of several racks, and its host in any other pool.
+
+- Every chunk of a table has holders in two failure domains, whichever code stores it. So have an output's two copies, and a job's shipped files.
+- The partners of a mirrored pair are in different racks, as far as the racks' sizes allow.
+- ZooKeeper's servers, three or in a large pool five, are in as many racks as possible. A server that moves in a `drain` goes to a rack that has the fewest.
+- Each pod is spread over the racks. If you put a pod in one rack, with `pod` or `keep_hosts_together`, it keeps its outputs' second copies in other pods.
+- Repairs, `add`, `drain` and `replace` keep to the same rules. While no other rack is up, a file's last copy gets a second one in its own rack,
+  and that is removed again when the other rack returns.
+
+`--rack` is required, unless the machine already has a node. `replace` refuses a node that would share a rack with the old one's partner: use `add` and `drain` then.
+If the new node gives the pool its third rack, a ZooKeeper server moves there. If it gives the pool its second, every file gets a copy in it.
+
+- Tables that are not mirrored keep the code that they were loaded with, so their shuffles may save less until they are loaded again. A chunk that cannot move
+  within its code gets one more copy instead.
+- Partners that turn out to share a rack get new partners, and the chunks of mirrored tables move with them.

@@ -89,3 +89,8 @@ timings only between builds that are alike in this. Its effect on a night was no
 
 `StoreFuzzTest` with `-Dcarpool.fuzz.inputs=1000000` took 30 s and found nothing: every mutated
 request was answered or refused, and none allocated 4 MB.
+
+## A folder from an earlier release
+
+If the catalog lists none of the files in a folder from an earlier release, the node keeps them all, since they may be another pool's. Its log says so.
+To have them collected, delete `unknown-blobs` in that folder and restart the node.

@@ -115,3 +115,20 @@ Receive offload was not tried. It joins datagrams that have the same addresses, 
 
 A daemon keeps at most 48 idle connections. Once it has had more, it closes each after 20 idle seconds (`Connections`). Closing them in every pod would make each small stage of a small pod pay for new handshakes.
 Connections with calls outstanding are not counted: the callers bound those.
+
+## What the network sees
+
+- **Multicast** is what makes coding pay. Every minute each node tries whether its multicasts reach its pod's other machines.
+  Where they don't, frames go by unicast, `auto` runs every stage at r=1, and `status`, `up` and `report --stages` say
+  so. A forced `--coding 2` or more still gives the right output, at more work for little or no saving.
+  A pod that lies on one machine (`keep_hosts_together`) can always multicast. A full link can lose a probe, so a failed one
+  is soon repeated, and a node whose multicasts have worked gives them up only after four failures in a row.
+  If multicast stops in the middle of a stage, senders notice within about a second. They send the rest of their frames by unicast to the
+  nodes that it no longer reaches, say so in the daemon's log, and go back to multicast as soon as it works again.
+- **IGMP snooping** keeps a wide pod's frames away from the network cards that do not need them. A pod of 64 nodes or more is cut into blocks of
+  three or four pairs, with a multicast group for every two blocks. On 150 nodes that is 325 groups, and a card hears under a tenth of the
+  frames. From 480 nodes on it is 3,240 groups, each node joins 82, and at 600 a card hears under 3%. The switches need room for that many groups, and a querier.
+  The nodes need no setting for it. `benchmarks/bin/pod-bench 20,100,30 bridge` shows it on a Linux bridge.
+- **Connections.** A daemon keeps at most 48 idle TCP connections to other nodes. Once it has had more, it closes each after 20 idle seconds.
+  The driver and the dashboard keep one to every node.
+- **MTU.** Frames are as large as the sender's interface allows, up to 9,000 bytes. Give all machines the same MTU.
