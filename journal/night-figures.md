@@ -6,6 +6,8 @@ and on the next night 0.35 of the time and 0.25 of the bytes.
 **Method.** 30M rows, nodes 2,10,3, a link of 294 Mbit/s, and a fresh pool for each run, on an idle host of 32 cores. Each commit ran three times, alternating with 24d70f09.
 Bytes are the kernel's counts. Bytes read include sockets and the page cache, and memory was ample, so they do not answer the question about scarce memory.
 
+Stock Spark took 474 to 496 s for a night of that size, with the same nodes and link. It was measured earlier, and did not alternate with the runs below.
+
 ## The code cache and Parquet's writer (44518c8a)
 
 | | 24d70f09 | 44518c8a | Ratio of medians |

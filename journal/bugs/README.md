@@ -7,9 +7,6 @@ One page for each bug. [The README](../../README.md#known-issues) says how to av
 - [A cache cannot be read on another node if its constant has a field that is computed on first use](cache-of-a-constant-with-a-lazy-field-is-refused.md)
 - [A cache cannot be read on another node if it refers to a singleton that differs there](cache-that-refers-to-a-lazy-table-or-a-singleton-is-refused.md)
 - [A checkpoint does not free the stages before it](checkpoints-do-not-free-earlier-stages.md)
-- [A client that is killed as it exits has its programs repeated by the retry](client-killed-as-it-exits-repeats-its-programs.md)
-- [A program finds that its catalog is called `carpool`, and not `spark_catalog`](default-catalog-is-called-carpool.md)
-- [An INSERT outside the pool commits apart from the rest of its statement](insert-outside-the-pool-commits-by-itself.md)
 - [A job that crashes executors can fail a sound job that cannot be kept apart from it](job-that-crashes-executors-fails-its-neighbours.md)
 - [A job that shared a scan maps again when it is run again by itself](job-that-shared-a-scan-maps-again-alone.md)
 - [A large aggregation of objects on a partitioned RDD runs out of memory](large-aggregate-of-objects-on-a-partitioned-rdd-does-not-spill.md)
@@ -19,7 +16,6 @@ One page for each bug. [The README](../../README.md#known-issues) says how to av
 - [A random script or function that runs only once gets no note that P1 cannot apply](random-script-that-runs-once-gets-no-note.md)
 - [A program that is run again after a cancel, or after its own failure, maps again whatever parses a timestamp](rerun-maps-again-whatever-parses-a-timestamp.md)
 - [A restarted program maps again after `rand()` or a sample without a seed](restarted-program-maps-again-with-bad-lines-or-rand.md)
-- [After one retry from another folder, a program that only reads is refused in every later night](retry-from-another-folder-stops-a-reading-program-in-every-later-night.md)
 - [Small shuffles send more than 1.5 times their computed load](small-shuffles-exceed-their-load.md)
 - [`carpool reference` fails for a program that has removed the rows which it read](some-programs-have-no-reference.md)
 - [A stuck task that may have side effects is awaited for ever](stuck-task-with-side-effects-is-awaited-for-ever.md)
@@ -27,12 +23,16 @@ One page for each bug. [The README](../../README.md#known-issues) says how to av
 
 ## Stated limits
 
+- [A program finds that its catalog is called `carpool`, and not `spark_catalog`](default-catalog-is-called-carpool.md)
 - [A jar's cache holds copies of its objects, and not the objects themselves](cached-objects-are-copies.md)
 - [Other tools can see half of a killed save](other-tools-see-half-of-a-killed-save.md)
 - [A program sees no metrics of its shuffles, its caches or its plans' operators](program-sees-no-shuffle-or-plan-metrics.md)
 
 ## Fixed
 
+- [An INSERT outside the pool commits apart from the rest of its statement](insert-outside-the-pool-commits-by-itself.md)
+- [After one retry from another folder, a program that only reads is refused in every later night](retry-from-another-folder-stops-a-reading-program-in-every-later-night.md)
+- [A client that is killed as it exits has its programs repeated by the retry](client-killed-as-it-exits-repeats-its-programs.md)
 - [`TRUNCATE TABLE ... PARTITION` accepts a partition that does not exist](truncate-accepts-a-partition-that-does-not-exist.md)
 - [After `--accept-catalog`, a table could not be read although all its chunks were on the nodes](accepted-catalog-cannot-find-chunks-that-have-moved.md)
 - [An `add` that waited for a large machine failed the programs of a healthy pod](add-that-waits-for-a-large-machine-fails-programs.md)

@@ -1,4 +1,4 @@
-# Open: A client that is killed as it exits has its programs repeated by the retry
+# Fixed: A client that is killed as it exits has its programs repeated by the retry
 
 **How it shows.** `run` is killed after it has noted its night's success, and before it has exited with 0. A retry from another machine is taken for a new night, and appends again.
 
@@ -17,3 +17,5 @@ Only the parent of a process learns whether it exited or was killed. Whatever th
 **Test.** `PendingExitTest` and `ResubmissionTest.aNoteOfSuccessCanBeTakenBack…`. `known-bugs/run client-killed-as-it-exits-repeats-its-programs` shows what is left, is expected to fail, and depends on timing.
 
 **Cost.** One small file and one more read of the journal for a night with programs.
+
+**Outcome.** The above describes release 0.3.0. [Run ids](../run-ids.md) have since replaced its guess at what is a retry, and the script is gone.
