@@ -218,7 +218,8 @@ final class Deliveries {
               FetchResult result = Messages.parse(FetchResult.parser(), answer);
               metrics.add(
                   attempt == 1 ? result : result.toBuilder().setRepairs(result.getPulls()).build());
-              CompletableFuture<Void> examined = pod.examine(node, result.getSilentList());
+              CompletableFuture<Void> examined =
+                  pod.network().examine(node, result.getSilentList());
               result.getSilentList().forEach(heard::remove);
               silentSinceMillis.keySet().removeAll(heard);
               if (result.getLostCount() == 0) {
@@ -267,7 +268,7 @@ final class Deliveries {
   private StageFailure blame(int node, Throwable failure) {
     if (failure.getCause() instanceof RefusedException refused
         && refused.code() == DiskBudget.FULL) {
-      pod.bench(node, refused.getMessage());
+      pod.executors().exclude(node, refused.getMessage());
       return new StageFailure(FailureKind.DISK, refused.getMessage());
     }
     return StageFailure.of(failure, FailureKind.NODE);

@@ -170,7 +170,8 @@ final class MapOutputTracker implements TaskScheduler.Listener<MapReport> {
         // Whatever runs next must not count on the same nodes to keep its rows.
         beingReplaced.get(input).nodes.stream()
             .filter(pod::isReachable)
-            .forEach(node -> pod.bench(node, "it lost rows that can't be made again"));
+            .forEach(
+                node -> pod.executors().exclude(node, "it lost rows that can't be made again"));
       }
       if (beingReplaced.containsKey(input) && change(input)) {
         beingReplaced.remove(input).replaced.complete(null);

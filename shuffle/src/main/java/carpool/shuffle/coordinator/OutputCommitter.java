@@ -115,7 +115,7 @@ public final class OutputCommitter implements TaskScheduler.Listener<Part> {
     for (int input = 0; input < work.inputs(); input++) {
       parts.add(new Progress());
     }
-    List<Integer> asked = finished.mayExist() ? pod.membersAndNeighbours() : List.of();
+    List<Integer> asked = finished.mayExist() ? pod.membership().membersAndNeighbours() : List.of();
     CompletableFuture.allOf(
             asked.stream()
                 .filter(pod::isReachable)
@@ -197,7 +197,7 @@ public final class OutputCommitter implements TaskScheduler.Listener<Part> {
       progress.firstWritten = part;
     }
     writersDiffered |= !part.equals(progress.firstWritten);
-    progress.copies.put(node, new Copy(part, pod.outages(node)));
+    progress.copies.put(node, new Copy(part, pod.network().outages(node)));
   }
 
   private void onReplicaWritten(int input, int node, Part part) {
@@ -254,7 +254,7 @@ public final class OutputCommitter implements TaskScheduler.Listener<Part> {
         .forEach(
             (node, copy) -> {
               if (copy.part.bytes() == 0
-                  || pod.isReachable(node) && pod.outages(node) == copy.outages) {
+                  || pod.isReachable(node) && pod.network().outages(node) == copy.outages) {
                 holdersByPart.computeIfAbsent(copy.part, part -> new ArrayList<>()).add(node);
               }
             });
@@ -271,24 +271,25 @@ public final class OutputCommitter implements TaskScheduler.Listener<Part> {
   private void copy(Kept held) {
     Progress progress = parts.get(held.input);
     Optional<Integer> choice =
-        pod.membersAndNeighbours().stream()
+        pod.membership().membersAndNeighbours().stream()
             .filter(node -> pod.isReachable(node) && !progress.refused.contains(node))
             .filter(node -> pod.areApart(held.holders.get(0), node))
             .min(
-                Comparator.comparing(pod::isDraining)
+                Comparator.comparing(pod.membership()::isDraining)
                     .thenComparing(node -> !pod.isAvailable(node))
                     .thenComparing(node -> isNeeded ? pairingCost(held, node) : 0)
                     .thenComparing(n -> copiedBytesByNode.getOrDefault(n, 0L) / pod.capacity(n)));
     if (choice.isEmpty()) {
-      pod.fallBackOn(
-          pod.membersAndNeighbours().stream()
-              .filter(node -> pod.areApart(held.holders.get(0), node))
-              .toList());
+      pod.network()
+          .fallBackOn(
+              pod.membership().membersAndNeighbours().stream()
+                  .filter(node -> pod.areApart(held.holders.get(0), node))
+                  .toList());
       waitForRoom(held.input);
       return;
     }
     int target = choice.get();
-    Copy copy = new Copy(held.part, pod.outages(target));
+    Copy copy = new Copy(held.part, pod.network().outages(target));
     copiedBytesByNode.merge(target, held.part.bytes(), Long::sum);
     pairs.add(held.holders.get(0), target, held.part.bytes());
     List<Integer> ends = List.of(target, held.holders.get(0));
@@ -309,7 +310,7 @@ public final class OutputCommitter implements TaskScheduler.Listener<Part> {
                 if (refusal.blame() == FailureKind.INPUT) {
                   progress.copies.keySet().removeAll(held.holders);
                   progress.losers.addAll(held.holders);
-                  pod.examine(target, held.holders);
+                  pod.network().examine(target, held.holders);
                 }
               }
               return held.input;
@@ -346,8 +347,8 @@ public final class OutputCommitter implements TaskScheduler.Listener<Part> {
     }
     pod.loop().schedule(RETRY_MILLIS, this::replaceLostCopies);
     for (Kept kept : List.copyOf(safe.values())) {
-      if (!pod.isInDoubt()
-          && kept.holders.stream().anyMatch(pod::isExcluded)
+      if (!pod.network().isInDoubt()
+          && kept.holders.stream().anyMatch(pod.network()::isExcluded)
           && bestHeld(kept.input).filter(left -> !isSafe(left)).isPresent()) {
         safe.remove(kept.input);
         secure(kept.input);
@@ -359,7 +360,7 @@ public final class OutputCommitter implements TaskScheduler.Listener<Part> {
   private void confirmRegularly() {
     if (!done.isDone()) {
       pod.loop().schedule(CONFIRM_MILLIS, this::confirmRegularly);
-      if (!pod.isInDoubt()) {
+      if (!pod.network().isInDoubt()) {
         confirmCopies();
       }
     }

@@ -222,7 +222,7 @@ final class RoundCoordinator {
 
   private void onRepairs(int node, FetchResult repairs) {
     metrics.add(repairs);
-    pod.examine(node, repairs.getSilentList());
+    pod.network().examine(node, repairs.getSilentList());
   }
 
   private CompletableFuture<?> finish(int node) {

@@ -41,7 +41,7 @@ public final class CoreUse {
   public List<Integer> drained() {
     return pod.members().stream()
         .map(Member::node)
-        .filter(node -> pod.isDraining(node) && of(node).tasks == 0)
+        .filter(node -> pod.membership().isDraining(node) && of(node).tasks == 0)
         .toList();
   }
 

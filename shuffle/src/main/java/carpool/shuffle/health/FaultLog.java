@@ -29,8 +29,8 @@ public final class FaultLog {
       int node = member.node();
       if (!troubles.containsKey(node)) {
         healthy.add(node);
-      } else if (healthy.remove(node) && !pod.isDraining(node)) {
-        long beganAtMillis = nowMillis - pod.silentMillis(node);
+      } else if (healthy.remove(node) && !pod.membership().isDraining(node)) {
+        long beganAtMillis = nowMillis - pod.network().silentMillis(node);
         entries.add(new Setback(node, troubles.get(node), beganAtMillis, nowMillis, 0));
       }
     }

@@ -64,14 +64,15 @@ public final class HandoverPolicy {
 
   private Optional<String> reason(Set<Integer> live) {
     List<Integer> members = pod.members().stream().map(Member::node).toList();
-    if (members.stream().filter(pod::isHome).anyMatch(pod::isSlow)) {
+    if (members.stream().filter(pod::isHome).anyMatch(pod.network()::isSlow)) {
       return Optional.of("its network is much slower than its peers'");
     }
     List<Integer> others =
         members.stream().filter(node -> live.contains(node) && !pod.isHome(node)).toList();
-    long silent = others.stream().filter(node -> pod.silentMillis(node) >= SILENCE_MILLIS).count();
+    long silent =
+        others.stream().filter(node -> pod.network().silentMillis(node) >= SILENCE_MILLIS).count();
     // One silent node is more likely at fault than the driver's, and its data has other copies.
-    boolean isStuck = silent > 1 && pod.hasStrandedWork();
+    boolean isStuck = silent > 1 && pod.network().hasStrandedWork();
     return Optional.of(
             "it cannot reach %d of the %d other live nodes".formatted(silent, others.size()))
         .filter(text -> isStuck || 2 * silent > others.size());

@@ -10,7 +10,7 @@ import java.util.function.IntFunction;
  * Which nodes belong to a pod, which nodes of other pods may keep its outputs' second copies, and
  * their failure domains. It is changed on the pod's loop, and may be read from any thread.
  */
-final class PodMembership {
+public final class PodMembership {
   private static final class State {
     volatile NodeTracker.Node node;
     volatile boolean isMember;
@@ -26,6 +26,8 @@ final class PodMembership {
   private volatile List<Member> members = List.of();
   private volatile boolean isOnOneHost;
 
+  PodMembership() {}
+
   void add(NodeTracker.Node node, boolean isMember) {
     State state = new State();
     state.node = node;
@@ -40,7 +42,12 @@ final class PodMembership {
     summarize();
   }
 
-  void setFailureDomains(IntFunction<String> domainOf, List<Integer> awaited) {
+  /**
+   * They change for all nodes when a pool gains its second rack, or is left with one.
+   *
+   * @param awaited nodes that have never joined. No output waits for a copy in their domains.
+   */
+  public void setFailureDomains(IntFunction<String> domainOf, List<Integer> awaited) {
     states.forEach(
         (id, state) -> {
           state.node =
@@ -63,11 +70,12 @@ final class PodMembership {
             <= 1;
   }
 
-  void setDraining(int node, boolean isDraining) {
+  /** A node that drains is given only the work that no other can do, and no copies. */
+  public void setDraining(int node, boolean isDraining) {
     states.get(node).isDraining = isDraining;
   }
 
-  boolean isDraining(int node) {
+  public boolean isDraining(int node) {
     return states.get(node).isDraining;
   }
 
@@ -79,7 +87,7 @@ final class PodMembership {
     return states.containsKey(node) && states.get(node).isMember;
   }
 
-  List<Integer> membersAndNeighbours() {
+  public List<Integer> membersAndNeighbours() {
     return watched;
   }
 

@@ -71,7 +71,7 @@ final class Reachability {
         Ping.newBuilder()
             .setEpoch(epoch)
             .setMaxSources(pod.transferLimiter().sourcesForANode())
-            .addAllExcluded(pod.excludedMembers());
+            .addAllExcluded(pod.network().excludedMembers());
     CompletableFuture<byte[]> answer = pod.probe(node, Messages.request().setPing(ping), meter);
     if (!passedFullSize) {
       answer =

@@ -135,7 +135,7 @@ final class SlowNodeDetector {
     while (traffic.element().atMillis < now - TRAFFIC_WINDOW_MILLIS) {
       traffic.remove();
     }
-    exclusions.keySet().removeIf(node -> !pod.isMember(node));
+    exclusions.keySet().removeIf(node -> !pod.membership().isMember(node));
     if (isTesting) {
       return;
     }
@@ -251,7 +251,7 @@ final class SlowNodeDetector {
       return CompletableFuture.completedFuture(null);
     }
     postponeRetest(node);
-    if (pod.silentMillis(node) > RETEST_MILLIS) {
+    if (pod.network().silentMillis(node) > RETEST_MILLIS) {
       exclusions.get(node).retestAtMillis = pod.loop().nowMillis() + RETEST_MILLIS;
       return CompletableFuture.completedFuture(null);
     }
@@ -290,7 +290,9 @@ final class SlowNodeDetector {
   }
 
   private List<Integer> healthyNodes() {
-    return pod.reachableMembers().stream().filter(node -> !exclusions.containsKey(node)).toList();
+    return pod.network().reachableMembers().stream()
+        .filter(node -> !exclusions.containsKey(node))
+        .toList();
   }
 
   private CompletableFuture<List<Speed>> measure(

@@ -39,7 +39,7 @@ public final class StageSweeper {
   public CompletableFuture<Optional<Set<Digest>>> sweepAndList(
       List<Digest> inUse, long keepMillis) {
     Set<Digest> kept = new HashSet<>();
-    boolean isMostlyUp = 2 * pod.reachableMembers().size() > pod.members().size();
+    boolean isMostlyUp = 2 * pod.network().reachableMembers().size() > pod.members().size();
     return CompletableFuture.allOf(
             sendSweep(inUse, keepMillis, true).stream()
                 .map(call -> call.thenApply(answer -> Messages.parse(KeptStages.parser(), answer)))
@@ -60,7 +60,7 @@ public final class StageSweeper {
             .addAllInUse(inUse.stream().map(Messages::bytes).toList())
             .setKeepMillis(keepMillis)
             .setListsKept(listsKept);
-    return pod.reachableMembers().stream()
+    return pod.network().reachableMembers().stream()
         .map(node -> pod.call(node, Messages.request().setSweepStages(sweep), control))
         .toList();
   }

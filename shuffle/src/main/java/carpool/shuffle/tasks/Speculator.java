@@ -52,7 +52,7 @@ final class Speculator<R> {
     }
     long lag = task.runningMillis() - allowed.getAsLong();
     if (lag > 0 || finished) {
-      pod.lagged(task.node(), lag - attempt.lagChargedMillis);
+      pod.executors().recordLag(task.node(), lag - attempt.lagChargedMillis);
       attempt.lagChargedMillis = lag;
     }
   }

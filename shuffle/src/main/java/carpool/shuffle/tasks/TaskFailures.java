@@ -69,11 +69,11 @@ final class TaskFailures<R> {
     if (RetryPolicy.isFatal(failure.blame())) {
       failStage.accept(failure);
     } else if (failure.blame() == FailureKind.DISK) {
-      pod.bench(task.node(), failure.getMessage());
+      pod.executors().exclude(task.node(), failure.getMessage());
     } else if (isShortage) {
       memory.recordShortage(task);
     } else if (failure.blame() == FailureKind.NODE || isCrash && !isExcused) {
-      pod.failed(task.node(), failure.getMessage());
+      pod.executors().recordFailure(task.node(), failure.getMessage());
     }
     // Any fault of the pool may strike after the task has written some of its rows.
     if (failure.blame() != FailureKind.JOB) {

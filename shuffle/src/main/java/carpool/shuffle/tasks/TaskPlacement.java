@@ -54,7 +54,7 @@ final class TaskPlacement<R> {
     if (best.isPresent() || !input.running.isEmpty()) {
       input.strandedSinceMillis = null;
     } else {
-      pod.fallBackOn(work.candidates(index));
+      pod.network().fallBackOn(work.candidates(index));
       input.strandedSinceMillis = Objects.requireNonNullElse(input.strandedSinceMillis, now);
       input.ignoresIsolation |= now - input.strandedSinceMillis > MAX_EXCLUDED_MILLIS;
     }

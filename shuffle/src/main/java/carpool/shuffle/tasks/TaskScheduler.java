@@ -235,7 +235,7 @@ public final class TaskScheduler<R> {
     advancing = true;
     Map<Integer, List<Integer>> inputsByNode = new TreeMap<>();
     int settled = 0;
-    while (!tasks.isStopped() && !tasks.changed.isEmpty() && !pod.isInDoubt()) {
+    while (!tasks.isStopped() && !tasks.changed.isEmpty() && !pod.network().isInDoubt()) {
       if (settled == Loop.SLICE) {
         advanceLater();
         break;
@@ -335,7 +335,7 @@ public final class TaskScheduler<R> {
     }
     tasks.withdraw(task);
     if (failure == null) {
-      pod.succeeded(task.node());
+      pod.executors().recordSuccess(task.node());
       failures.recordProgress();
       for (int i = 0; i < results.size() && !tasks.isStopped(); i++) {
         tasks.input(task.inputs().get(i)).recordResult(pod.loop().nowMillis());
@@ -352,7 +352,7 @@ public final class TaskScheduler<R> {
 
   private void tick() {
     ticking = false;
-    if (pod.isInDoubt()) {
+    if (pod.network().isInDoubt()) {
       advance();
       return;
     }
@@ -416,7 +416,7 @@ public final class TaskScheduler<R> {
         tasks.withdraw(task);
       }
     } else if (!placement.leavesIsolatedNode(task) && task.queuedAtMillis() != Task.NOT_STARTED) {
-      pod.recordQueuedTask(task.node(), task.queuedAtMillis());
+      pod.executors().recordQueuedTask(task.node(), task.queuedAtMillis());
     }
   }
 
@@ -431,7 +431,7 @@ public final class TaskScheduler<R> {
   }
 
   private void recordRunning(Task<R> task) {
-    pod.recordRunningTask(task.node());
+    pod.executors().recordRunningTask(task.node());
     pod.cores().recordRunning(task.node(), task.startedAtMillis());
   }
 

@@ -18,11 +18,11 @@ class DrainingNodeTest {
     NodeTracker pod = podOfOneNode();
     assertThat(pod.isAvailable(0)).isTrue();
 
-    pod.setDraining(0, true);
+    pod.membership().setDraining(0, true);
     assertThat(pod.isAvailable(0)).isFalse();
     assertThat(pod.troubles()).isEmpty();
 
-    pod.setExecutorSilent(0, true);
+    pod.executors().setSilent(0, true);
     assertThat(pod.troubles()).isEqualTo(Map.of(0, "its executor does not answer"));
   }
 
@@ -36,7 +36,7 @@ class DrainingNodeTest {
             loop,
             answering,
             new Random(0));
-    pod.setHasExecutor(0, true);
+    pod.executors().setPresent(0, true);
     while (!loop.due.isEmpty()) {
       loop.due.remove().run();
     }

@@ -122,7 +122,7 @@ class CrashTest {
   @Test
   void anIsolatedNodeIsUsedIfNoOtherHasAnExecutor() {
     List<Integer> isolated = isolateAnEndlessStage();
-    nodes.forEach(node -> pod.setHasExecutor(node, isolated.contains(node)));
+    nodes.forEach(node -> pod.executors().setPresent(node, isolated.contains(node)));
     Stage other = new Stage(4, 500).start();
 
     runUntil(() -> other.outcome != null);
@@ -178,7 +178,7 @@ class CrashTest {
             (node, request, meter) -> CompletableFuture.completedFuture(new byte[0]),
             events.random);
     for (int node : nodes) {
-      pod.setHasExecutor(node, true);
+      pod.executors().setPresent(node, true);
       pod.heaps().setBytes(node, 1L << 30);
     }
   }
@@ -317,8 +317,8 @@ class CrashTest {
         }
         runningOn(task.node())
             .forEach(it -> it.failed(new StageFailure(FailureKind.EXECUTOR, "lost")));
-        loop.schedule(1, () -> pod.setHasExecutor(task.node(), false));
-        loop.schedule(RESTART_MILLIS, () -> pod.setHasExecutor(task.node(), true));
+        loop.schedule(1, () -> pod.executors().setPresent(task.node(), false));
+        loop.schedule(RESTART_MILLIS, () -> pod.executors().setPresent(task.node(), true));
       }
     }
 

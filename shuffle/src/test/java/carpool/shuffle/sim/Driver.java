@@ -83,7 +83,8 @@ final class Driver {
   }
 
   private void pollExecutors() {
-    world.machines.forEach(machine -> pod.setHasExecutor(machine.id(), machine.hasExecutor()));
+    world.machines.forEach(
+        machine -> pod.executors().setPresent(machine.id(), machine.hasExecutor()));
     program.schedule(POLL_MILLIS, this::pollExecutors);
   }
 

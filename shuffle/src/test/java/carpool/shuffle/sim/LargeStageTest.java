@@ -90,7 +90,7 @@ class LargeStageTest {
     long[] pieceBytes = LongStream.range(0, PARTITIONS).map(partition -> 1_000).toArray();
     Shuffle shuffle =
         shuffle(INPUTS, input -> new MapReport(input, new Digest(0, input), pieceBytes));
-    loop.schedule(INPUTS / 20, () -> pod.setHasExecutor(3, false));
+    loop.schedule(INPUTS / 20, () -> pod.executors().setPresent(3, false));
 
     await(shuffle.start()).join();
 
@@ -220,7 +220,7 @@ class LargeStageTest {
   }
 
   private Shuffle shuffle(int inputs, int partitions, IntFunction<MapReport> map) {
-    members.forEach(member -> pod.setHasExecutor(member.node(), true));
+    members.forEach(member -> pod.executors().setPresent(member.node(), true));
     Map<Integer, Layout> layouts = new HashMap<>();
     IntStream.range(0, inputs).forEach(input -> layouts.put(input, layout));
     Shuffle.Plan plan = new Shuffle.Plan(new Digest(1, 1), partitions, R, 0, false, layouts);

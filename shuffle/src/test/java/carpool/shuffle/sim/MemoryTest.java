@@ -47,7 +47,7 @@ class MemoryTest {
 
   MemoryTest() {
     for (int node : NODES) {
-      pod.setHasExecutor(node, true);
+      pod.executors().setPresent(node, true);
       pod.heaps().setBytes(node, (long) gigabytesOf(node) << 30);
     }
   }
@@ -81,9 +81,9 @@ class MemoryTest {
 
   @Test
   void aLargeNodeIsUsedEvenIfItIsBenchedAndHasNoExecutorForAWhile() {
-    LARGE.forEach(node -> pod.setHasExecutor(node, false));
-    pod.bench(18, "it was slow");
-    events.after(20_000, () -> pod.setHasExecutor(18, true));
+    LARGE.forEach(node -> pod.executors().setPresent(node, false));
+    pod.executors().exclude(18, "it was slow");
+    events.after(20_000, () -> pod.executors().setPresent(18, true));
 
     assertThat(outcomeOf(new Stage(1, input -> 4).start())).isEqualTo("complete");
   }
@@ -91,7 +91,7 @@ class MemoryTest {
   @Test
   void largeNodesThatAreCutOffForAWhileAreAwaited() {
     isCutOff = LARGE::contains;
-    LARGE.forEach(pod::assumeDown);
+    LARGE.forEach(pod.network()::assumeDown);
     events.after(15_000, () -> isCutOff = node -> false);
 
     assertThat(outcomeOf(new Stage(1, input -> 4).start())).isEqualTo("complete");
@@ -106,16 +106,16 @@ class MemoryTest {
         60_000,
         () -> {
           stage.taskMillis = 500;
-          LARGE.forEach(node -> pod.setHasExecutor(node, false));
+          LARGE.forEach(node -> pod.executors().setPresent(node, false));
         });
-    events.after(75_000, () -> LARGE.forEach(node -> pod.setHasExecutor(node, true)));
+    events.after(75_000, () -> LARGE.forEach(node -> pod.executors().setPresent(node, true)));
 
     assertThat(outcomeOf(done)).isEqualTo("complete");
   }
 
   @Test
   void largeNodesThatStayAwayAreNotAwaitedForEver() {
-    LARGE.forEach(node -> pod.setHasExecutor(node, false));
+    LARGE.forEach(node -> pod.executors().setPresent(node, false));
 
     assertThat(outcomeOf(new Stage(1, input -> 4).start())).contains("1024 MB", "that are up");
   }

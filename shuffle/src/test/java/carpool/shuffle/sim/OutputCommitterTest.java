@@ -131,8 +131,9 @@ class OutputCommitterTest {
         false,
         stage -> {
           NodeTracker pod = stage.world.driver().pod;
-          pod.setFailureDomains(
-              node -> node == stage.partner ? "second" : "first", List.of(stage.partner));
+          pod.membership()
+              .setFailureDomains(
+                  node -> node == stage.partner ? "second" : "first", List.of(stage.partner));
           stage.world.network.cut(
               List.of(stage.partner), stage.world.others(stage.world.machines.get(stage.partner)));
           stage.world.runFor(15_000);

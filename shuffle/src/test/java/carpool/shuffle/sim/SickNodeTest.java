@@ -56,7 +56,7 @@ class SickNodeTest {
                 pod.await(List.of(victim(world)), new CompletableFuture<>());
             world.runFor(15_000);
 
-            assertThat(IntStream.range(0, nodes).filter(pod::isSlow))
+            assertThat(IntStream.range(0, nodes).filter(pod.network()::isSlow))
                 .containsExactly(victim(world));
             assertThat(overdue).isCompletedExceptionally();
           });
@@ -90,7 +90,7 @@ class SickNodeTest {
     forEachSeed(
         world -> {
           List<Integer> holders = world.scenario.holders().get(0);
-          world.driver().pod.assumeSlow(holders.get(0));
+          world.driver().pod.network().assumeSlow(holders.get(0));
           world.network.throttle(holders.get(0), 20 * SLOW_BYTES_PER_SECOND);
           holders.stream()
               .skip(1)

@@ -89,7 +89,7 @@ final class WidePod {
             (node, bytes, meter) -> asOthers(() -> call(node, bytes)),
             events.random);
     pod.setPairs(stage.pairs);
-    stage.members.forEach(member -> pod.setHasExecutor(member.node(), true));
+    stage.members.forEach(member -> pod.executors().setPresent(member.node(), true));
     Map<Integer, Layout> layouts = new HashMap<>();
     IntStream.range(0, stage.inputs()).forEach(input -> layouts.put(input, stage.layout));
     Shuffle.Plan plan =

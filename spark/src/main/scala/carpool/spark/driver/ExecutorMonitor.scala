@@ -23,7 +23,7 @@ private final class ExecutorMonitor(podContext: PodContext) {
     var isPinging = false
     var restedTicks = 0
     var silentTicks = 0
-    var outages: Int = pod.outages(executor.node)
+    var outages: Int = pod.network.outages(executor.node)
     var ticksSinceReturn = 0
     var isDropped = false
 
@@ -52,7 +52,7 @@ private final class ExecutorMonitor(podContext: PodContext) {
     }
     watched.values.filterNot(_.isDropped).foreach(check)
     silent = watched.values.filter(its => its.isSilent && !its.isDropped).map(_.executor.node).toSet
-    nodes.foreach(node => pod.setExecutorSilent(node, ailment(node).nonEmpty))
+    nodes.foreach(node => pod.executors.setSilent(node, ailment(node).nonEmpty))
   }
 
   /** The node's executor was dropped. Its daemon is to kill it, in case it does not exit by itself. */
@@ -70,7 +70,7 @@ private final class ExecutorMonitor(podContext: PodContext) {
     } else {
       its.silentTicks += 1
       if (its.silentTicks == SilentTicks) log.warn(s"The executor of ${name(node)} does not answer")
-      val hasReturned = pod.isReachable(node) && pod.outages(node) != its.outages
+      val hasReturned = pod.isReachable(node) && pod.network.outages(node) != its.outages
       its.ticksSinceReturn = if (hasReturned) its.ticksSinceReturn + 1 else 0
       if (its.isSilent && its.ticksSinceReturn >= ReturnTicks) {
         drop(its, "it stayed silent when its node was back")
@@ -86,7 +86,7 @@ private final class ExecutorMonitor(podContext: PodContext) {
       its.isPinging = false
       its.silentTicks = 0
       its.ticksSinceReturn = 0
-      its.outages = pod.outages(its.executor.node)
+      its.outages = pod.network.outages(its.executor.node)
     }
   }
 

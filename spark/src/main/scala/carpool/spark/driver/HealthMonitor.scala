@@ -43,9 +43,9 @@ final class HealthMonitor(podContext: PodContext) {
     podContext.loop.execute { () =>
       // Finding out again what is already known would hold up a night that is under way.
       for (node <- podContext.nodes.map(_.id) if !home.contains(node)) {
-        if (!live.contains(node)) pod.assumeDown(node)
-        else if (inherited.ailments.get(node) == Ailment.SLOW) pod.assumeSlow(node)
-        else if (inherited.ailments.get(node) == Ailment.CUT_OFF) pod.assumeCutOff(node)
+        if (!live.contains(node)) pod.network.assumeDown(node)
+        else if (inherited.ailments.get(node) == Ailment.SLOW) pod.network.assumeSlow(node)
+        else if (inherited.ailments.get(node) == Ailment.CUT_OFF) pod.network.assumeCutOff(node)
       }
     }
     val stalls = new StallLogger(podContext.loop, MaxStallMillis, log.warn(_))
@@ -106,6 +106,6 @@ private object HealthMonitor {
 
   /** The pod also takes a node for slow if it is cut off in the middle of a speed test. */
   def networkAilment(pod: NodeTracker, node: Int): Option[Ailment] =
-    if (pod.isSlowButAnswers(node)) Some(Ailment.SLOW)
-    else Option.when(pod.isExcluded(node))(Ailment.UNREACHABLE)
+    if (pod.network.isSlowButAnswers(node)) Some(Ailment.SLOW)
+    else Option.when(pod.network.isExcluded(node))(Ailment.UNREACHABLE)
 }

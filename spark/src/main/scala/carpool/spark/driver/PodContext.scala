@@ -97,11 +97,12 @@ final class PodContext(val driver: Driver, val podId: Int, val attempt: Attempt)
     val now = spec.nodesOf(podId).asScala.toSeq
     now.foreach(node => pod.admit(seen(node)))
     Neighbours.of(spec, podId).foreach(node => pod.befriend(seen(node)))
-    pod.membersAndNeighbours.forEach { node =>
-      if (spec.has(node)) pod.setDraining(node, !spec.takesWork(node) || cordoned.contains(node))
+    pod.membership.membersAndNeighbours.forEach { node =>
+      if (spec.has(node))
+        pod.membership.setDraining(node, !spec.takesWork(node) || cordoned.contains(node))
       else pod.retire(node)
     }
-    pod.setFailureDomains(spec.failureDomain(_), spec.changes.awaited)
+    pod.membership.setFailureDomains(spec.failureDomain(_), spec.changes.awaited)
     members = now
     noteHeaps()
   }
@@ -137,7 +138,7 @@ final class PodContext(val driver: Driver, val podId: Int, val attempt: Attempt)
 
   every(PodContext.ExecutorPollMillis) {
     val present = nodesWithExecutors
-    loop.execute(() => nodes.foreach(node => pod.setHasExecutor(node.id, present(node.id))))
+    loop.execute(() => nodes.foreach(node => pod.executors.setPresent(node.id, present(node.id))))
   }
 }
 

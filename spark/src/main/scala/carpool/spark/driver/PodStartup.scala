@@ -27,7 +27,9 @@ private[spark] object PodStartup {
     var mostReadyMillis = Option.empty[Long]
     def isWorthWaiting = {
       val live = podContext.pool.membership.live
-      val expected = fromLoop(podContext.nodes.map(_.id).filterNot(podContext.pod.isExcluded))
+      val expected = fromLoop(
+        podContext.nodes.map(_.id).filterNot(podContext.pod.network.isExcluded)
+      )
       val (ready, missing) =
         expected.filter(live.contains(_)).partition(podContext.nodesWithExecutors)
       if (ready.size > missing.size) mostReadyMillis = mostReadyMillis.orElse(Some(waitedMillis))
@@ -42,7 +44,7 @@ private[spark] object PodStartup {
     }
     podContext.multicast.check()
     Thread.sleep(2 * PodContext.ExecutorPollMillis)
-    val introduced = Future(podContext.pod.introduce().asScala).flatten
+    val introduced = Future(podContext.pod.network.introduce().asScala).flatten
     while (!introduced.isCompleted && !jobsWait) Thread.sleep(20)
   }
 }

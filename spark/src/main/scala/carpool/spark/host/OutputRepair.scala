@@ -74,8 +74,8 @@ private[spark] final class OutputRepair(podContext: HostContext, written: () => 
 
   /** Changes whenever a node leaves or returns. */
   private def health: Seq[(Int, Boolean)] =
-    podContext.pod.membersAndNeighbours.asScala.toVector.map { node =>
-      (podContext.pod.outages(node), podContext.pod.isReachable(node))
+    podContext.pod.membership.membersAndNeighbours.asScala.toVector.map { node =>
+      (podContext.pod.network.outages(node), podContext.pod.isReachable(node))
     }
 
   private def watch(repairedAt: Seq[(Int, Boolean)]): Unit = if (!isClosed) {

@@ -89,7 +89,7 @@ private[spark] final class WarmUp(podContext: NightContext, runs: StageRuns) {
   /** What a straggler writes after this goes with the next sweep. */
   private def cleanUp(): Unit = {
     claims.foreach(stages => runs.delete(runs.release(stages, keepData = false)._2))
-    podContext.pod.pardonAll()
+    podContext.pod.executors.readmitAll()
   }
 }
 

@@ -24,10 +24,10 @@ class HealthMonitorTest {
       new NodeTracker(java.util.List.of(node), 1, stoppedLoop, silence, new java.util.Random(1))
     assertEquals(None, HealthMonitor.networkAilment(pod, 0))
 
-    pod.assumeSlow(0)
+    pod.network.assumeSlow(0)
     assertEquals(Some(Ailment.SLOW), HealthMonitor.networkAilment(pod, 0))
 
-    pod.assumeDown(0)
+    pod.network.assumeDown(0)
     assertEquals(Some(Ailment.UNREACHABLE), HealthMonitor.networkAilment(pod, 0))
   }
 }

@@ -79,7 +79,7 @@ private[spark] final class InProcessDriver(
   override private[spark] val programPlaces = new ProgramPlaces(pool, home, sys.error)
   override private[spark] lazy val programProcesses = new ProgramProcesses(poolDir)
 
-  ask(nodes.foreach(node => pod.setHasExecutor(node.id, true)))
+  ask(nodes.foreach(node => pod.executors.setPresent(node.id, true)))
   TwoNodes.await(() => ask(pod.availableMembers.size) == nodes.size)
 
   /** Runs the pod's unfinished jobs, and those that are submitted later. */

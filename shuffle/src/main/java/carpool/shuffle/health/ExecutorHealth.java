@@ -1,0 +1,100 @@
+package carpool.shuffle.health;
+
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * Which nodes have an executor that answers and gets its tasks done. It tells the {@link
+ * ExclusionPolicy} how tasks fare, in time that leaves out the driver's own pauses.
+ */
+public final class ExecutorHealth {
+  private final NodeTracker pod;
+  private final ExclusionPolicy exclusions;
+  private final Set<Integer> present = ConcurrentHashMap.newKeySet();
+  private final Set<Integer> silent = ConcurrentHashMap.newKeySet();
+
+  ExecutorHealth(NodeTracker pod, PodMembership membership) {
+    this.pod = pod;
+    this.exclusions = new ExclusionPolicy(membership);
+  }
+
+  public void setPresent(int node, boolean isPresent) {
+    include(present, node, isPresent);
+  }
+
+  /**
+   * While an executor is silent its work goes to other nodes. Its running tasks are not withdrawn,
+   * since it may only be collecting garbage.
+   */
+  public void setSilent(int node, boolean isSilent) {
+    include(silent, node, isSilent);
+  }
+
+  private static void include(Set<Integer> nodes, int node, boolean isIncluded) {
+    if (isIncluded) {
+      nodes.add(node);
+    } else {
+      nodes.remove(node);
+    }
+  }
+
+  boolean isPresent(int node) {
+    return present.contains(node);
+  }
+
+  boolean isSound(int node) {
+    return isPresent(node) && !silent.contains(node) && !exclusions.isExcluded(node, nowMillis());
+  }
+
+  /** What is wrong with one that is not sound, for the operator. */
+  String trouble(int node) {
+    if (silent.contains(node)) {
+      return "its executor does not answer";
+    }
+    return isPresent(node) ? exclusions.reason(node) : "it has no executor";
+  }
+
+  public void recordRunningTask(int node) {
+    exclusions.recordRunningTask(node, nowMillis());
+  }
+
+  /**
+   * The deadline for starting a task. A queue may be long, but a node that has one must be running
+   * something. That does not hold where other pods can keep a shared executor busy.
+   */
+  public void recordQueuedTask(int node, long queuedAtMillis) {
+    if (!pod.sharesAnExecutor()) {
+      exclusions.recordQueuedTask(node, queuedAtMillis, nowMillis());
+    }
+  }
+
+  public void recordSuccess(int node) {
+    exclusions.recordSuccess(node);
+  }
+
+  /** A task has failed. A node that looks well but finishes nothing is excluded. */
+  public void recordFailure(int node, String reason) {
+    if (pod.canWork(node)) {
+      exclusions.recordFailure(node, reason, nowMillis());
+    }
+  }
+
+  /** A task ran this much longer than it was allowed, or shorter if negative. */
+  public void recordLag(int node, long millis) {
+    exclusions.recordLag(node, millis, nowMillis());
+  }
+
+  /** Gives a node no work for a while that others can do, and for longer each time. */
+  public void exclude(int node, String reason) {
+    exclusions.exclude(node, reason, nowMillis());
+  }
+
+  /** Forgets how the nodes have done so far: a slow start says nothing of them. */
+  public void readmitAll() {
+    exclusions.readmitAll();
+  }
+
+  private long nowMillis() {
+    return pod.clock().nowMillis();
+  }
+}
