@@ -13,6 +13,7 @@ import carpool.spark.output.ParquetPart
 import carpool.spark.plan.rules.{
   DistinctsInQueryOrder,
   HiddenRandomness,
+  IntervalKeys,
   LateColumns,
   Repeatable,
   TodaysDate,
@@ -201,7 +202,7 @@ object JobPlan {
   /** Carpool's own, after Spark's. */
   def optimizations(revision: Int = Choices.Revision): Seq[Rule[LogicalPlan]] =
     Seq(DistinctsInQueryOrder, PruneFolders) ++
-      (if (revision > 0) Seq(SmallerJoinsFirst, EarlyLookups) else Nil)
+      (if (revision > 0) Seq(IntervalKeys, SmallerJoinsFirst, EarlyLookups) else Nil)
 
   /** The optimiser drops a projection that only changes the case of names, as `SELECT ID` does. */
   private def named(plan: SparkPlan, names: Seq[String]): SparkPlan =
