@@ -26,7 +26,11 @@ Only the last was built. The others were rejected on paper.
 - **An eighth of the cores is kept for the classes that inject faults**, by `taskset` on all other checks. Giving each fault test a few cores to itself
   was rejected: the product sizes itself by the cores that it sees, so the tests would change.
 - **Small pools and short unit classes run without the optimizing compiler.** That took `TablesTest` and `BadInputTest` from 699 CPU seconds to 590, in one run each.
-  The classes that inject faults keep the product's options, so that their timing is unchanged, and so do five that handle many rows.
+  The classes that inject faults keep the product's options, so that their timing is unchanged, and so do those that handle many rows.
+- **So do the `spark` module's tests, the tests' references and stock Spark.** With the parallel collector too, `PlansFromRowsTest` fell from 100 CPU seconds to 40, `ExactLoadTest` from 103 to 52,
+  and a small `carpool reference` from 15.7 to 9.6, in one run each on a busy host. Half way through a run, the tests' own JVMs had used 30% of the CPU, references and loads 13%,
+  executors 13%, daemons 13% and the command line 12%. Raising the command line's compile thresholds saved a fifth of its CPU, and was left, since it was not timed on an idle host.
+  JDK 17's class archive held only 379 of the 5,276 lambdas that `ClassTour` makes, and making them costs a tenth of a small reference.
 - **The known bugs' scripts left CI.** No outcome of theirs could fail it, and three at once took about 21 GB.
 
 ## Numbers

@@ -16,10 +16,15 @@ from .project import RESULTS, ROOT, Module, TestClass, modules, test_classes, ve
 QUICK = ("lint", "SimulationTest", "LostNodeTest#everyOutputIsFetched*", "WrongBytesTest")
 QUICK_UNIT_SECONDS = 10
 INJECTS_FAULTS = re.compile(r"ChaosRun|(\.|::)(kill|pause|destroyForcibly)\b|\bnft\b|\bkill -|class (Damaged|Wrong|Lost|Sick)")
-# Their pools keep the product's JVM options, as do those of the tests that inject faults.
-FULL_SPEED = ("NightTest", "SameBytesTest", "DemoTest", "LinkBytesTest", "LargeStageTest")
+# These keep the optimizing compiler, and so do the pools of the tests that inject faults.
+FULL_SPEED = (
+    "NightTest", "SameBytesTest", "DemoTest", "LinkBytesTest", "LargeStageTest", "RepeatableTest", "FullSizeNightTest",
+    "WideSchedulerTest", "PagesTest", "StableSortTest", "StableRecordsTest", "GroupSizeLimitsTest", "BlockFormatTest")
 # JVMs that handle few rows spend more on the optimizing compiler than it saves.
 ONLY_C1 = "-XX:TieredStopAtLevel=1"
+BRIEF_JVM = (ONLY_C1, "-XX:ReservedCodeCacheSize=240m", "-XX:+UseParallelGC", "-XX:ParallelGCThreads=2", "-XX:MetaspaceSize=256m")
+# These modules' tests mostly plan queries and start commands.
+PLANNING_MODULES = ("spark", "system-tests")
 POOL_OPTIONS = ("CARPOOL_CLIENT_OPTS", "CARPOOL_DAEMON_OPTS", "CARPOOL_EXECUTOR_OPTS")
 # Maven is soon done, so it runs on C1 alone. The code cache would then be too small for the Scala compiler.
 MAVEN_OPTS = "-XX:TieredStopAtLevel=1 -XX:ReservedCodeCacheSize=240m -XX:+UseParallelGC"
@@ -76,10 +81,11 @@ def class_check(test: TestClass, name: str, jvm_options: list[str]) -> Check:
 
     def command() -> list[str]:
         has_small_pool = test.is_system_test and not job.injects_faults and test.name not in FULL_SPEED
-        is_short = not test.is_system_test and job.cost.seconds < QUICK_UNIT_SECONDS  # An unmeasured class is not.
+        is_short = job.cost.seconds < QUICK_UNIT_SECONDS  # An unmeasured class is not.
+        has_no_hot_loop = is_short or test.module.folder.name in PLANNING_MODULES and test.name not in FULL_SPEED
         return [
             "env", *(f"{variable}={ONLY_C1} {os.environ.get(variable, '')}" for variable in POOL_OPTIONS if has_small_pool),
-            *junit.command(test.module, RESULTS / name, [ONLY_C1, *jvm_options] if is_short else jvm_options),
+            *junit.command(test.module, RESULTS / name, [*BRIEF_JVM, *jvm_options] if has_no_hot_loop else jvm_options),
             "--details=testfeed", f"--select-class={test.full_name}",
             *(f"--include-methodname=.*#{method.replace('*', '.*')}" for method in methods)]
 

@@ -281,7 +281,7 @@ class StockProgramsTest {
   private static List<String> sparkSubmit(Path folder, Object... more) {
     String options =
         "--master local[2] --conf spark.ui.enabled=false --conf spark.sql.adaptive.enabled=false"
-            + " --conf spark.sql.warehouse.dir="
+            + " --driver-java-options -XX:TieredStopAtLevel=1 --conf spark.sql.warehouse.dir="
             + folder.resolve("warehouse");
     return Stream.of(
             new Object[] {SPARK_HOME.resolve("bin/spark-submit")}, options.split(" "), more)

@@ -161,7 +161,10 @@ public final class TestPool implements AutoCloseable {
 
   private FileTree fetch(String command, String job) {
     FileTree output = folder.resolve(command + "/" + job);
-    carpool(command, job, output.root()).succeeds();
+    // A small reference ends before the optimizing compiler has paid for itself.
+    List<String> withoutC2 = List.of("env", "CARPOOL_CLIENT_OPTS=-XX:TieredStopAtLevel=1");
+    boolean hasOwnOptions = environment.containsKey("CARPOOL_CLIENT_OPTS");
+    carpoolUnder(hasOwnOptions ? List.of() : withoutC2, command, job, output.root()).succeeds();
     return output;
   }
 

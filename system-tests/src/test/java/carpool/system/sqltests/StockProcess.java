@@ -25,6 +25,7 @@ final class StockProcess {
     var command = new ArrayList<String>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(List.of("@" + lib.resolve("jvm.options"), "-Xmx4g", "-Xss8m"));
+    command.addAll(List.of("-XX:TieredStopAtLevel=1", "-XX:ReservedCodeCacheSize=240m"));
     command.addAll(List.of("-Duser.timezone=UTC", "-Duser.language=en", "-Duser.country=US"));
     command.addAll(List.of("-cp", testClasses + File.pathSeparator + stockJars(lib)));
     command.addAll(List.of(main.getName(), folder.root().toString()));
