@@ -10,6 +10,9 @@ public final class CoreUse {
   /** A report is out of date after a few ticks. */
   private static final long FRESH_MILLIS = 1_000;
 
+  /** Each finished task has this weight in the mean of recent ones. */
+  private static final double NEWEST_WEIGHT = 1.0 / 64;
+
   private static final class State {
     int tasks;
     long lastStartMillis = Long.MIN_VALUE;
@@ -19,6 +22,7 @@ public final class CoreUse {
 
   private final NodeTracker pod;
   private final Map<Integer, State> states = new HashMap<>();
+  private double recentTaskMillis;
 
   CoreUse(NodeTracker pod) {
     this.pod = pod;
@@ -52,6 +56,20 @@ public final class CoreUse {
 
   public List<Integer> nodesWithAFreeCore() {
     return pod.members().stream().map(Member::node).filter(this::hasFreeCore).toList();
+  }
+
+  /** The node's running and queued tasks for each of its cores, if it had so many more. */
+  public double tasksPerCore(int node, int more) {
+    return (of(node).tasks + more) / pod.capacity(node);
+  }
+
+  public void recordFinished(long millis) {
+    recentTaskMillis += (millis - recentTaskMillis) * (recentTaskMillis == 0 ? 1 : NEWEST_WEIGHT);
+  }
+
+  /** About how long a task of any stage has taken lately. It is 0 until one has finished. */
+  public double recentTaskMillis() {
+    return recentTaskMillis;
   }
 
   public void recordRunning(int node, long startedAtMillis) {

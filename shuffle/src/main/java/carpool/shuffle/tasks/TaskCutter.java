@@ -4,8 +4,10 @@ import carpool.coding.Member;
 import carpool.shuffle.health.NodeTracker;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -35,6 +37,7 @@ final class TaskCutter<R> {
   private final NodeTracker pod;
   private final Work<R> work;
   private final Predicate<Integer> runsAlone;
+  private final Set<Task<R>> excessTasks = new LinkedHashSet<>();
 
   /**
    * @param runsAlone tells the inputs that must not share a task
@@ -64,6 +67,12 @@ final class TaskCutter<R> {
     return cut(inputsByNode, 0);
   }
 
+  /** The tasks that were cut finely and have not started, oldest first. */
+  List<Task<R>> waitingExcess() {
+    excessTasks.removeIf(task -> task.hasStarted() || task.outcome().isDone());
+    return List.copyOf(excessTasks);
+  }
+
   private List<Task<R>> cut(Map<Integer, List<Integer>> inputsByNode, double fairBytesPerCore) {
     double podCores = pod.members().stream().mapToDouble(Member::capacity).sum();
     long maxRounds = (long) Math.ceil(MAX_TASKS / podCores);
@@ -78,10 +87,15 @@ final class TaskCutter<R> {
           List<Integer> excess = sharing.subList(fair, sharing.size());
           Stream.of(
                   inputs.stream().filter(runsAlone).map(List::of).toList(),
-                  shares(usual, taskCount(node, usual, maxRounds)),
-                  shares(excess, Math.max(maxFineTasks, taskCount(node, excess, maxRounds))))
+                  shares(usual, taskCount(node, usual, maxRounds)))
               .flatMap(Collection::stream)
               .forEach(share -> tasks.add(new Task<>(node, share, pod)));
+          for (List<Integer> share :
+              shares(excess, Math.max(maxFineTasks, taskCount(node, excess, maxRounds)))) {
+            Task<R> task = new Task<>(node, share, pod);
+            tasks.add(task);
+            excessTasks.add(task);
+          }
         });
     return tasks;
   }

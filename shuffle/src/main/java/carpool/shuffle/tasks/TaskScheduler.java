@@ -130,6 +130,7 @@ public final class TaskScheduler<R> {
             () -> {
               first.removeIf(placement::leavesIsolatedNode);
               tasks.run(first);
+              stealer.spreadExcess();
               IntStream.range(0, tasks.inputCount())
                   .filter(input -> tasks.input(input).awaited == 0)
                   .forEach(tasks.changed::add);
@@ -322,6 +323,7 @@ public final class TaskScheduler<R> {
       speculator.chargeLag(task, true);
       long millis = task.runningMillis();
       stragglers.record(attempt.bytes, task.elapsedMillis());
+      pod.cores().recordFinished(millis);
       listener.onTimed(task.node(), millis);
     }
     if (task.hasStarted()) {
@@ -372,6 +374,7 @@ public final class TaskScheduler<R> {
       check(task);
     }
     mover.leaveHeldNodes(pod.clock().nowMillis());
+    stealer.spreadExcess();
     stealer.feedIdleNodes(pod.clock().nowMillis());
     if (isLarge()) {
       // Ticks must leave a slow driver time for the tasks' outcomes.

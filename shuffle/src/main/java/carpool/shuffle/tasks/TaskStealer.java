@@ -1,5 +1,6 @@
 package carpool.shuffle.tasks;
 
+import carpool.shuffle.health.CoreUse;
 import carpool.shuffle.health.NodeTracker;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -9,12 +10,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /**
- * Lets nodes that have a free core take tasks from the ends of other nodes' queues. A task moves
- * only before it starts, so no work is repeated, and only if its rows would arrive well before its
- * turn. Replicas stay, for they are useful only where they are. See journal/task-stealing.md.
+ * Lets nodes that have a free core take tasks from the ends of other nodes' queues, and nodes with
+ * short queues take those that a fault has heaped on another. A task moves only before it starts, so
+ * no work is repeated, and only if its rows would arrive well before its turn. Replicas stay, for
+ * they are useful only where they are. See journal/task-stealing.md.
  */
 final class TaskStealer<R> {
   /** A smaller gain is within the noise of the estimate. */
@@ -61,6 +64,32 @@ final class TaskStealer<R> {
     this.stragglers = stragglers;
   }
 
+  /**
+   * This does not wait for an idle core. By then the running stages would all be waiting for the
+   * same node, and no new one could start meanwhile.
+   */
+  void spreadExcess() {
+    long nowMillis = pod.clock().nowMillis();
+    List<Task<R>> excess = tasks.cutter.waitingExcess();
+    if (excess.isEmpty() || pod.sharesAnExecutor() || !pod.isShortOfNodes()) {
+      return;
+    }
+    excess.stream()
+        .filter(task -> !tasks.isStopped() && hasItsRows(task) && isMovable(task))
+        .limit(MAX_TRIES_A_TICK)
+        .forEach(
+            task ->
+                cheapestMove(task, node -> gainMillis(task, node) > MIN_GAIN_MILLIS)
+                    .ifPresent(move -> tryMove(task, move, gainMillis(task, move.node), nowMillis)));
+  }
+
+  /** How much sooner the node would end its queue with this task than the task's own node does. */
+  private long gainMillis(Task<R> task, int node) {
+    CoreUse cores = pod.cores();
+    double rounds = cores.tasksPerCore(task.node(), 0) - Math.max(1, cores.tasksPerCore(node, 1));
+    return pod.isAvailable(node) ? (long) (rounds * cores.recentTaskMillis()) : 0;
+  }
+
   void feedIdleNodes(long nowMillis) {
     // A shared executor has one queue for all its nodes.
     if (pod.sharesAnExecutor() || !stragglers.hasSample()) {
@@ -74,7 +103,7 @@ final class TaskStealer<R> {
     waiting.sort(Comparator.comparingLong(it -> -it.waitMillis));
     for (Waiting<R> one : waiting.subList(0, Math.min(MAX_TRIES_A_TICK, waiting.size()))) {
       if (!idle.isEmpty() && !tasks.isStopped()) {
-        cheapestMove(one.task, idle).ifPresent(move -> tryMove(one, move, nowMillis));
+        cheapestMove(one.task, idle::contains).ifPresent(move -> tryMove(one.task, move, one.waitMillis, nowMillis));
         idle.removeIf(node -> !pod.cores().hasFreeCore(node));
       }
     }
@@ -94,7 +123,7 @@ final class TaskStealer<R> {
       double cores = pod.capacity(queue.getKey());
       for (Task<R> task : queue.getValue()) {
         long waitMillis = (long) (aheadMillis / cores);
-        if (waitMillis > MIN_GAIN_MILLIS && isMovable(task, nowMillis)) {
+        if (waitMillis > MIN_GAIN_MILLIS && waitsForACore(task, nowMillis) && isMovable(task)) {
           waiting.add(new Waiting<>(task, waitMillis));
         }
         aheadMillis += typicalMillis(task);
@@ -107,10 +136,19 @@ final class TaskStealer<R> {
     return stragglers.typicalMillis(tasks.attemptOf(task).bytes);
   }
 
-  private boolean isMovable(Task<R> task, long nowMillis) {
+  private boolean waitsForACore(Task<R> task, long nowMillis) {
     return task.queuedAtMillis() != Task.NOT_STARTED
-        && task.queuedAtMillis() < nowMillis - LAUNCH_MILLIS
-        && tasks.allInputsOf(
+        && task.queuedAtMillis() < nowMillis - LAUNCH_MILLIS;
+  }
+
+  /** Rows that are on their way to its node would have been sent in vain. */
+  private boolean hasItsRows(Task<R> task) {
+    return task.queuedAtMillis() != Task.NOT_STARTED
+        || task.inputs().stream().allMatch(input -> work.bytesToFetch(input, task.node()) == 0);
+  }
+
+  private boolean isMovable(Task<R> task) {
+    return tasks.allInputsOf(
             task,
             input ->
                 !input.hasResult
@@ -118,9 +156,9 @@ final class TaskStealer<R> {
                     && input.heldNodes.size() < MAX_MOVES_OF_AN_INPUT);
   }
 
-  private Optional<Move> cheapestMove(Task<R> task, Set<Integer> idle) {
+  private Optional<Move> cheapestMove(Task<R> task, Predicate<Integer> hasRoom) {
     List<Integer> nodes = new ArrayList<>(placement.candidates(task.inputs().get(0)));
-    nodes.retainAll(idle);
+    nodes.removeIf(hasRoom.negate());
     for (int index : task.inputs()) {
       if (!nodes.isEmpty()) {
         Set<Integer> candidates = new HashSet<>(placement.candidates(index));
@@ -129,17 +167,16 @@ final class TaskStealer<R> {
     }
     return nodes.stream()
         .map(node -> new Move(node, work.bytesToDeliver(task.inputs(), node)))
-        .min(Comparator.comparingLong(Move::fetchedBytes));
+        .min(Comparator.comparingLong(Move::fetchedBytes).thenComparingDouble(move -> pod.cores().tasksPerCore(move.node, 1)));
   }
 
-  private void tryMove(Waiting<R> waiting, Move move, long nowMillis) {
-    Task<R> task = waiting.task;
+  private void tryMove(Task<R> task, Move move, long waitMillis, long nowMillis) {
     double linkBytesPerMilli = pod.transferLimiter().linkBytesPerSecond() / 1000;
     long arrivalMillis =
         move.fetchedBytes == 0
             ? nowMillis
             : Math.max(nowMillis, fetchedAtMillis) + (long) (move.fetchedBytes / linkBytesPerMilli);
-    if (arrivalMillis + MIN_GAIN_MILLIS < nowMillis + waiting.waitMillis
+    if (arrivalMillis + MIN_GAIN_MILLIS < nowMillis + waitMillis
         && (move.fetchedBytes <= budgetBytes() || pod.isShortOfNodes())
         && task.preventStart()) {
       budgetBytes = Math.max(0, budgetBytes() - move.fetchedBytes);

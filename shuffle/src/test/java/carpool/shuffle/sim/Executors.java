@@ -3,6 +3,7 @@ package carpool.shuffle.sim;
 import carpool.shuffle.tasks.Task;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.Stream;
 
 /**
@@ -14,14 +15,20 @@ final class Executors {
 
   record Run(Task<Integer> task, long millis, boolean ignoresKill, Runnable onStart) {}
 
-  private final World world;
+  private final Events events;
+  private final IntUnaryOperator coresByNode;
   private final List<Run> queued = new ArrayList<>();
   private final List<Run> running = new ArrayList<>();
 
   private final List<Integer> lost = new ArrayList<>();
 
   Executors(World world) {
-    this.world = world;
+    this(world.events, node -> (int) world.machines.get(node).spec.member().capacity());
+  }
+
+  Executors(Events events, IntUnaryOperator coresByNode) {
+    this.events = events;
+    this.coresByNode = coresByNode;
   }
 
   void submit(Run run) {
@@ -34,9 +41,9 @@ final class Executors {
               if (!run.ignoresKill) {
                 running.remove(run);
               }
-              world.events.after(10, this::launch);
+              events.after(10, this::launch);
             });
-    world.events.after(10, this::launch);
+    events.after(10, this::launch);
   }
 
   /** The node's tasks neither start nor end any more. */
@@ -49,7 +56,7 @@ final class Executors {
   }
 
   int cores(int node) {
-    return (int) world.machines.get(node).spec.member().capacity();
+    return coresByNode.applyAsInt(node);
   }
 
   private void launch() {
@@ -61,7 +68,7 @@ final class Executors {
         if (run.task.started()) {
           running.add(run);
           run.onStart.run();
-          world.events.after(
+          events.after(
               run.millis,
               () -> {
                 if (!lost.contains(node)) {

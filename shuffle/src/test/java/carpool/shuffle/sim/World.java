@@ -125,7 +125,7 @@ final class World {
     }
   }
 
-  private void step() {
+  void step() {
     events.runNext();
     promises.check();
   }

@@ -1,0 +1,79 @@
+package carpool.shuffle.sim;
+
+import carpool.coding.Member;
+import carpool.shuffle.health.NodeTracker;
+import carpool.link.Calls;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntConsumer;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/** Nodes of one core each for {@link ReduceStage}s. Nodes 0 and 1 are a pair, and so on. */
+final class PairedPod {
+  final Events events;
+  final NodeTracker tracker;
+  final Executors executors;
+  final int nodes;
+  final int victim;
+  int victimsSlowness = 1;
+
+  private final Runnable step;
+  private final IntConsumer crash;
+
+  private PairedPod(Events events, NodeTracker tracker, int home, Runnable step, IntConsumer crash) {
+    this.events = events;
+    this.tracker = tracker;
+    this.executors = new Executors(events, node -> 1);
+    this.nodes = tracker.members().size();
+    this.victim = (home + 2) % nodes;
+    this.step = step;
+    this.crash = crash;
+  }
+
+  /** Its daemons only answer pings, and it may run for longer than a {@link World}. */
+  static PairedPod withoutWorkers(int nodes) {
+    Events events = new Events(1);
+    Set<Integer> down = new HashSet<>();
+    Calls calls =
+        (node, request, meter) ->
+            down.contains(node)
+                ? new CompletableFuture<>()
+                : CompletableFuture.completedFuture(new byte[0]);
+    NodeTracker tracker =
+        new NodeTracker(oneCoreEach(nodes), 1, new Program(events, 0), calls, events.random);
+    IntStream.range(0, nodes).forEach(node -> tracker.executors().setPresent(node, true));
+    return new PairedPod(events, tracker, 0, events::runNext, down::add);
+  }
+
+  static void inWorld(int nodes, Consumer<PairedPod> test) {
+    Job job = new Job(6, 6, 6, 1_000, false, 0, 0);
+    // A harmless fault, because a run without any is also held to P6.
+    var strikes = List.of(new Scenario.Strike(Fault.FRAME_DUPLICATION, 0, 0, 1));
+    Scenario mixed = Scenario.of(1, nodes, 2, 1, job, strikes);
+    World.run(
+        new Scenario(
+            1, oneCoreEach(nodes), mixed.layout(), mixed.holders(), 1, false, false, job, strikes, 0),
+        world -> {},
+        world -> test.accept(new PairedPod(world.events, world.driver().pod, world.driver().program.node, world::step, node -> world.machines.get(node).crash())));
+  }
+
+  private static List<NodeTracker.Node> oneCoreEach(int nodes) {
+    return IntStream.range(0, nodes)
+        .mapToObj(id -> new NodeTracker.Node(new Member(id, 1), "n" + id, "h" + id))
+        .toList();
+  }
+
+  void runFor(long millis) {
+    for (long endMillis = events.nowMillis() + millis; events.nowMillis() < endMillis; ) {
+      step.run();
+    }
+  }
+
+  void loseVictim() {
+    crash.accept(victim);
+    executors.lose(victim);
+  }
+}
