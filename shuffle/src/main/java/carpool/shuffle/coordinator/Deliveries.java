@@ -2,6 +2,7 @@ package carpool.shuffle.coordinator;
 
 import carpool.link.Digest;
 import carpool.link.RefusedException;
+import carpool.shuffle.health.Loop;
 import carpool.shuffle.health.NodeTracker;
 import carpool.shuffle.health.StageFailure;
 import carpool.shuffle.health.StageFailure.FailureKind;
@@ -28,7 +29,9 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /** Has nodes verify and fetch partitions, and remembers which node has which. */
@@ -44,6 +47,7 @@ final class Deliveries {
   private final MapOutputTracker outputs;
   private final ShuffleMetrics metrics;
   private final IntFunction<Digest> partitionChecksums;
+  private final Executor inTurns;
   private Map<Delivery, CompletableFuture<Void>> delivered = new HashMap<>();
 
   /** By node, since when it has been waited for to give the result of a task with side effects. */
@@ -62,6 +66,7 @@ final class Deliveries {
     this.session = session;
     this.outputs = outputs;
     this.metrics = metrics;
+    this.inTurns = pod.loop().inTurns();
   }
 
   /** The same deliveries, with their costs added to other figures. */
@@ -105,13 +110,21 @@ final class Deliveries {
    */
   CompletableFuture<Void> complete(int node, List<List<Integer>> shares, BitSet pushed) {
     List<Integer> inputs = IntStream.range(0, outputs.inputs()).boxed().toList();
-    return check(node, shares.stream().flatMap(List::stream).toList())
+    return naming(inputs, () -> check(node, shares.stream().flatMap(List::stream).toList()))
         .thenCompose(
             ignored ->
                 CompletableFuture.allOf(
                     shares.stream()
                         .map(share -> deliver(node, share, inputs, pushed))
                         .toArray(CompletableFuture<?>[]::new)));
+  }
+
+  /** A request that names many inputs takes milliseconds to make, and every node may be due one. */
+  private CompletableFuture<Void> naming(
+      List<Integer> inputs, Supplier<CompletableFuture<Void>> request) {
+    return inputs.size() <= Loop.SLICE
+        ? request.get()
+        : CompletableFuture.supplyAsync(request, inTurns).thenCompose(answered -> answered);
   }
 
   private CompletableFuture<Void> check(int node, List<Integer> partitions) {
@@ -176,7 +189,9 @@ final class Deliveries {
     for (int from = 0; from < inputs.size(); from += Messages.PAGE_INPUTS) {
       List<Integer> page =
           inputs.subList(from, Math.min(inputs.size(), from + Messages.PAGE_INPUTS));
-      fetched = fetched.thenCompose(ignored -> fetch(node, partitions, page, pushed, 1));
+      fetched =
+          fetched.thenCompose(
+              ignored -> naming(page, () -> fetch(node, partitions, page, pushed, 1)));
     }
     return fetched;
   }

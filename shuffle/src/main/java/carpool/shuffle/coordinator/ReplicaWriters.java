@@ -130,7 +130,7 @@ final class ReplicaWriters implements TaskScheduler.Listener<Part> {
     Map<Integer, List<Integer>> partners = new TreeMap<>();
     for (int input = 0; input < work.inputs(); input++) {
       List<Integer> holders = new ArrayList<>(rows.holders(input));
-      int first = holders.size() < 2 ? Ownership.NONE : work.candidates(input).get(0);
+      int first = holders.size() < 2 ? Ownership.NONE : work.firstCandidate(input);
       if (holders.contains(first) && pod.isAvailable(first)) {
         Collections.rotate(holders, -holders.indexOf(first));
         holders.removeIf(node -> !pod.isAvailable(node) || !pod.areApart(first, node));
@@ -143,7 +143,7 @@ final class ReplicaWriters implements TaskScheduler.Listener<Part> {
   }
 
   private List<Integer> choose() {
-    int[] owners = IntStream.range(0, work.inputs()).map(i -> work.candidates(i).get(0)).toArray();
+    int[] owners = IntStream.range(0, work.inputs()).map(work::firstCandidate).toArray();
     List<Member> live = pod.availableMembers();
     int[] writers =
         isNeeded

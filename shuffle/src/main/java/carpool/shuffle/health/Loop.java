@@ -42,6 +42,14 @@ public interface Loop extends Executor {
   }
 
   /**
+   * For many steps that are long together. Each gets a turn of its own, and only one of them at a
+   * time waits among the steps of others.
+   */
+  default Executor inTurns() {
+    return new Backlog(step -> later().thenRun(step), 1);
+  }
+
+  /**
    * Computes what may take seconds, and shares no state, on another thread. Completes on the loop.
    */
   default <T> CompletableFuture<T> inBackground(Supplier<T> work) {

@@ -15,9 +15,9 @@ import java.util.stream.IntStream;
 
 /**
  * Lets nodes that have a free core take tasks from the ends of other nodes' queues, and nodes with
- * short queues take those that a fault has heaped on another. A task moves only before it starts, so
- * no work is repeated, and only if its rows would arrive well before its turn. Replicas stay, for
- * they are useful only where they are. See journal/task-stealing.md.
+ * short queues take those that a fault has heaped on another. A task moves only before it starts,
+ * so no work is repeated, and only if its rows would arrive well before its turn. Replicas stay,
+ * for they are useful only where they are. See journal/task-stealing.md.
  */
 final class TaskStealer<R> {
   /** A smaller gain is within the noise of the estimate. */
@@ -80,7 +80,8 @@ final class TaskStealer<R> {
         .forEach(
             task ->
                 cheapestMove(task, node -> gainMillis(task, node) > MIN_GAIN_MILLIS)
-                    .ifPresent(move -> tryMove(task, move, gainMillis(task, move.node), nowMillis)));
+                    .ifPresent(
+                        move -> tryMove(task, move, gainMillis(task, move.node), nowMillis)));
   }
 
   /** How much sooner the node would end its queue with this task than the task's own node does. */
@@ -103,7 +104,8 @@ final class TaskStealer<R> {
     waiting.sort(Comparator.comparingLong(it -> -it.waitMillis));
     for (Waiting<R> one : waiting.subList(0, Math.min(MAX_TRIES_A_TICK, waiting.size()))) {
       if (!idle.isEmpty() && !tasks.isStopped()) {
-        cheapestMove(one.task, idle::contains).ifPresent(move -> tryMove(one.task, move, one.waitMillis, nowMillis));
+        cheapestMove(one.task, idle::contains)
+            .ifPresent(move -> tryMove(one.task, move, one.waitMillis, nowMillis));
         idle.removeIf(node -> !pod.cores().hasFreeCore(node));
       }
     }
@@ -149,11 +151,11 @@ final class TaskStealer<R> {
 
   private boolean isMovable(Task<R> task) {
     return tasks.allInputsOf(
-            task,
-            input ->
-                !input.hasResult
-                    && input.running.size() == 1
-                    && input.heldNodes.size() < MAX_MOVES_OF_AN_INPUT);
+        task,
+        input ->
+            !input.hasResult
+                && input.running.size() == 1
+                && input.heldNodes.size() < MAX_MOVES_OF_AN_INPUT);
   }
 
   private Optional<Move> cheapestMove(Task<R> task, Predicate<Integer> hasRoom) {
@@ -167,7 +169,9 @@ final class TaskStealer<R> {
     }
     return nodes.stream()
         .map(node -> new Move(node, work.bytesToDeliver(task.inputs(), node)))
-        .min(Comparator.comparingLong(Move::fetchedBytes).thenComparingDouble(move -> pod.cores().tasksPerCore(move.node, 1)));
+        .min(
+            Comparator.comparingLong(Move::fetchedBytes)
+                .thenComparingDouble(move -> pod.cores().tasksPerCore(move.node, 1)));
   }
 
   private void tryMove(Task<R> task, Move move, long waitMillis, long nowMillis) {

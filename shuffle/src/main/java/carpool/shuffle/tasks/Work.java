@@ -15,6 +15,11 @@ public interface Work<R> {
   /** The nodes that can run it, best first, whether or not they are up. */
   List<Integer> candidates(int input);
 
+  /** It may be much quicker than listing all of a wide pod's nodes. */
+  default int firstCandidate(int input) {
+    return candidates(input).get(0);
+  }
+
   /** About how many bytes of shuffled rows the node would have to fetch to run it. */
   default long bytesToFetch(int input, int node) {
     return 0;

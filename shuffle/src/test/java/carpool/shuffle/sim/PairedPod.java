@@ -1,14 +1,14 @@
 package carpool.shuffle.sim;
 
 import carpool.coding.Member;
-import carpool.shuffle.health.NodeTracker;
 import carpool.link.Calls;
+import carpool.shuffle.health.NodeTracker;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.IntConsumer;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 
 /** Nodes of one core each for {@link ReduceStage}s. Nodes 0 and 1 are a pair, and so on. */
@@ -23,7 +23,8 @@ final class PairedPod {
   private final Runnable step;
   private final IntConsumer crash;
 
-  private PairedPod(Events events, NodeTracker tracker, int home, Runnable step, IntConsumer crash) {
+  private PairedPod(
+      Events events, NodeTracker tracker, int home, Runnable step, IntConsumer crash) {
     this.events = events;
     this.tracker = tracker;
     this.executors = new Executors(events, node -> 1);
@@ -55,9 +56,25 @@ final class PairedPod {
     Scenario mixed = Scenario.of(1, nodes, 2, 1, job, strikes);
     World.run(
         new Scenario(
-            1, oneCoreEach(nodes), mixed.layout(), mixed.holders(), 1, false, false, job, strikes, 0),
+            1,
+            oneCoreEach(nodes),
+            mixed.layout(),
+            mixed.holders(),
+            1,
+            false,
+            false,
+            job,
+            strikes,
+            0),
         world -> {},
-        world -> test.accept(new PairedPod(world.events, world.driver().pod, world.driver().program.node, world::step, node -> world.machines.get(node).crash())));
+        world ->
+            test.accept(
+                new PairedPod(
+                    world.events,
+                    world.driver().pod,
+                    world.driver().program.node,
+                    world::step,
+                    node -> world.machines.get(node).crash())));
   }
 
   private static List<NodeTracker.Node> oneCoreEach(int nodes) {

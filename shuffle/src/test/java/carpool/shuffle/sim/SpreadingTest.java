@@ -2,21 +2,12 @@ package carpool.shuffle.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import carpool.coding.Member;
-import carpool.shuffle.health.NodeTracker;
-import carpool.shuffle.health.Setback;
-import carpool.shuffle.health.StageFailure;
 import carpool.shuffle.tasks.Task;
-import carpool.shuffle.tasks.TaskScheduler;
-import carpool.shuffle.tasks.Work;
-import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -62,7 +53,12 @@ class SpreadingTest {
           stage.start();
           stage.pod.runFor(EVEN_MILLIS / 4 + 1_000);
           List<Task<Integer>> lost =
-              stage.pod.executors.running().filter(task -> task.node() == stage.pod.victim).toList();
+              stage
+                  .pod
+                  .executors
+                  .running()
+                  .filter(task -> task.node() == stage.pod.victim)
+                  .toList();
           stage.pod.loseVictim();
 
           assertThat(stage.awaitEnd()).isLessThan(ALLOWED_MILLIS);

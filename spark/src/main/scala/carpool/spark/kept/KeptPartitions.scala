@@ -7,7 +7,7 @@ import scala.concurrent.{ExecutionContext, Future}
 import carpool.link.Digest
 import carpool.shuffle.health.NodeTracker
 import carpool.shuffle.protocol.FetchResult
-import carpool.spark.runs.{KeptSlices, PartitionSpec, Slice}
+import carpool.spark.runs.{KeptSlices, PartitionSpec}
 import carpool.spark.task.PartitionSource
 
 /**
@@ -37,6 +37,7 @@ final class KeptPartitions(
 
   private val fresh = parts.indices.filterNot(parts(_).isKept).to(BitSet)
   private val reused = parts.filter(_.isKept).map(_.slice)
+  private val runsOf = directory.runsOf(reused)
   private val supplies = Array.fill(partitions)(Supply(fresh, Future.successful(first)))
   private val shuffles = mutable.Buffer(first)
 
@@ -50,7 +51,7 @@ final class KeptPartitions(
 
   /** By partition, of the runs that earlier nights have left. */
   val bytes: IndexedSeq[Long] =
-    IndexedSeq.tabulate(partitions)(partition => reused.map(directory.bytes(_, partition)).sum)
+    IndexedSeq.tabulate(partitions)(runsOf(_).map(_.bytes).sum)
 
   /** Whether tonight's shuffle has left out some slices. */
   def reusesRuns: Boolean = reused.nonEmpty
@@ -58,18 +59,15 @@ final class KeptPartitions(
   def source(partition: Int): PartitionSource = sources(partition)
 
   /** What the node would have to copy of the partition's kept runs. */
-  def bytesLacking(node: Int, partition: Int): Long = reused
-    .filterNot(directory.holders(_, partition).contains(node))
-    .map(directory.bytes(_, partition))
-    .sum
+  def bytesLacking(node: Int, partition: Int): Long =
+    runsOf(partition).filterNot(_.nodes.contains(node)).map(_.bytes).sum
 
-  def bytesOnOneNode: Long = (0 until partitions).iterator.flatMap { partition =>
-    reused.filter(directory.holders(_, partition).size < 2).map(directory.bytes(_, partition))
-  }.sum
+  def bytesOnOneNode: Long =
+    (0 until partitions).iterator.flatMap(runsOf).filter(_.nodes.size < 2).map(_.bytes).sum
 
   /** By partition, the nodes that kept most of it when the stage began. */
   val keptAtFirst: IndexedSeq[Seq[Int]] =
-    IndexedSeq.tabulate(partitions)(keepers(directory, reused, _))
+    IndexedSeq.tabulate(partitions)(partition => keepers(runsOf(partition)))
 
   /** Completes when a task on the node can read these partitions' [[source]]s. */
   def deliver(node: Int, wanted: Seq[Int]): Future[Unit] = {
@@ -98,9 +96,12 @@ final class KeptPartitions(
 
   private def keptOf(partition: Int): Seq[Int] = parts.indices.filterNot(supplies(partition).slices)
 
-  private def lostOf(partition: Int): Seq[Int] = keptOf(partition).filterNot { position =>
-    directory.holders(parts(position).slice, partition).exists(pod.isReachable)
-  }
+  private def lostOf(partition: Int): Seq[Int] =
+    if (runsOf(partition).forall(_.nodes.exists(pod.isReachable))) Nil
+    else
+      keptOf(partition).filterNot { position =>
+        directory.holders(parts(position).slice, partition).exists(pod.isReachable)
+      }
 
   /** One shuffle serves all the partitions that lack runs by now, such as those of a lost node. */
   private def replaceIfLost(wanted: Seq[Int]): Unit = {
@@ -150,13 +151,11 @@ object KeptPartitions {
   /** @param slices the positions of those that the shuffle has */
   private final case class Supply(slices: BitSet, shuffle: Future[Shuffle])
 
-  /** The nodes that have over half of the partition's bytes in these slices, those with most first. */
-  def keepers(directory: RunDirectory, slices: Seq[Slice], partition: Int): Seq[Int] = {
-    val total = slices.map(directory.bytes(_, partition)).sum
-    slices
-      .flatMap(slice =>
-        directory.holders(slice, partition).map(_ -> directory.bytes(slice, partition))
-      )
+  /** The nodes that have over half of these runs' bytes, those with most first. */
+  def keepers(runs: Seq[RunTable.Copies]): Seq[Int] = {
+    val total = runs.map(_.bytes).sum
+    runs
+      .flatMap(copies => copies.nodes.map(_ -> copies.bytes))
       .groupMapReduce(_._1)(_._2)(_ + _)
       .toSeq
       .collect { case (node, bytes) if 2 * bytes > total => (-bytes, node) }

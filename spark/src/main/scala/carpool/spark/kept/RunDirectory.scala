@@ -1,6 +1,5 @@
 package carpool.spark.kept
 
-import scala.collection.mutable
 import scala.concurrent.{ExecutionContext, Future}
 import scala.jdk.CollectionConverters._
 import scala.jdk.FutureConverters._
@@ -10,6 +9,7 @@ import carpool.shuffle.health.{NodeTracker, StageFailure}
 import carpool.shuffle.health.StageFailure.FailureKind
 import carpool.shuffle.protocol._
 import carpool.spark.common.Failures
+import carpool.spark.kept.RunTable.Copies
 import carpool.spark.runs.Slice
 
 /**
@@ -23,7 +23,10 @@ final class RunDirectory(pod: NodeTracker, family: Digest, control: Meter)(impli
 ) {
   import RunDirectory._
 
-  private val bySlice = mutable.Map.empty[Slice, mutable.LongMap[Copies]]
+  private val table = new RunTable
+
+  /** On the loop, which does its other work between any two nodes' pages. */
+  private val inTurn = ExecutionContext.fromExecutor(pod.loop.inTurns, onLoop.reportFailure)
 
   /** Learns what the nodes that answer have, but for the runs that are to be ignored. */
   def load(isIgnored: KeptRun => Boolean): Future[Unit] = onEachNode { node =>
@@ -33,7 +36,7 @@ final class RunDirectory(pod: NodeTracker, family: Digest, control: Meter)(impli
         val page = Messages.parse(RunListing.parser, answer)
         page.getRunsList.asScala.filterNot(isIgnored).foreach(add(node, _))
         if (page.getNextPartition > partition) from(page.getNextPartition) else Future.unit
-      }
+      }(inTurn)
     }
     from(0)
   }
@@ -42,21 +45,19 @@ final class RunDirectory(pod: NodeTracker, family: Digest, control: Meter)(impli
     val slice =
       Slice(Messages.digest(run.getKey.getSlice), Messages.digest(run.getFirstChunk), run.getChunks)
     val partition = run.getKey.getPartition
-    bySlice.getOrElseUpdate(slice, mutable.LongMap.empty)(partition) =
-      Copies(node :: holders(slice, partition), run.getBytes)
+    table(slice, partition) = Copies(node :: holders(slice, partition), run.getBytes)
   }
 
-  def slices: Seq[Slice] = bySlice.keys.toSeq
+  def slices: Seq[Slice] = table.slices
 
   /** How many partitions have runs of the slice. */
-  def partitionsWith(slice: Slice): Int = bySlice.get(slice).fold(0)(_.size)
+  def partitionsWith(slice: Slice): Int = table.partitionsWith(slice)
 
   def holders(slice: Slice, partition: Int): List[Int] =
-    copies(slice, partition).fold(List.empty[Int])(_.nodes)
+    table.get(slice, partition).fold(List.empty[Int])(_.nodes)
 
-  def bytes(slice: Slice, partition: Int): Long = copies(slice, partition).fold(0L)(_.bytes)
-
-  private def copies(slice: Slice, partition: Int) = bySlice.get(slice).flatMap(_.get(partition))
+  /** See [[RunTable.runsOf]]. */
+  def runsOf(slices: Seq[Slice]): Int => List[Copies] = table.runsOf(slices)
 
   /**
    * Has the node copy those of these runs that it lacks. Those that it cannot get have no holders
@@ -67,38 +68,41 @@ final class RunDirectory(pod: NodeTracker, family: Digest, control: Meter)(impli
   def bringTo(node: Int, runs: Seq[(Slice, Int)])(onFetched: FetchResult => Unit): Future[Unit] =
     Future
       .traverse(runs.grouped(PageRuns).toSeq) { page =>
-        val wanted = page.map { case (slice, partition) =>
+        def wanted = page.map { case (slice, partition) =>
           val sources = holders(slice, partition).filter(it => it != node && pod.isReachable(it))
           WantedRun.newBuilder
             .setKey(slice.keyIn(partition))
             .addAllSources(sources.sortBy(!pod.isAvailable(_)).map(Int.box).asJava)
             .build
         }
-        call(node, RunRequest.newBuilder.setFetch(FetchRuns.newBuilder.addAllWanted(wanted.asJava)))
+        def request =
+          RunRequest.newBuilder.setFetch(FetchRuns.newBuilder.addAllWanted(wanted.asJava))
+        Future
+          .delegate(call(node, request))(inTurn)
           .map { answer =>
             val result = Messages.parse(FetchResult.parser, answer)
             val lost = result.getLostList.asScala.map(_.toInt).toSet
             onFetched(result)
             for (
-              ((slice, partition), position) <- page.zipWithIndex; old <- copies(slice, partition)
+              ((slice, partition), position) <- page.zipWithIndex;
+              old <- table.get(slice, partition)
             )
-              bySlice(slice)(partition) =
+              table(slice, partition) =
                 old.copy(nodes = if (lost(position)) Nil else (old.nodes :+ node).distinct)
-          }
+          }(inTurn)
       }
       .transform(_ => (), blame)
 
   /** Deletes these slices' runs from the nodes that answer. */
   def drop(unwanted: Seq[Slice]): Future[Unit] = {
-    val keys = for {
-      slice <- unwanted
-      (partition, copies) <- bySlice.remove(slice).toSeq.flatten
-      node <- copies.nodes
-    } yield node -> slice.keyIn(partition.toInt)
-    val byNode = keys.groupMap(_._1)(_._2)
-    onEachNode { node =>
-      Future.traverse(byNode.getOrElse(node, Nil).grouped(PageRuns).toSeq) { page =>
-        call(node, RunRequest.newBuilder.setDrop(DropRuns.newBuilder.addAllKeys(page.asJava)))
+    val removed = table.remove(unwanted)
+    pod.loop.inBackground(() => removed.toSeq.groupMap(_._1)(_._2)).asScala.flatMap { byNode =>
+      onEachNode { node =>
+        Future.traverse(byNode.getOrElse(node, Nil).grouped(PageRuns).toSeq) { page =>
+          def keys = page.map { case (slice, partition) => slice.keyIn(partition) }
+          def request = RunRequest.newBuilder.setDrop(DropRuns.newBuilder.addAllKeys(keys.asJava))
+          Future.delegate(call(node, request))(inTurn)
+        }
       }
     }
   }
@@ -117,8 +121,6 @@ final class RunDirectory(pod: NodeTracker, family: Digest, control: Meter)(impli
 
 private object RunDirectory {
   private val PageRuns = 10000
-
-  private final case class Copies(nodes: List[Int], bytes: Long)
 
   private def blame(failure: Throwable): StageFailure = {
     val isFull = Failures.causes(failure).exists {

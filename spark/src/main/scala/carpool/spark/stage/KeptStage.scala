@@ -33,13 +33,14 @@ private[stage] final class KeptStage private (
 ) {
   private val stage = whole.stage
   private val reused = parts.filter(_.isKept).map(_.slice)
+  private val runsOf = directory.runsOf(reused)
 
   def chunks: Int = parts.map(_.slice.chunks).sum
 
   def reusedChunks: Int = reused.map(_.chunks).sum
 
   val reusedBytes: Long =
-    reused.map(slice => (0 until stage.partitions).map(directory.bytes(slice, _)).sum).sum
+    (0 until stage.partitions).iterator.flatMap(runsOf).map(_.bytes).sum
 
   /**
    * New rows go to the nodes that keep the old ones. Stages that are joined need no such care: they
@@ -52,7 +53,7 @@ private[stage] final class KeptStage private (
       val (usual, turns) = (whole.destinations.turns, rules.firstTurns)
       val owners = rules.deal(usual.max + 1)
       val pinned = usual.indices.map { partition =>
-        val keepers = KeptPartitions.keepers(directory, reused, partition).filter(turns.contains)
+        val keepers = KeptPartitions.keepers(runsOf(partition)).filter(turns.contains)
         if (keepers.contains(owners(usual(partition)))) usual(partition)
         else keepers.headOption.fold(usual(partition))(turns)
       }
@@ -139,8 +140,10 @@ private[spark] object KeptStage {
         )
         unfinished <- podContext.background(podContext.stageJournal.stages())
         directory = new RunDirectory(podContext.pod, family.id, control)
+        isIgnored = (run: KeptRun) =>
+          run.getKey.getPartition >= stage.partitions || isOfAnEarlierTry(stage, unfinished)(run)
         _ <-
-          if (mayReuse) directory.load(isOfAnEarlierTry(stage, unfinished)) else directory.dropAll()
+          if (mayReuse) directory.load(isIgnored) else directory.dropAll()
         // The other partitions of such a slice are shuffled again when they are first asked for.
         common = directory.slices.filter(2 * directory.partitionsWith(_) >= stage.partitions)
         (parts, outdated) <- podContext.background {

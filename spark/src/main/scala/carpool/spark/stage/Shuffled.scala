@@ -38,6 +38,9 @@ private[spark] final case class Shuffled(
 
   private val sharesAskedFor = mutable.Set.empty[(Int, Int)]
 
+  /** Tasks are grouped by what they read. Hashing the fields would visit every partition. */
+  override def hashCode: Int = exchange.hashCode
+
   /** The name of its data on the nodes. */
   def id: Digest = exchange.id
 

@@ -101,6 +101,7 @@ private[spark] final class SparkWork[W, R](
         found.map(_.toJava).asJava.toCompletableFuture
     }
   override def reruns(): Reruns = stage.reruns
+  override def firstCandidate(input: Int): Int = stage.firstCandidate(input)
   override def candidates(input: Int): java.util.List[Integer] =
     stage.candidates(input).map(Int.box).asJava
 

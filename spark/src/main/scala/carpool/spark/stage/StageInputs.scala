@@ -234,7 +234,16 @@ private[spark] final class StageInputs(
   }
 
   /** A chunk is read where it is stored. A partition is best read where it was sent. */
-  def candidates(input: Int): Seq[Int] = holdersByInput(input) match {
+  def candidates(input: Int): Seq[Int] = {
+    val best = preferred(input)
+    if (holdersByInput(input).nonEmpty) best
+    else best ++ podContext.nodes.iterator.map(_.id).filterNot(best.contains)
+  }
+
+  def firstCandidate(input: Int): Int =
+    preferred(input).headOption.getOrElse(candidates(input).head)
+
+  private def preferred(input: Int): Seq[Int] = holdersByInput(input) match {
     case Some(here) =>
       val holders = if (here.nonEmpty) here else podContext.nodes.map(_.id)
       val (before, after) = holders.splitAt(input % holders.size)
@@ -254,8 +263,7 @@ private[spark] final class StageInputs(
         partitionsOf(input).forall { case (from, p) => from.holders(p).contains(node) }
       }
       val dealtAs = largest.collect { case (from, `input`) => from.dealtAs(input) }
-      val best = (complete ++ others ++ heirs().map(_(dealtAs.getOrElse(input)))).distinct
-      best ++ podContext.nodes.iterator.map(_.id).filterNot(best.contains)
+      (complete ++ others ++ heirs().map(_(dealtAs.getOrElse(input)))).distinct
   }
 
   /** The scheduler asks again while an input waits, and so learns what the catalog has answered. */
@@ -279,12 +287,24 @@ private[spark] final class StageInputs(
   }
 
   private var lastHeirs = Option.empty[Heirs]
+  private var heirsCheckedAtMillis = Long.MinValue
 
   /**
    * Where each input goes if its owner is away: the node that later stages deal it to. It is dealt
    * again only when the available nodes have changed, for that takes as long as all the inputs do.
    */
   private def heirs(): Option[Array[Int]] = {
+    // On a wide pod, listing the available nodes for every input would take seconds too.
+    if (
+      !podContext.pod.isWide || podContext.loop.nowMillis - HeirsFreshMillis > heirsCheckedAtMillis
+    ) {
+      heirsCheckedAtMillis = podContext.loop.nowMillis
+      dealHeirs()
+    }
+    lastHeirs.map(_.byInput)
+  }
+
+  private def dealHeirs(): Unit = {
     val (members, available) = (podContext.pod.members, podContext.pod.availableMembers)
     if (!lastHeirs.exists(last => last.members == members && last.available == available)) {
       val live = available.asScala.map(member => Int.box(member.node)).toSet.asJava
@@ -292,7 +312,6 @@ private[spark] final class StageInputs(
         Heirs(members, available, Ownership.dealToPairs(count, members, podContext.pod.pairs, live))
       }
     }
-    lastHeirs.map(_.byInput)
   }
 
   def describe(input: Int): String = chunksOf(input).headOption
@@ -303,6 +322,8 @@ private[spark] object StageInputs {
 
   /** About what a value takes in a block. The exchange counts only bytes, and not rows. */
   private val BytesPerValue = 2
+
+  private val HeirsFreshMillis = 50
 
   private final case class Heirs(
       members: java.util.List[Member],

@@ -6,9 +6,11 @@ import java.util.concurrent.atomic.AtomicInteger
 
 import carpool.link.{Calls, Digest, Meter, UnreachableException}
 import carpool.metadata.spec.NodeSpec
+import carpool.shuffle.coordinator.Part
 import carpool.shuffle.protocol.ShuffleRequest.BodyCase
 import carpool.shuffle.protocol._
-import carpool.spark.task.Outcome
+import carpool.spark.runs.Slice
+import carpool.spark.task.{InputWriter, Outcome, PieceWriter, Written}
 import org.apache.spark.{Partition, SparkContext}
 import org.apache.spark.scheduler.carpool.SimulatedExecutor
 
@@ -16,7 +18,6 @@ import org.apache.spark.scheduler.carpool.SimulatedExecutor
 private[spark] final class SimulatedPod(
     nodes: Seq[NodeSpec],
     inputs: Int,
-    shares: Int,
     taskMillis: Long
 ) extends Calls
     with AutoCloseable {
@@ -30,14 +31,14 @@ private[spark] final class SimulatedPod(
   private var executors = Map.empty[Int, SimulatedExecutor]
 
   val tasksRun = new AtomicInteger
+  val partsWritten = new AtomicInteger
 
   /** Completes when a daemon is first told to send frames. */
   val sending = new CompletableFuture[Unit]
 
-  private val status = {
-    val sizes = Array.fill(shares)(ThreadLocalRandom.current.nextLong(210000, 232000))
-    new MapReport(0, new Digest(0, 0), sizes).toStatus
-  }
+  private val statusByShares = new ConcurrentHashMap[Int, MapStatus]
+
+  @volatile private var runListings = Map.empty[Int, Array[Byte]]
 
   private val answers = {
     val all = new java.util.BitSet
@@ -54,7 +55,7 @@ private[spark] final class SimulatedPod(
   def startExecutors(sc: SparkContext): Unit = {
     def millis() = ThreadLocalRandom.current.nextLong(taskMillis, taskMillis * 3 / 2)
     executors = nodes.map { node =>
-      node.id -> new SimulatedExecutor(sc, node.id, node.cores, taskTimer, () => millis(), map)
+      node.id -> new SimulatedExecutor(sc, node.id, node.cores, taskTimer, () => millis(), run)
     }.toMap
     executors.values.foreach(_.register())
   }
@@ -65,15 +66,54 @@ private[spark] final class SimulatedPod(
     executors(node).kill()
   }
 
-  private def map(task: Partition): Outcome[Array[Byte]] = {
+  /** Each node will list runs of all these slices for its partitions, in any family. */
+  def keep(slices: Seq[Slice], partitionsByNode: Map[Int, Seq[Int]]): Unit = {
+    val unknown = Messages.bytes(new Digest(0, 0))
+    val run =
+      KeptRun.newBuilder.setStage(unknown).setShuffle(unknown).setDigest(unknown).setBytes(10000000)
+    runListings = partitionsByNode.transform { (_, partitions) =>
+      val listing = RunListing.newBuilder
+      for (partition <- partitions; slice <- slices) {
+        run.setKey(slice.keyIn(partition)).setFirstChunk(Messages.bytes(slice.firstChunk))
+        listing.addRuns(run.setChunks(slice.chunks))
+      }
+      listing.build.toByteArray
+    }
+  }
+
+  private def run(writer: InputWriter[_], task: Partition): Outcome[Any] = {
     tasksRun.incrementAndGet()
     val splits =
       task.asInstanceOf[Product].productIterator.collect { case all: Array[Partition] => all }
-    val reports = splits.next().toList.map { split =>
-      val checksum = Messages.bytes(new Digest(1, split.index.toLong))
-      status.toBuilder.setInput(split.index).setChecksum(checksum).build.toByteArray
+    val results = splits.next().toList.map { split =>
+      writer match {
+        case pieces: PieceWriter => map(split.index, pieces.shares.count)
+        case _ =>
+          partsWritten.incrementAndGet()
+          Written(
+            split.index,
+            new Part(new Digest(3, split.index.toLong), 1000000000, 50000000),
+            Map.empty
+          )
+      }
     }
-    Outcome(None, reports, reports.map(_ => Nil))
+    Outcome(None, results, results.map(_ => Nil))
+  }
+
+  private def map(input: Int, shares: Int): Array[Byte] = {
+    def sizes = Array.fill(shares)(ThreadLocalRandom.current.nextLong(210000, 232000))
+    val status = statusByShares.computeIfAbsent(
+      shares,
+      _ => new MapReport(0, new Digest(0, 0), sizes).toStatus
+    )
+    val checksum = Messages.bytes(new Digest(1, input.toLong))
+    status.toBuilder.setInput(input).setChecksum(checksum).build.toByteArray
+  }
+
+  private def allWhole(check: CheckPartitions): Array[Byte] = {
+    val all = new java.util.BitSet
+    all.set(0, check.getPartitionsCount)
+    WholePartitions.newBuilder.setPositions(Messages.bytes(all)).build.toByteArray
   }
 
   override def call(node: Int, bytes: Array[Byte], meter: Meter): CompletableFuture[Array[Byte]] = {
@@ -83,9 +123,14 @@ private[spark] final class SimulatedPod(
         val fail: Runnable = () => answer.completeExceptionally(new UnreachableException("silent"))
         daemonTimer.schedule(fail, SilenceMillis, MILLISECONDS)
       } else {
-        val kind = Messages.decode(bytes).getBodyCase
+        val request = Messages.decode(bytes)
+        val kind = request.getBodyCase
         if (kind == BodyCase.SEND_ROUND) sending.complete(())
-        answer.complete(answers.getOrElse(kind, Array.emptyByteArray))
+        val known =
+          if (request.getRuns.hasList) runListings.get(node)
+          else if (request.hasCheckPartitions) Some(allWhole(request.getCheckPartitions))
+          else answers.get(kind)
+        answer.complete(known.getOrElse(Array.emptyByteArray))
       }
     daemonTimer.schedule(respond, ThreadLocalRandom.current.nextLong(1, 10), MILLISECONDS)
     answer

@@ -1,12 +1,17 @@
 package org.apache.spark.scheduler.carpool
 
-import java.util.concurrent.{ScheduledExecutorService, TimeUnit}
+import java.nio.ByteBuffer
+import java.util.concurrent.{ConcurrentHashMap, ScheduledExecutorService, TimeUnit}
 
+import _root_.carpool.spark.task.InputWriter
+import org.apache.commons.lang3.reflect.FieldUtils
 import org.apache.spark.{Partition, SparkContext, TaskState}
+import org.apache.spark.broadcast.Broadcast
 import org.apache.spark.resource.ResourceProfile
 import org.apache.spark.rpc.{RpcCallContext, RpcEndpoint, RpcEnv}
 import org.apache.spark.scheduler.{DirectTaskResult, ResultTask, TaskDescription}
 import org.apache.spark.scheduler.cluster.CoarseGrainedClusterMessages._
+import org.apache.spark.serializer.SerializerInstance
 import org.apache.spark.util.SerializableBuffer
 
 /**
@@ -14,7 +19,7 @@ import org.apache.spark.util.SerializableBuffer
  * their results in Spark's own messages, but runs nothing. It sends no heartbeats.
  *
  * @param millis how long the next task takes
- * @param result what the task for this partition of a job gives
+ * @param result what the task for this partition of a job with this writer gives
  */
 final class SimulatedExecutor(
     sc: SparkContext,
@@ -22,7 +27,7 @@ final class SimulatedExecutor(
     cores: Int,
     timer: ScheduledExecutorService,
     millis: () => Long,
-    result: Partition => AnyRef
+    result: (InputWriter[_], Partition) => AnyRef
 ) {
   private val id = PinnedCluster.executorId(Some(node))
   private val driver = sc.schedulerBackend.asInstanceOf[PinnedBackend].driverEndpoint
@@ -59,8 +64,9 @@ final class SimulatedExecutor(
   private def finish(description: TaskDescription): Unit = if (!isDead) {
     val closures = sc.env.closureSerializer.newInstance()
     val task = closures.deserialize[ResultTask[_, _]](description.serializedTask)
+    val writer = SimulatedExecutor.writerOf(task, closures)
     val value =
-      sc.env.serializer.newInstance().serialize(result(SimulatedExecutor.partitionOf(task)))
+      sc.env.serializer.newInstance().serialize(result(writer, SimulatedExecutor.partitionOf(task)))
     val data = closures.serialize(new DirectTaskResult[AnyRef](value, Nil, Array.empty[Long]))
     driver.send(
       StatusUpdate(
@@ -76,8 +82,19 @@ final class SimulatedExecutor(
 }
 
 private object SimulatedExecutor {
-  private val partitionField = classOf[ResultTask[_, _]].getDeclaredField("partition")
-  partitionField.setAccessible(true)
+  private val writersByStage = new ConcurrentHashMap[Int, InputWriter[_]]
 
-  private def partitionOf(task: ResultTask[_, _]) = partitionField.get(task).asInstanceOf[Partition]
+  private def field(of: AnyRef, name: String) = FieldUtils.readField(of, name, true)
+
+  private def writerOf(task: ResultTask[_, _], closures: SerializerInstance): InputWriter[_] =
+    writersByStage.computeIfAbsent(
+      task.stageId,
+      { _ =>
+        val code = field(task, "taskBinary").asInstanceOf[Broadcast[Array[Byte]]].value
+        val (rdd, _) = closures.deserialize[(AnyRef, AnyRef)](ByteBuffer.wrap(code))
+        field(rdd, "writer").asInstanceOf[InputWriter[_]]
+      }
+    )
+
+  private def partitionOf(task: ResultTask[_, _]) = field(task, "partition").asInstanceOf[Partition]
 }

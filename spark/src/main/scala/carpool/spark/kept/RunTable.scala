@@ -1,0 +1,77 @@
+package carpool.spark.kept
+
+import scala.collection.mutable
+
+import carpool.spark.runs.Slice
+
+/**
+ * The holders and the size of each run of a family. A wide pod has a million, so each takes only two
+ * places in arrays. See journal/driver-loop.md.
+ */
+private[kept] final class RunTable {
+  import RunTable._
+
+  private val columns = mutable.Map.empty[Slice, Column]
+
+  /** There are few sets of holders, and equal lists are the same object. */
+  private val holderLists = mutable.Map.empty[List[Int], List[Int]]
+
+  def slices: Seq[Slice] = columns.keys.toSeq
+
+  def partitionsWith(slice: Slice): Int = columns.get(slice).fold(0)(_.holders.count(_ != null))
+
+  def get(slice: Slice, partition: Int): Option[Copies] =
+    columns.get(slice).filter(_.has(partition)).map(_(partition))
+
+  def update(slice: Slice, partition: Int, copies: Copies): Unit = {
+    val column = columns.getOrElseUpdate(slice, new Column)
+    column.makeRoomFor(partition)
+    column.holders(partition) = holderLists.getOrElseUpdate(copies.nodes, copies.nodes)
+    column.bytes(partition) = copies.bytes
+  }
+
+  /**
+   * Gives the runs that a partition has of these slices by then. Neighbours that have the same holders
+   * are added up, so there are few. A run that no node has listed has neither holders nor bytes.
+   */
+  def runsOf(slices: Seq[Slice]): Int => List[Copies] = {
+    val chosen = slices.map(columns).toList
+    partition =>
+      chosen.foldLeft(List.empty[Copies]) { (sums, column) =>
+        val next = if (column.has(partition)) column(partition) else Copies(Nil, 0)
+        if (sums.isEmpty || (sums.head.nodes ne next.nodes)) next :: sums
+        else Copies(next.nodes, sums.head.bytes + next.bytes) :: sums.tail
+      }
+  }
+
+  /** Gives each copy of their runs as its node, slice and partition. Any one thread may read that. */
+  def remove(slices: Seq[Slice]): Iterator[(Int, (Slice, Int))] = for {
+    (slice, column) <- slices
+      .flatMap(slice => columns.remove(slice).map(slice -> _))
+      .toVector
+      .iterator
+    partition <- column.holders.indices if column.has(partition)
+    node <- column.holders(partition)
+  } yield node -> (slice, partition)
+}
+
+object RunTable {
+
+  /** The nodes that have some runs, and the bytes of one copy. */
+  final case class Copies(nodes: List[Int], bytes: Long)
+
+  /** One slice's runs, by partition. */
+  private final class Column {
+    var holders = Array.empty[List[Int]]
+    var bytes = Array.empty[Long]
+
+    def has(partition: Int): Boolean = partition < holders.length && holders(partition) != null
+
+    def apply(partition: Int): Copies = Copies(holders(partition), bytes(partition))
+
+    def makeRoomFor(partition: Int): Unit = if (partition >= holders.length) {
+      holders = Array.copyOf(holders, partition + partition / 4 + 1)
+      bytes = Array.copyOf(bytes, holders.length)
+    }
+  }
+}
