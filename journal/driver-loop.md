@@ -22,4 +22,21 @@ So a large stage's tick now rests ten times as long as it took, up to 2 s, and t
 **The driver's pauses count against no node.** Pings were already counted and not timed, but tasks were timed. When only one or two nodes had tasks, a pause of 5.5 s was held against them (`PausedDriverTest`).
 Tasks are now judged by `AwakeClock`, which advances at most half a second between two ticks. The median that they are compared with still includes the pauses: a task that worked through a pause would otherwise seem quick, and make the next ones look late.
 
-**Still open.** Spark's DAG thread takes about 60 µs to decode each map's report, which limits a driver to some 16,000 maps a second. The simulation has no reduce stages.
+## Kept runs, replies and reducers
+
+**Wrong guess: that the maps are the loop's hardest work.** `benchmarks/bin/larkspur-stage next-night` (`WideNightTest`) runs whole jobs on the same 600 nodes, up to their outputs' second copies.
+Each has 100 kept slices of 10,880 partitions on both partners, which is 2.2 million listed runs. One more job has a reply of 3.5 million pieces. A node dies among the reducers.
+The table gives the loop's own CPU time between two answers, in single runs with two such jobs, at a load of 80 to 140 on 32 cores.
+
+| The step | Before | What changed |
+|---|--:|---|
+| Reading the nodes' lists of runs | 3.9 s | Each node's page gets a turn of its own (`Loop.inTurns`). So do the requests that fetch or drop runs |
+| Finding each partition's keepers, twice | 2.6 s | Looking each slice up once left 1.2 s, mostly cache misses in a hash table for each slice. `RunTable` has arrays |
+| Having 600 nodes check a reply | 1.8 s | A request that names over 2,048 inputs gets a turn of its own |
+| The same, if all the nodes must fetch | 22.7 s | Likewise |
+| Starting a stage's reducers | 2.5 s | Grouping tasks by their shuffle hashed a list of all its partitions, for every task |
+| Choosing replica writers | 2.5 s | It listed all the nodes, and which of them were available, to find each part's first |
+
+`Loop.inTurns` keeps only one of its steps among those that wait for `later`. Otherwise a large stage's ticks, which notice its lost tasks, would wait behind thousands of pages.
+
+**Still open.** Spark's DAG thread takes about 60 µs to decode each map's report, which limits a driver to some 16,000 maps a second. No simulation has all of the 40 jobs' own plans, or loses both partners of a pair.
