@@ -11,7 +11,8 @@ import carpool.link.Digest
 import carpool.planner.{BlockSizes, Spills}
 import carpool.spark.columnar.{CodebookSample, Shares}
 import carpool.spark.common.Settings
-import carpool.spark.plan.{Stage, StageScan}
+import carpool.spark.kept.Keepable
+import carpool.spark.plan.{Stage, StageScan, ToHolders}
 import org.apache.spark.sql.SparkSession
 import org.apache.spark.sql.catalyst.plans.physical.SinglePartition
 
@@ -21,7 +22,7 @@ import org.apache.spark.sql.catalyst.plans.physical.SinglePartition
  * journal/full-size-projection.md.
  */
 object FullSizeNight {
-  private val Threads = 4
+  private val Threads = Runtime.getRuntime.availableProcessors.min(6)
   private val ModelRows = 4000000L
 
   /** `NIGHT_FOLDER SCRATCH_FOLDER SIZES_FILE ROWS CHUNKS MEMORY_BYTES_PER_CORE NODE_CORES...` */
@@ -47,6 +48,7 @@ object FullSizeNight {
         night.plan(session, samples, measurer.counts).flatMap(_._2.lineage).distinctBy(_.id)
       inParallel("stages", stages.sortBy(_.lineage.size)) { stage =>
         if (stage.inputs.isEmpty) measurer.sizeOf(stage) else measurer.counts.rows(stage)
+        stage.plan.collect { case scan: StageScan => measurer.columnShare(scan) }
       }
       measurer
     }
@@ -88,6 +90,7 @@ object FullSizeNight {
 /** Scales what stages take on their samples up to the full size. Thread-safe. */
 private final class Measurer(night: NightSpec, val samples: NightSamples, val counts: RowCounts) {
   private val sizes = new Memo[Digest, StageSizes]
+  private val columnShares = new Memo[(Digest, Set[Int]), Double]
 
   def sizesOf(jobs: Seq[(String, Stage)]): NightSizes = {
     val readers = jobs.flatMap(_._2.lineage).groupBy(_.id)
@@ -103,17 +106,12 @@ private final class Measurer(night: NightSpec, val samples: NightSamples, val co
       ),
       jobs.map { case (name, last) =>
         Console.err.println(s"timing $name")
-        val shared = last.lineage.flatMap(_.plan.collect {
-          case scan: StageScan if readers(scan.stage.id).size > 1 => scan
-        })
-        val feeding = last.inputs.map(_.shortId).toSet
-        JobSizes(
-          name,
-          last.lineage.init.map(it => sizeOf(it).copy(isSorted = sorted(it.id))),
-          sizeOf(last),
-          feeding,
-          columnShare(shared)
-        )
+        val scans = last.lineage.flatMap(_.plan.collect { case scan: StageScan => scan })
+        val shuffles = last.lineage.init.map { stage =>
+          val readShares = scans.filter(_.stage.id == stage.id).map(columnShare)
+          sizeOf(stage).copy(isSorted = sorted(stage.id), readShares = readShares)
+        }
+        JobSizes(name, shuffles, sizeOf(last), last.inputs.map(_.shortId).toSet)
       }
     )
   }
@@ -149,7 +147,9 @@ private final class Measurer(night: NightSpec, val samples: NightSamples, val co
       counts.longestTaskShare(stage),
       if (stage.inputs.isEmpty) 0 else (cost.spilledBytes * counts.inputScale(stage)).round,
       shuffle,
-      samples.partRead(stage.scans)
+      samples.partRead(stage.scans),
+      isKept = Keepable.applies(stage) && Keepable.whyNot(stage).isEmpty,
+      repliesTo = ToHolders.of(stage).map(_.table.name)
     )
   }
 
@@ -161,13 +161,13 @@ private final class Measurer(night: NightSpec, val samples: NightSamples, val co
     if (isTried) CodebookSample.train(stage.schema, blocks.asJava).toScala else None
   }
 
-  /** The part of these shuffles' bytes that is in the columns which the scans read. */
-  private def columnShare(scans: Seq[StageScan]): Option[Double] = Option.when(scans.nonEmpty) {
-    val readBytes = scans.map { scan =>
-      val alone = new Stage(scan, Some(SinglePartition), None, scan.stage.salt)
-      counts.probe(alone, counts.model).bytesInLargeBlocks
-    }
-    (readBytes.sum.toDouble / scans.map(it => counts.output(it.stage, counts.model).bytes).sum)
-      .min(1)
-  }
+  /** The part of a shuffle's bytes that is in the columns which the scan reads. */
+  def columnShare(scan: StageScan): Double =
+    if (scan.columns.distinct.size == scan.stage.schema.size) 1
+    else
+      columnShares(scan.stage.id -> scan.columns.toSet) {
+        val alone = new Stage(scan, Some(SinglePartition), None, scan.stage.salt)
+        val readBytes = counts.probe(alone, counts.model).bytesInLargeBlocks
+        (readBytes.toDouble / counts.output(scan.stage, counts.model).bytes.max(1)).min(1)
+      }
 }

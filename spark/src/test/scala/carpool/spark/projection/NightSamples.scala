@@ -53,12 +53,13 @@ private final case class RowFile(
 ) {
   def bytes: Long = Files.size(Path.of(path))
 
+  def read(): Array[InternalRow] = RowsBroadcast.decode(Files.readAllBytes(Path.of(path)), schema)
+
   /** As an owner's runs would give them. */
   def sorted(columns: Seq[Int]): RowFile = {
-    val all = RowsBroadcast.decode(Files.readAllBytes(Path.of(path)), schema)
     val order =
       columns.map(at => SortOrder(BoundReference(at, schema(at).dataType, true), Ascending))
-    val inOrder = all.sorted[InternalRow](GenerateOrdering.generate(order))
+    val inOrder = read().sorted[InternalRow](GenerateOrdering.generate(order))
     RowFile.write(s"$path.sorted", schema, inOrder.iterator).copy(sortedBy = columns)
   }
 }
@@ -98,10 +99,15 @@ private final class NightSamples(night: NightSpec, session: SparkSession, folder
 
   def apply(table: String, sample: Sample): RowFile = files(table -> sample) {
     val name = folder.resolve(s"$table-$sample".filterNot("()".contains(_))).toString
-    Using.resource(DriverManager.getConnection("jdbc:duckdb:")) {
-      _.createStatement().execute(script(table, sample, s"$name.parquet"))
+    // A folder that is used again still has the rows of the same script.
+    val file = Path.of(s"$name-${Digest.of(script(table, sample, "").getBytes).hex}.parquet")
+    if (!Files.exists(file)) {
+      Using.resource(DriverManager.getConnection("jdbc:duckdb:")) {
+        _.createStatement().execute(script(table, sample, s"$name.parquet"))
+      }
+      Files.move(Path.of(s"$name.parquet"), file)
     }
-    val frame = session.read.parquet(s"$name.parquet").coalesce(1)
+    val frame = session.read.parquet(file.toString).coalesce(1)
     store(frame.queryExecution.toRdd, name, frame.schema)
   }
 

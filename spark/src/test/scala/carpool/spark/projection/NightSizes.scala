@@ -18,20 +18,22 @@ private final case class JobSizes(
     name: String,
     shuffles: Seq[StageSizes],
     last: StageSizes,
-    feedingIds: Set[String],
-    columnShare: Option[Double]
+    feedingIds: Set[String]
 ) {
   def toToml: String = {
     val keys = Seq(
       f"output = ${last.bytes}  # ${last.rows}%,d rows",
       s"disk_spill = ${(shuffles :+ last).map(_.spilledBytes).sum}"
-    ) ++ columnShare.map(share => f"column_share = $share%.2f") ++ last.taskKeys
+    ) ++ last.taskKeys
     val stages = shuffles.map(stage => stage.toToml(feedingIds(stage.id)))
     (s"""[jobs."$name"]""" +: keys :+ "stages = [" :++ stages :+ "]").mkString("", "\n", "\n")
   }
 }
 
-/** @param bytes what it writes: files, or the pod's blocks without a codebook */
+/**
+ * @param bytes what it writes: files, or the pod's blocks without a codebook
+ * @param readShares for each time that one job reads it, the part of it that is in those columns
+ */
 private final case class StageSizes(
     id: String,
     description: String,
@@ -43,7 +45,10 @@ private final case class StageSizes(
     spilledBytes: Long,
     shuffle: Option[ShuffleSizes],
     scanShare: Double,
-    isSorted: Boolean = false
+    isKept: Boolean,
+    repliesTo: Option[String],
+    isSorted: Boolean = false,
+    readShares: Seq[Double] = Nil
 ) {
   def taskKeys: Seq[String] =
     Seq(f"cpu_seconds = $cpuSeconds%.2f", f"longest_task_share = $longestTaskShare%.3g") ++
@@ -57,6 +62,9 @@ private final case class StageSizes(
     val keys = Seq(s"""id = "$id"""", s"bytes = $largeBlockBytes") ++ taskKeys ++
       Option.when(tables.nonEmpty)(f"scan_share = $scanShare%.3f") ++
       Option.when(isSorted)("sorted = true") ++
+      Option.when(isKept)("kept = true") ++
+      repliesTo.map(table => s"""replies_to = "$table"""") ++
+      Seq(readShares.map(share => f"$share%.2f").mkString("read_shares = [", ", ", "]")) ++
       Option.when(feedsOutput)("feeds_output = true") :+
       measured.mkString("measured = { ", ", ", " }")
     f"  # $description: $rows%,d rows\n  { ${keys.mkString(", ")} },"

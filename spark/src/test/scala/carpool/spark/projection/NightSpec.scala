@@ -58,16 +58,17 @@ private final case class NightSpec(
       counts: RowCounts
   ): Seq[(String, Stage)] = {
     val layout = storage.withCopies(4)
-    // Plans go by a table's rows and bytes, so one chunk can stand for all.
     val tables = NightSamples.Tables.map { name =>
-      val whole = new StoredFile(
-        name,
-        Digest.of(name.getBytes),
-        samples.fullBytes(name),
-        samples.fullRows(name),
-        java.util.List.of()
-      )
-      val segment = new Segment(name, layout, java.util.List.of(whole))
+      val chunks = Seq.tabulate(NightSpec.StandInChunks) { index =>
+        new StoredFile(
+          name,
+          Digest.of(s"$name $index".getBytes),
+          samples.fullBytes(name) / NightSpec.StandInChunks,
+          samples.fullRows(name) / NightSpec.StandInChunks,
+          java.util.List.of()
+        )
+      }
+      val segment = new Segment(name, layout, chunks.asJava)
       new Table(name, samples(name, Sample.Chunk).schema.json, java.util.List.of(segment))
     }
     def decide(read: Seq[Snapshot]) =
@@ -90,6 +91,10 @@ private final case class NightSpec(
 }
 
 private object NightSpec {
+
+  /** Plans go by a table's rows and bytes, but the rules that try a chunk need a table of so many. */
+  val StandInChunks = 8
+
   def edit(sql: String, before: String, after: String): String = {
     require(sql.contains(before), s"the night's SQL no longer contains: $before")
     sql.replace(before, after)

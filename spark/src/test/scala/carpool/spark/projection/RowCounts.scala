@@ -2,11 +2,12 @@ package carpool.spark.projection
 
 import java.nio.file.{Files, Path}
 
-import carpool.spark.plan.RunOrder
 import carpool.link.Digest
-import carpool.spark.plan.{Stage, StageScan}
+import carpool.spark.plan.{RunOrder, Stage, StageScan, ToHolders}
 import carpool.spark.plan.rules.StableSortExec
 import carpool.spark.task.{KeySampleExec, RowSampleExec}
+import carpool.spark.window.RouteToRangesExec
+import org.apache.spark.sql.catalyst.expressions.Attribute
 import org.apache.spark.sql.catalyst.plans.physical.HashPartitioning
 import org.apache.spark.sql.execution.aggregate.BaseAggregateExec
 import org.apache.spark.sql.execution.SparkPlan
@@ -46,11 +47,11 @@ private final class RowCounts(night: NightSpec, samples: NightSamples, folder: P
 
   def output(stage: Stage, sample: Sample): RowFile = run(stage, sample)._1
 
-  /** The blocks of a stage that samples keys for the planner. */
-  def keySample(stage: Stage): Array[Byte] =
-    Files.readAllBytes(
-      Path.of(output(stage, if (stage.inputs.isEmpty) Sample.Spread else model).path)
-    )
+  /** The blocks of a stage that samples keys for the planner, or that tries a whole chunk. */
+  def keySample(stage: Stage): Array[Byte] = {
+    val isSpread = stage.inputs.isEmpty && stage.plan.isInstanceOf[KeySampleExec]
+    Files.readAllBytes(Path.of(output(stage, if (isSpread) Sample.Spread else sampleOf(stage)).path))
+  }
 
   def scaleOfKeySample(stage: Stage): Double =
     if (stage.inputs.nonEmpty) night.rows.toDouble / model.rows
@@ -61,7 +62,11 @@ private final class RowCounts(night: NightSpec, samples: NightSamples, folder: P
   def sampleOf(stage: Stage): Sample = if (stage.inputs.isEmpty) Sample.Chunk else model
 
   def tasks(stage: Stage): Int =
-    stage.inputs.map(_.partitions).maxOption.getOrElse(inputScale(stage).round.toInt)
+    stage.inputs.map(partitions).maxOption.getOrElse(inputScale(stage).round.toInt)
+
+  /** A reply has one for each chunk of the full-size table. */
+  private def partitions(stage: Stage): Int =
+    if (ToHolders.of(stage).isEmpty) stage.partitions else night.chunks
 
   def inputRows(stage: Stage): Double =
     stage.inputs.map(rows).sum + tablesOf(stage).map(samples.fullRows).sum
@@ -79,6 +84,9 @@ private final class RowCounts(night: NightSpec, samples: NightSamples, folder: P
   def rows(stage: Stage): Double = stage.plan match {
     case sample: RowSampleExec => sample.total
     case _ if stage.inputs.isEmpty => output(stage, Sample.Chunk).rows * inputScale(stage)
+    // A split window has the same ranges in the model, and so as many edge rows and totals.
+    case _ if stage.partitions == 1 && stage.inputs.forall(isOfRanges) =>
+      output(stage, model).rows.toDouble
     case plan =>
       val scale = night.rows.toDouble / model.rows
       val counted = output(stage, model).rows.toDouble
@@ -109,9 +117,10 @@ private final class RowCounts(night: NightSpec, samples: NightSamples, folder: P
       // A share that falls as the night grows only shows that the small nights have few keys.
       else if (hotIn(model) < SteadyShare * hotIn(smallerModel)) 0
       else hotIn(model)
-    // A sort's ranges are cut to be even, and a partial aggregate leaves few rows of a hot key.
-    val isEven = stage.sample.nonEmpty || partialAggregate(stage.plan).nonEmpty
-    1.0 / stage.partitions + (if (isEven) 0 else hot)
+    // A sort's ranges and a table's chunks are even, and a partial aggregate leaves few rows of a hot key.
+    val isEven = stage.sample.nonEmpty || ToHolders.of(stage).nonEmpty ||
+      partialAggregate(stage.plan).nonEmpty
+    1.0 / partitions(stage) + (if (isEven) 0 else hot)
   }
 
   /**
@@ -123,14 +132,26 @@ private final class RowCounts(night: NightSpec, samples: NightSamples, folder: P
     else (outputScale(stage) * model.rows / night.rows).round.toInt.max(1)
 
   private def run(stage: Stage, sample: Sample) = outputs(stage.id -> sample) {
+    // The probe's one task draws for all the stage's tasks.
+    def drawing(total: Int, weight: Attribute, child: SparkPlan) = {
+      val inputs = stage.inputs.map(_.partitions).maxOption.getOrElse(NightSpec.StandInChunks)
+      val all = (total.toLong * inputs).min(Int.MaxValue).toInt
+      val plan = stage.plan.session.withActive(KeySampleExec(all, weight, child))
+      new Stage(plan, stage.partitioning, None, stage.salt)
+    }
     val runnable = stage.plan match {
       // It draws rows by their numbers in the whole table, and would find none of them.
-      case RowSampleExec(total, weight, _, child) =>
-        val plan = stage.plan.session.withActive(KeySampleExec(total, weight, child))
-        new Stage(plan, stage.partitioning, None, stage.salt)
+      case RowSampleExec(total, weight, _, child) => drawing(total, weight, child)
+      case KeySampleExec(total, weight, child) => drawing(total, weight, child)
       case _ => stage
     }
-    probe(runnable, sample).store(Files.createTempFile(folder, "stage", "").toString)
+    val (rows, hotShare) =
+      probe(runnable, sample).store(Files.createTempFile(folder, "stage", "").toString)
+    stage.plan match {
+      case route: RouteToRangesExec if route.ranges.splitsPeers =>
+        rows -> StageProbe.hotShareOfRanges(route, rows)
+      case _ => rows -> hotShare
+    }
   }
 }
 
@@ -143,6 +164,9 @@ private object RowCounts {
   private val SteadyShare = 0.8
 
   def tablesOf(stage: Stage): Seq[String] = stage.scans.map(_.snapshot.table.name)
+
+  private def isOfRanges(stage: Stage): Boolean = stage.plan.isInstanceOf[RouteToRangesExec] ||
+    stage.partitions == 1 && stage.inputs.exists(isOfRanges)
 
   /** The partial aggregate that ends the plan, if one does. */
   private def partialAggregate(plan: SparkPlan): Option[BaseAggregateExec] = plan match {

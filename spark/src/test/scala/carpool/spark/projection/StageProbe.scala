@@ -12,9 +12,12 @@ import carpool.spark.columnar.codebook.Codebook
 import carpool.spark.output.ParquetPart
 import carpool.spark.plan.{Binder, Stage}
 import carpool.spark.task.{BlockSampleWriter, BlockSource, RoutedEncoder, Router, SpreadExec}
+import carpool.spark.window.{RangeRouter, RouteToRangesExec, WindowKeys}
 import com.google.common.io.CountingOutputStream
 import org.apache.spark.TaskContext
 import org.apache.spark.sql.catalyst.InternalRow
+import org.apache.spark.sql.catalyst.expressions.BindReferences.bindReferences
+import org.apache.spark.sql.catalyst.expressions.UnsafeProjection
 
 /** What one task wrote, and what that took. */
 private final case class TaskCost(bytes: Long, cpuSeconds: Double, spilledBytes: Long)
@@ -43,7 +46,7 @@ private final class StageProbe(
       Using.resource(partition(from, 0).open())(_.readAllBytes())
   })
   require(
-    bound.rows.getNumPartitions == stage.inputs.map(_.partitions).maxOption.getOrElse(1),
+    bound.rows.getNumPartitions == stage.inputs.map(_.partitions).maxOption.getOrElse(NightSpec.StandInChunks),
     s"cannot measure $stage, because it has a union or changes its number of partitions"
   )
 
@@ -110,11 +113,33 @@ private final class StageProbe(
 
 private object StageProbe {
   private val SmallPodPartitions = 34
+  private val RoutedInputs = 2048
 
   private final case class Source(paths: Seq[String], override val sortedBy: Seq[Int] = Nil)
       extends BlockSource {
     override def open(): InputStream =
       new SequenceInputStream(paths.iterator.map(Reference.FileSource(_).open()).asJavaEnumeration)
+  }
+
+  /** Equal values of a hot key are dealt out by their input, so the rows are cut into many inputs. */
+  def hotShareOfRanges(route: RouteToRangesExec, routed: RowFile): Double = {
+    val by = WindowKeys.of(
+      bindReferences(route.keys, route.output),
+      bindReferences(route.order, route.output)
+    )
+    val keyOf = UnsafeProjection.create(by.keys)
+    val valueOf = UnsafeProjection.create(by.order.map(_.child))
+    val rows = routed.read().filterNot(_.getBoolean(route.output.size - 1))
+    val inputs = rows.grouped(rows.length / RoutedInputs + 1).toSeq
+    val counts = new Array[Long](route.ranges.partitions)
+    for ((input, index) <- inputs.zipWithIndex) {
+      val router = new RangeRouter(route.ranges, by, index, inputs.size)
+      for (row <- input) {
+        if (router.isHot(keyOf(row))) router.place(valueOf(row))
+        for (range <- router.first to router.last) counts(range % counts.length) += 1
+      }
+    }
+    hotShare(counts)
   }
 
   /** By chance alone, the fullest of thousands of partitions is some deviations above the mean. */
