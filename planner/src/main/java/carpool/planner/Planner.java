@@ -18,8 +18,8 @@ public final class Planner {
   private static final double TIE = 1.02;
 
   /**
-   * Of two that give the same plan, the earlier is kept. With {@code auto} a driver weighs the link
-   * against the cores and knows nothing of the disks, so a lower r is also tried by force.
+   * Of two that give the same plan, the earlier is kept. With {@code auto} a driver weighs each
+   * stage by itself, whichever resource the night waits for, so a lower r is also tried by force.
    */
   private static final List<Setting> SETTINGS =
       List.of(

@@ -33,7 +33,7 @@ final class PodCosts {
 
   /** From the stage's input until its owners have verified their inboxes and divided them. */
   Cost shuffle(StageModel stage) {
-    double scannedBytes = scannedBytes(stage.stage().tables()) * stage.stage().scanShare();
+    double scannedBytes = pod.scannedBytes(stage.stage());
     DiskTraffic disk =
         exchange
             .delivery(stage)

@@ -61,7 +61,13 @@ final class PodModel {
         nodes.stream()
             .mapToDouble(node -> Limits.pageCacheBytes(machine(node).memoryBytes()))
             .sum();
-    this.prices = new Prices(hardware.network().linkBytesPerSecond() / shared.busyPods(), cores);
+    double diskSpeedForEachCore =
+        nodes.stream()
+            .map(this::machine)
+            .mapToDouble(it -> it.speeds().diskBytesPerSecond() / it.cores())
+            .min()
+            .orElseThrow();
+    this.prices = new Prices(hardware.network().linkBytesPerSecond() / shared.busyPods(), cores, diskSpeedForEachCore * cores);
     nodes.forEach(node -> hosts.put(node, machine(node).host()));
     this.pairs = Pairing.of(members, List.of(hosts::get));
     Map<String, Layout> layouts = new HashMap<>();
@@ -161,6 +167,11 @@ final class PodModel {
         && measured(stage, partitions).map(it -> it.codebookBytes() != null).orElse(true)
         && BlockSizes.codebookPays(
             stage.bytes() / ShareModel.BYTES_PER_ROW, members.size(), isMirrored);
+  }
+
+  /** By one mapper of each chunk. */
+  double scannedBytes(Stage stage) {
+    return stage.tables().stream().mapToDouble(this::bytesOf).sum() * stage.scanShare();
   }
 
   double uncodedBytes(Stage stage) {
@@ -270,10 +281,11 @@ final class PodModel {
     if (!shared.hardware().network().multicast() || prices.isTooSmallToCode(table.bytes)) {
       return 1;
     }
+    var once = new Prices.Mapping(scannedBytes(stage), bytes, onOwnCores(stage.cpuSeconds()));
     IntToDoubleFunction seconds =
         r -> {
           double linkBytes = bytes * table.load(r) + secondCopyBytes(stage, table, r, bytes);
-          return prices.stageSeconds(r, linkBytes, bytes, onOwnCores(stage.cpuSeconds()));
+          return prices.stageSeconds(table.layout.family(), r, linkBytes, once);
         };
     return table.codings().boxed().min(comparingDouble(seconds::applyAsDouble)).orElseThrow();
   }

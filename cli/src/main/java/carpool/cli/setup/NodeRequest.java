@@ -108,6 +108,7 @@ record NodeRequest(
         size.diskBytes(),
         poolDir.resolve(requireNonNullElse(dir, "nodes/" + name)).normalize().toString(),
         rack,
-        dataDirs.stream().map(it -> DataDirRules.resolve(poolDir, it)).toList());
+        dataDirs.stream().map(it -> DataDirRules.resolve(poolDir, it)).toList(),
+ size.diskBytesPerSecond());
   }
 }

@@ -5,8 +5,12 @@ import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** What a node's processes may use together. Disk is a ceiling, not a reservation. */
-public record NodeSize(int cores, long memoryBytes, long diskBytes) {
+/**
+ * What a node's processes may use together. Disk is a ceiling, not a reservation.
+ *
+ * @param diskBytesPerSecond null if it is not known
+ */
+public record NodeSize(int cores, long memoryBytes, long diskBytes, Long diskBytesPerSecond) {
   static final long MIB = 1L << 20;
   static final long GIB = 1L << 30;
 
@@ -21,13 +25,17 @@ public record NodeSize(int cores, long memoryBytes, long diskBytes) {
     }
   }
 
+  NodeSize(int cores, long memoryBytes, long diskBytes) {
+    this(cores, memoryBytes, diskBytes, null);
+  }
+
   static NodeSize standard(int cores) {
     return new NodeSize(cores, cores * 1536L * MIB, cores * 16L * GIB);
   }
 
   NodeSize withMemoryScaled(double factor) {
     long scaledBytes = (long) (memoryBytes * factor) / MIB * MIB;
-    return new NodeSize(cores, Math.max(MIN_MEMORY_BYTES, scaledBytes), diskBytes);
+    return new NodeSize(cores, Math.max(MIN_MEMORY_BYTES, scaledBytes), diskBytes, diskBytesPerSecond);
   }
 
   /**

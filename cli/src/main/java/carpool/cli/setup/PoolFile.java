@@ -151,8 +151,8 @@ public final class PoolFile {
           @JsonProperty("data_dirs")
           List<String> dataDirs,
       @JsonPropertyDescription(
-              "For planning: the bytes that all of a node's disks read or write in a second, such as"
-                  + " \"300m\". Default: no limit.")
+              "The bytes that all of a node's disks read or write in a second, such as \"300m\"."
+                  + " `plan` and `run --coding auto` go by it. Default: no limit.")
           @JsonProperty("disk_speed")
           String diskSpeed,
       @JsonPropertyDescription(
@@ -185,7 +185,8 @@ public final class PoolFile {
       return new NodeSize(
           cores,
           memory == null ? standard.memoryBytes() : NodeSize.parseBytes(memory),
-          disk == null ? standard.diskBytes() : NodeSize.parseBytes(disk));
+          disk == null ? standard.diskBytes() : NodeSize.parseBytes(disk),
+ diskSpeed == null ? null : Math.round(speeds().diskBytesPerSecond()));
     }
   }
 

@@ -20,6 +20,7 @@ import java.util.List;
  * @param dir its own folder, with its logs, its identity and its ZooKeeper server's files
  * @param rack null in a pool that names no racks
  * @param dataDirs empty if it keeps all data in {@code dir}. Use {@link #dataFolders}.
+ * @param diskBytesPerSecond of all its disks together, or null if the pool file gave none
  */
 public record NodeSpec(
     int id,
@@ -34,7 +35,8 @@ public record NodeSpec(
     long diskBytes,
     String dir,
     @JsonInclude(JsonInclude.Include.NON_NULL) String rack,
-    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> dataDirs)
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> dataDirs,
+    @JsonInclude(JsonInclude.Include.NON_NULL) Long diskBytesPerSecond)
     implements SparkSite, Serializable {
 
   /** A node uses this many ports, from {@link #port} up. */
@@ -74,6 +76,7 @@ public record NodeSpec(
         diskBytes,
         dir,
         rack,
+        null,
         null);
   }
 
@@ -120,12 +123,13 @@ public record NodeSpec(
         diskBytes,
         dir,
         newRack,
-        dataDirs);
+        dataDirs,
+        diskBytesPerSecond);
   }
 
   public NodeSpec withDisks(List<String> dirs, long bytes) {
     return new NodeSpec(
-        id, name, nodeClass, pod, host, address, port, cores, memoryBytes, bytes, dir, rack, dirs);
+        id, name, nodeClass, pod, host, address, port, cores, memoryBytes, bytes, dir, rack, dirs, diskBytesPerSecond);
   }
 
   public InetSocketAddress socketAddress() {

@@ -16,7 +16,6 @@ import carpool.metadata.jobs.{Decisions, Job}
 import carpool.metadata.journal.Forecast
 import carpool.metadata.spec.{NodeSpec, SharedExecutor}
 import carpool.node.client.MulticastCheck
-import carpool.planner.Prices
 import carpool.spark.OneProcess
 import carpool.spark.columnar.Shares
 import carpool.spark.common.Failures
@@ -46,7 +45,7 @@ private final class Forecaster(pool: Pool, poolDir: Path, process: OneProcess, f
   private val hasMulticast = MulticastCheck.worksInPods(pool.spec, pool.secret)
 
   /** Until a driver has gauged the link it is taken to be congested, as Carpool is meant for. */
-  private val prices = new Prices(pool.journal.linkBytesPerSecond.orElse(1.0), cores)
+  private val prices = new CodingRules(pool.spec.nodesOf(pod).asScala.toSeq).prices(pool.journal.linkBytesPerSecond.orElse(1.0))
   private val estimator = new Estimator(process, sharesOf)
 
   def of(job: Job): Forecast =
@@ -141,7 +140,7 @@ private final class Forecaster(pool: Pool, poolDir: Path, process: OneProcess, f
       .getOrElse {
         val chunks = stage.scans.map(_.snapshot.chunks.size).sum
         val fixedCosts = FixedCosts(nodes.size, chunks, sharesOf(stage).count)
-        val size = CodingRules.Size(estimate.bytes, estimate.cpuSeconds, fixedCosts)
+        val size = CodingRules.Size(estimate.bytes, estimate.cpuSeconds, fixedCosts, CostEstimate.scanned(stage))
         CodingRules.cheapest(layout.get, rules.load(stage, layout.get), size, outputs, prices)
       }
     def load(r: Int) = layout.fold(movedShare(rules))(rules.load(stage, _)(r))

@@ -13,7 +13,7 @@ import carpool.metadata.journal.CrashMarkers.Phase
 import carpool.planner.{Limits, Prices}
 import carpool.spark.host.{ApplicationRun, ProgramTries}
 import carpool.spark.plan.{JobPlan, Stage}
-import carpool.spark.stage.{JobRun, KeptStage, Run, RunName, StageOptions, StageRuns}
+import carpool.spark.stage.{CodingRules, JobRun, KeptStage, Run, RunName, StageOptions, StageRuns}
 
 /**
  * Runs whatever the journal says is unfinished and posted to its pod, whoever submitted it and whether or not a client
@@ -215,7 +215,7 @@ final class NightRunner(podContext: NightContext) {
       if (share > 0) Future.successful(share) else podContext.linkBytesPerSecond(bytesToRead)
     rate.map { bytesPerSecond =>
       podContext.pod.setLink(bytesPerSecond)
-      new Prices(bytesPerSecond, podContext.cores)
+      new CodingRules(podContext.nodes).prices(bytesPerSecond)
     }
   }
 

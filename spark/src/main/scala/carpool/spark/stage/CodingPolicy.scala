@@ -10,7 +10,8 @@ import org.slf4j.LoggerFactory
 
 /**
  * Chooses each stage's r. Unless it is forced, a few chunks are mapped on trial, and r is the one
- * at which the stage would occupy the link and the cores least. See journal/choosing-r.md.
+ * at which the stage would occupy the link, the cores and the disks least. See
+ * journal/choosing-r.md.
  */
 private[spark] final class CodingPolicy(podContext: StageContext) {
   import CodingPolicy._
@@ -65,7 +66,7 @@ private[spark] final class CodingPolicy(podContext: StageContext) {
       }
       val (bytes, cpuSeconds) = (scaled.map(_._1).sum / scaled.size, scaled.map(_._2).min)
       val fixedCosts = FixedCosts(podContext.nodes.size, inputs.count, inputs.shares.count)
-      val size = CodingRules.Size(bytes, cpuSeconds, fixedCosts)
+      val size = CodingRules.Size(bytes, cpuSeconds, fixedCosts, CostEstimate.scanned(inputs.stage))
       val coding =
         CodingRules.cheapest(layout, loadAt, size, stageOptions.outputs, prices)
       log.info(s"r=${coding.r} for $label: ${CodingRules.figures(bytes, cpuSeconds, prices)}")

@@ -11,9 +11,15 @@ import carpool.spark.plan.{Stage, ToHolders}
 private[spark] final class CodingRules(nodes: Seq[NodeSpec]) {
   import CodingRules._
 
-  val keyShares: java.util.Map[Integer, java.lang.Double] = {
-    val cores = nodes.map(_.cores).sum
+  private val cores = nodes.map(_.cores).sum
+
+  val keyShares: java.util.Map[Integer, java.lang.Double] =
     nodes.map(node => Int.box(node.id) -> Double.box(node.cores.toDouble / cores)).toMap.asJava
+
+  /** Work is dealt by cores, so the disks that are slowest for each core set the pod's pace. */
+  def prices(linkBytesPerSecond: Double): Prices = {
+    val speeds = nodes.flatMap(node => Option(node.diskBytesPerSecond).map(_.toDouble / node.cores))
+    new Prices(linkBytesPerSecond, cores, speeds.minOption.fold(Double.PositiveInfinity)(_ * cores))
   }
 
   /**
@@ -64,8 +70,13 @@ private[spark] final class CodingRules(nodes: Seq[NodeSpec]) {
 
 private[spark] object CodingRules {
 
-  /** What a stage shuffles, what mapping it once takes, and what coding it costs besides. */
-  final case class Size(bytes: Double, cpuSeconds: Double, fixedCosts: FixedCosts)
+  /** What a stage shuffles, what mapping it once takes and reads, and what coding costs besides. */
+  final case class Size(
+      bytes: Double,
+      cpuSeconds: Double,
+      fixedCosts: FixedCosts,
+      scannedBytes: Double
+  )
 
   /** A third copy of a mirrored table's map output would serve nobody. */
   private def choices(layout: Layout): Seq[Int] =
@@ -77,8 +88,8 @@ private[spark] object CodingRules {
   private val Small = "the link would carry its whole table in a moment"
 
   /**
-   * The r at which a stage of this size would occupy the link and the cores least, among those at
-   * which its fixed costs leave P6 intact.
+   * The r at which a stage of this size would occupy the link, the cores and the disks least, among
+   * those at which its fixed costs leave P6 intact.
    *
    * @param outputs those that its jobs write straight from its rows
    */
@@ -95,9 +106,10 @@ private[spark] object CodingRules {
     def secondCopies(r: Int) =
       if (layout.family != Family.MIRRORED || r != 2) 0.0
       else outputs.map(output => math.min(output.bytes(bytes), bytes * loadAt(r))).sum
+    val once = new Prices.Mapping(size.scannedBytes, bytes, cpuSeconds)
     def best(among: Seq[Int]) =
       among.minBy(r =>
-        prices.stageSeconds(r, bytes * loadAt(r) + secondCopies(r), bytes, cpuSeconds)
+        prices.stageSeconds(layout.family, r, bytes * loadAt(r) + secondCopies(r), once)
       )
     val r = best(choices(layout).filter(r => r == 1 || !fixedCosts.breakP6(r, bytes * loadAt(r))))
     val why =
@@ -108,7 +120,10 @@ private[spark] object CodingRules {
 
   def figures(bytes: Double, cpuSeconds: Double, prices: Prices): String =
     f"${bytes / 1e6}%.1f MB for $cpuSeconds%.1f CPU seconds, on a link of " +
-      f"${prices.linkBytesPerSecond * 8e-6}%.0f Mbit/s"
+      f"${prices.linkBytesPerSecond * 8e-6}%.0f Mbit/s" +
+      Some(prices.diskBytesPerSecond / 1e6)
+        .filter(_.isFinite)
+        .fold("")(speed => f" and disks of $speed%.0f MB/s in all")
 
   private def whyNoCopies(stage: Stage) =
     if (stage.parts.nonEmpty) {

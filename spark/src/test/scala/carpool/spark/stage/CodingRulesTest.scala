@@ -4,6 +4,7 @@ import scala.jdk.CollectionConverters._
 
 import carpool.coding.{Layout, Member, Pair}
 import carpool.metadata.metrics.{CostMetrics, StageReport, UnicastCopies}
+import carpool.metadata.spec.NodeSpec
 import carpool.planner.Prices
 import carpool.spark.stage.ExpectedOutput.{AsLastTime, Unknown}
 import org.junit.jupiter.api.Assertions._
@@ -17,13 +18,30 @@ class CodingRulesTest {
   private val keyShares = (0 until 150).map(Int.box(_) -> Double.box(1.0 / 150)).toMap.asJava
 
   private def choose(bytes: Double, cpuSeconds: Double, mbit: Double, outputs: ExpectedOutput*) =
+    chooseAt(new Prices(mbit * 1e6 / 8, 300), bytes, cpuSeconds, outputs: _*)
+
+  private def chooseAt(prices: Prices, bytes: Double, cpuSeconds: Double, outputs: ExpectedOutput*) =
     CodingRules.cheapest(
       layout,
       layout.theoryLoad(_, keyShares),
-      CodingRules.Size(bytes, cpuSeconds, FixedCosts(150, 2775, 75)),
+      CodingRules.Size(bytes, cpuSeconds, FixedCosts(150, 2775, 75), bytes),
       outputs,
-      new Prices(mbit * 1e6 / 8, 300)
+      prices
     )
+
+  /** With a large output r=4 moves 9 more bytes on the disks, for half a byte less on the link. */
+  @Test def slowDisksRuleOutMappingFourTimes(): Unit = {
+    def prices(diskSpeeds: java.lang.Long*) = new CodingRules(
+      diskSpeeds.zipWithIndex.map { case (speed, id) =>
+        new NodeSpec(id, s"n$id", "mid", 0, "host", "", 1, 150, 1, 1, "/", null, null, speed)
+      }
+    ).prices(25e6)
+    assertEquals(4, chooseAt(prices(null, null), 2.7e9, 80, Unknown).r)
+    assertEquals(4, chooseAt(prices(300000000L, 300000000L), 2.7e9, 80, Unknown).r)
+    assertEquals(1, chooseAt(prices(900000000L, 200000000L), 2.7e9, 80, Unknown).r)
+    assertEquals(1, chooseAt(prices(null, 200000000L), 2.7e9, 80, Unknown).r)
+    assertEquals(2, chooseAt(prices(200000000L, 200000000L), 2.7e9, 80).r)
+  }
 
   @Test def bothPartnersMapOnlyIfSomeJobHasALargeOutput(): Unit = {
     val (small, large) = (AsLastTime(1000000), AsLastTime(2400000000L))
