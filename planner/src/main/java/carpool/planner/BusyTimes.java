@@ -12,15 +12,15 @@ final class BusyTimes {
 
   private DiskTraffic disk = DiskTraffic.NONE;
 
-  BusyTimes(Hardware hardware, List<PodNight> pods, int jobsAtOnce) {
+  BusyTimes(Hardware hardware, List<? extends PodLoad> pods, int jobsAtOnce) {
     this.hardware = hardware;
-    Cost total = pods.stream().map(PodNight::cost).reduce(Cost.NONE, Cost::plus);
+    Cost total = pods.stream().map(PodLoad::cost).reduce(Cost.NONE, Cost::plus);
     seconds.put(Resource.LINK, total.linkBytes() / hardware.network().linkBytesPerSecond());
     seconds.put(Resource.CORES, total.cpuSeconds() / hardware.coreSpeed() / hardware.realCores());
-    for (PodNight night : pods) {
-      addCores(night);
-      addDisks(night, new Footprint(night, jobsAtOnce).cachedShare());
-      addCards(night, total.multicastBytes());
+    for (PodLoad load : pods) {
+      addCores(load);
+      addDisks(load, new Footprint(load.night(), jobsAtOnce).cachedShare());
+      addCards(load, total.multicastBytes());
     }
   }
 
@@ -33,42 +33,45 @@ final class BusyTimes {
     return disk;
   }
 
-  private void addCores(PodNight night) {
-    double cpuSeconds = night.onBusierSide(Cost::cpuSeconds) / hardware.coreSpeed();
-    for (Member member : night.pod.members) {
-      double share = night.pod.keyShare(member.node());
-      atLeast(Resource.CORES, share * cpuSeconds / night.pod.machine(member.node()).cores());
+  private void addCores(PodLoad load) {
+    PodModel pod = load.night().pod;
+    double cpuSeconds = load.onBusiestNode(Cost::cpuSeconds) / hardware.coreSpeed();
+    for (Member member : pod.members) {
+      double share = pod.keyShare(member.node());
+      atLeast(Resource.CORES, share * cpuSeconds / pod.machine(member.node()).cores());
     }
   }
 
-  private void addDisks(PodNight night, double cachedShare) {
-    disk = disk.plus(night.cost().disk().withCachedShare(cachedShare));
-    double bytes = night.onBusierSide(it -> it.disk().withCachedShare(cachedShare).diskBytes());
-    double seeks = night.onBusierSide(it -> it.disk().withCachedShare(cachedShare).seeks());
-    for (Member member : night.pod.members) {
-      Speeds speeds = night.pod.machine(member.node()).speeds();
+  private void addDisks(PodLoad load, double cachedShare) {
+    PodModel pod = load.night().pod;
+    disk = disk.plus(load.cost().disk().withCachedShare(cachedShare));
+    double bytes = load.onBusiestNode(it -> it.disk().withCachedShare(cachedShare).diskBytes());
+    double seeks = load.onBusiestNode(it -> it.disk().withCachedShare(cachedShare).seeks());
+    for (Member member : pod.members) {
+      Speeds speeds = pod.machine(member.node()).speeds();
       // The scrubber reads all night, at its own pace, and takes its turns among the other reads.
       double scrubbing =
           (1 - cachedShare)
               * Limits.SCRUB_BYTES_PER_SECOND_DURING_JOBS
               / speeds.diskBytesPerSecond();
-      double ownSeconds = night.pod.keyShare(member.node()) * speeds.diskSeconds(bytes, seeks);
+      double ownSeconds = pod.keyShare(member.node()) * speeds.diskSeconds(bytes, seeks);
       atLeast(Resource.DISKS, ownSeconds * (1 + scrubbing));
     }
   }
 
   /** A card hears every frame that is sent to an address that it has joined, whoever it is for. */
-  private void addCards(PodNight night, double multicastBytesOfAllPods) {
-    Cost cost = night.cost();
-    for (Member member : night.pod.members) {
-      double share = night.pod.keyShare(member.node());
+  private void addCards(PodLoad load, double multicastBytesOfAllPods) {
+    PodModel pod = load.night().pod;
+    Cost cost = load.cost();
+    for (Member member : pod.members) {
+      double share = pod.keyShare(member.node());
       double multicastHeard =
           hardware.network().snooping()
-              ? cost.multicastBytes() * night.pod.heardShare()
+              ? cost.multicastBytes() * pod.heardShare()
               : multicastBytesOfAllPods;
       double heardBytes = multicastHeard + share * (cost.linkBytes() - cost.multicastBytes());
       double sentBytes = share * cost.linkBytes();
-      Speeds speeds = night.pod.machine(member.node()).speeds();
+      Speeds speeds = pod.machine(member.node()).speeds();
       atLeast(Resource.CARDS, Math.max(sentBytes, heardBytes) / speeds.cardBytesPerSecond());
     }
   }

@@ -27,6 +27,15 @@ record Cost(
     return new Cost(0, 0, 0, 0, disk);
   }
 
+  Cost times(double factor) {
+    return new Cost(
+        linkBytes * factor,
+        multicastBytes * factor,
+        repeatedBytes * factor,
+        cpuSeconds * factor,
+        disk.times(factor));
+  }
+
   Cost plus(Cost other) {
     return new Cost(
         linkBytes + other.linkBytes,

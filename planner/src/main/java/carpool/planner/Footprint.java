@@ -2,6 +2,7 @@ package carpool.planner;
 
 import carpool.planner.Plan.ClassUse;
 import carpool.planner.Workload.Job;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -10,6 +11,10 @@ import java.util.Map;
 final class Footprint {
   private final PodNight night;
   private final PodModel pod;
+  private final double outputBytes;
+
+  /** The kept runs that are among the shuffles of the running jobs. */
+  private final double runningKeptBytes;
 
   /**
    * Map outputs lie where their table does: so many bytes for each share of it that a node holds.
@@ -27,6 +32,8 @@ final class Footprint {
     this.pod = night.pod;
     List<Job> running = night.heaviest(jobsAtOnce);
     List<StageModel> stages = night.stagesOf(running);
+    this.outputBytes = 2 * night.jobs.stream().mapToDouble(Job::outputBytes).sum();
+    this.runningKeptBytes = keptBytes(stages);
     stages.forEach(this::add);
     ownedShuffleBytes +=
         PodNight.imbalance(
@@ -59,8 +66,30 @@ final class Footprint {
 
   /** One for each node. */
   List<ClassUse> uses() {
-    double outputBytes = 2 * night.jobs.stream().mapToDouble(Job::outputBytes).sum();
-    return pod.members.stream().map(member -> use(member.node(), outputBytes)).toList();
+    return pod.members.stream().map(member -> use(member.node())).toList();
+  }
+
+  /** The part of the kept runs that outlasts the night's peak, since a full disk evicts them. */
+  double keptShare() {
+    double keptBytes = keptBytes(night.stages());
+    double freeBytes =
+        pod.members.stream()
+            .filter(member -> pod.keyShare(member.node()) > 0)
+            .mapToDouble(
+                member -> {
+                  ClassUse use = use(member.node());
+                  return (use.diskBytes() - use.usedDiskBytes()) / pod.keyShare(member.node());
+                })
+            .min()
+            .orElse(0);
+    return Math.min(1, (Math.max(0, freeBytes) + runningKeptBytes) / Math.max(1, keptBytes));
+  }
+
+  private static double keptBytes(Collection<StageModel> stages) {
+    return stages.stream()
+        .filter(it -> it.stage().isKept())
+        .mapToDouble(StageModel::dividedBytes)
+        .sum();
   }
 
   /**
@@ -71,7 +100,7 @@ final class Footprint {
     return Math.min(1, pod.pageCacheBytes / Math.max(1, fileBytes));
   }
 
-  private ClassUse use(int node, double outputBytes) {
+  private ClassUse use(int node) {
     Machine machine = pod.machine(node);
     double tables =
         night.tables.stream().map(pod::stored).mapToDouble(t -> t.bytes * t.heldShare(node)).sum();

@@ -55,7 +55,7 @@ public final class Forecast {
     if (nodes > Layout.MAX_MEMBERS) {
       var excess = new Excess(Limit.POD_NODES, "pod", nodes, Layout.MAX_MEMBERS);
       List<PodUse> idle = nodesByPod.keySet().stream().map(pod -> podUse(pod, List.of())).toList();
-      return new Plan(idle, setting, List.of(), List.of(), null, null, null, List.of(excess));
+      return new Plan(idle, setting, List.of(), List.of(), null, null, null, null, List.of(excess));
     }
     pods = emptyPods(Math.min(nodesByPod.size(), workload.jobs().size()));
     Map<String, Integer> podOfJob =
@@ -77,7 +77,8 @@ public final class Forecast {
         setting,
         tables,
         classes,
-        night(atOnce),
+        night(pods, atOnce),
+        workload.newShare() == null ? null : nextNight(atOnce),
         transfers.load(workload),
         transfers.fetch(),
         excesses(tables, classes, wanted, atOnce));
@@ -134,7 +135,16 @@ public final class Forecast {
         unitBytes.length == 0 ? 0 : Math.round(unitBytes[unitBytes.length - 1]));
   }
 
-  private Plan.Night night(int jobsAtOnce) {
+  private Plan.Night nextNight(int jobsAtOnce) {
+    double oldShare = 1 - workload.newShare();
+    return night(
+        pods.stream()
+            .map(first -> first.reusing(oldShare * new Footprint(first, jobsAtOnce).keptShare()))
+            .toList(),
+        jobsAtOnce);
+  }
+
+  private Plan.Night night(List<PodNight> pods, int jobsAtOnce) {
     Cost total = pods.stream().map(PodNight::cost).reduce(Cost.NONE, Cost::plus);
     double computedBytes = 0;
     int running = 0;
@@ -149,6 +159,9 @@ public final class Forecast {
     BusyTimes busy = new BusyTimes(hardware, pods, jobsAtOnce);
     double evenSeconds = calibration.makespanSeconds(busy.seconds(), running);
     List<Plan.LongestTask> tasks = longestTasks();
+    double longestSeconds = tasks.isEmpty() ? 0 : tasks.get(0).seconds();
+    Map<Resource, Double> busyAfterLoss =
+        new BusyTimes(hardware, pods.stream().map(LostNode::new).toList(), jobsAtOnce).seconds();
     return new Plan.Night(
         Math.round(total.linkBytes()),
         Math.round(total.linkBytes() - total.repeatedBytes()),
@@ -159,7 +172,12 @@ public final class Forecast {
         busy.seconds(),
         tasks,
         evenSeconds,
-        tasks.stream().mapToDouble(Plan.LongestTask::seconds).reduce(evenSeconds, Math::max));
+        Math.max(evenSeconds, longestSeconds),
+        new Plan.WithLostNode(
+            busyAfterLoss,
+            // A task that the node had begun is repeated.
+            Math.max(calibration.makespanSeconds(busyAfterLoss, running), longestSeconds)
+                + longestSeconds));
   }
 
   private List<Plan.LongestTask> longestTasks() {

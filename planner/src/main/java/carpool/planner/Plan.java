@@ -9,6 +9,8 @@ import java.util.Map;
  * One way to run a night, and what it is predicted to cost.
  *
  * @param night null if no code exists for so large a pod, which {@code excesses} then says
+ * @param nextNight the same jobs with the runs that {@code night} has kept; null as that is, or if
+ *     the workload does not say how much is new
  * @param load of all the tables, which are not loaded during the night; null as {@code night} is
  * @param fetch of one copy of every output, after the night; null as {@code night} is
  * @param excesses the worst case of each limit that it exceeds
@@ -19,6 +21,7 @@ public record Plan(
     List<TableUse> tables,
     List<ClassUse> classes,
     Night night,
+    Night nextNight,
     Transfer load,
     Transfer fetch,
     List<Excess> excesses) {
@@ -93,7 +96,8 @@ public record Plan(
       Map<Resource, Double> busySeconds,
       List<LongestTask> longestTasks,
       double secondsWithoutSkew,
-      double seconds) {
+      double seconds,
+      WithLostNode withLostNode) {
     public Resource bottleneck() {
       return Collections.max(busySeconds.entrySet(), Map.Entry.comparingByValue()).getKey();
     }
@@ -119,6 +123,9 @@ public record Plan(
    * @param seeks those of the other reads
    */
   public record DiskWork(long readBytes, long cachedBytes, long writtenBytes, long seeks) {}
+
+  /** The same night, if each pod's largest node is lost when it starts. */
+  public record WithLostNode(Map<Resource, Double> busySeconds, double seconds) {}
 
   /** Counts the task's processor time, and none of its waiting for a disk or the link. */
   public record LongestTask(String job, double seconds) {}

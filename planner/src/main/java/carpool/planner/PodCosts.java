@@ -23,9 +23,14 @@ final class PodCosts {
   private final Calibration calibration;
   private final Network network;
   private final ExchangeDisks exchange;
+  private final double reusedShare;
 
-  PodCosts(PodModel pod) {
+  /**
+   * @param reusedShare the part of each kept stage whose runs an earlier night has left
+   */
+  PodCosts(PodModel pod, double reusedShare) {
     this.pod = pod;
+    this.reusedShare = reusedShare;
     this.calibration = pod.shared.calibration();
     this.network = pod.shared.hardware().network();
     this.exchange = new ExchangeDisks(pod);
@@ -42,12 +47,25 @@ final class PodCosts {
                 scannedBytes * stage.r(),
                 scannedBytes == 0 ? 0 : stage.inputs() * stage.r())
             .plusWritten(DiskUse.MAP_OUTPUT, stage.bytes() * stage.r());
-    return tasks(stage.stage().cpuSeconds() * stage.r())
-        .plus(forCodebook(stage, stage.r(), CODEBOOK_ENCODED_BYTES_PER_CPU_SECOND))
+    return forCodebook(stage, stage.r(), CODEBOOK_ENCODED_BYTES_PER_CPU_SECOND)
         .plus(frames(stage))
         .plus(divide(stage))
         .plus(Cost.ofUnicast(stage.reportBytes()))
-        .plus(Cost.ofDisk(disk));
+        .plus(Cost.ofDisk(disk))
+        .times(shuffledShare(stage))
+        .plus(tasks(stage.stage().cpuSeconds() * stage.r() * shuffledShare(stage)));
+  }
+
+  /** To replace the kept runs of one node, all of their chunks are scanned for its few rows. */
+  Cost mapKeptRunsAgain(StageModel stage) {
+    DiskTraffic scan = DiskTraffic.NONE.plusRead(DiskUse.SCAN, pod.scannedBytes(stage.stage()), stage.inputs());
+    return Cost.ofCpu(stage.stage().cpuSeconds() * calibration.cpuFactor())
+        .plus(Cost.ofDisk(scan))
+        .times(1 - shuffledShare(stage));
+  }
+
+  private double shuffledShare(StageModel stage) {
+    return stage.stage().isKept() ? 1 - reusedShare : 1;
   }
 
   /** What the job shares with no other: reading its shuffles, its last stage, and its output. */
@@ -56,8 +74,14 @@ final class PodCosts {
     int writers = twice ? 2 : 1;
     Cost cost = tasks(job.cpuSeconds() * writers).plus(twice ? resend(job) : copy(job));
     for (Workload.Stage stage : job.stages()) {
-      Cost reading = read(job, pod.stage(job, stage));
-      cost = cost.plus(twice && stage.feedsOutput() ? reading.plus(reading) : reading);
+      List<Cost> reads =
+          readShares(job, stage).stream()
+              .map(columns -> read(job, pod.stage(job, stage), columns))
+              .toList();
+      cost = reads.stream().reduce(cost, Cost::plus);
+      if (twice && stage.feedsOutput()) {
+        cost = cost.plus(reads.get(reads.size() - 1));
+      }
     }
     double spilledBytes = Spills.diskBytes(pod, job) * writers;
     DiskTraffic disk =
@@ -69,6 +93,13 @@ final class PodCosts {
             .plusCachedRead(DiskUse.OUTPUT, writers * job.outputBytes())
             .plusRead(DiskUse.OUTPUT, twice ? 0 : job.outputBytes(), 0);
     return cost.plus(Cost.ofCpu(Spills.cpuSeconds(pod, job) * writers)).plus(Cost.ofDisk(disk));
+  }
+
+  private List<Double> readShares(Job job, Workload.Stage stage) {
+    if (!stage.readShares().isEmpty()) {
+      return stage.readShares();
+    }
+    return List.of(pod.shared.workload().jobsThatRead(stage) > 1 ? job.columnShare() : 1);
   }
 
   /** Partners take a share's partitions in turn, so each of them divides all of it. */
@@ -96,8 +127,7 @@ final class PodCosts {
    * turn. The reducers of one share run at about the same time but not in step, so the page cache
    * serves the later ones as far as it holds the shares that are being read.
    */
-  private Cost read(Job job, StageModel stage) {
-    double columns = pod.shared.workload().jobsThatRead(stage.stage()) > 1 ? job.columnShare() : 1;
+  private Cost read(Job job, StageModel stage, double columns) {
     double undivided = 1 - stage.dividedShare();
     double readers = stage.shares().readers();
     double nodes = Math.min(stage.receivers(), readers);
@@ -144,7 +174,7 @@ final class PodCosts {
 
   private Cost resend(Job job) {
     return resent(job).stream()
-        .map(stage -> frames(stage).plus(divide(stage)).plus(Cost.ofDisk(exchange.delivery(stage))))
+        .map(stage -> frames(stage).plus(divide(stage)).plus(Cost.ofDisk(exchange.delivery(stage))).times(shuffledShare(stage)))
         .reduce(Cost.NONE, Cost::plus);
   }
 

@@ -191,7 +191,9 @@ final class PodModel {
     Stored table =
         stage.tables().stream().map(this::stored).max(comparingLong(it -> it.bytes)).orElse(null);
     long partitions = partitions(job);
-    if (table == null) {
+    if (stage.repliesTo() != null) {
+      return reply(stage, stored(stage.repliesTo()), partitions);
+    } else if (table == null) {
       var shares = ShareModel.of(stage.bytes(), partitions, partitions, ownerShares, isMirrored);
       return model(stage, null, stage.bytes(), partitions, partitions, shares);
     }
@@ -241,8 +243,17 @@ final class PodModel {
         hasCodebook);
   }
 
+  /** One multicast reaches all the holders of a chunk. Without multicast only one is sent it. */
+  private StageModel reply(Stage stage, Stored table, long inputs) {
+    double bytes = stage.measured() == null ? stage.bytes() : stage.measured().bytes();
+    int receivers = shared.hardware().network().multicast() ? table.layout.r() : 1;
+    var shares = ShareModel.of(bytes, inputs, Math.round(table.chunks), ownerShares, isMirrored);
+    return new StageModel(
+        stage, null, 1, receivers, bytes, bytes, bytes, inputs, shares, ownerShares.length, 0, false);
+  }
+
   private double dividedShare(Stage stage, double bytes, long partitions, ShareModel shares) {
-    if (stage.isSorted()) {
+    if (stage.isSorted() || stage.isKept()) {
       return 1;
     }
     int jobs = shared.workload().jobsThatRead(stage);
@@ -300,7 +311,7 @@ final class PodModel {
             job ->
                 job.stages().stream()
                     .anyMatch(it -> it.feedsOutput() && it.id().equals(stage.id())))
-        .mapToDouble(job -> Math.min(job.outputBytes(), bytes * table.load(r)))
+        .mapToDouble(job -> Math.min(job.outputBytes(), bytes * table.load(1)))
         .sum();
   }
 }

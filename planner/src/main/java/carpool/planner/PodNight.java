@@ -17,7 +17,7 @@ import java.util.function.ToDoubleFunction;
 import java.util.stream.DoubleStream;
 
 /** The jobs and tables that one pod has been given so far. */
-final class PodNight {
+final class PodNight implements PodLoad {
   final PodModel pod;
   final PodCosts costs;
   final List<Job> jobs = new ArrayList<>();
@@ -27,8 +27,20 @@ final class PodNight {
   private Cost cost = Cost.NONE;
 
   PodNight(PodModel pod) {
+    this(pod, 0);
+  }
+
+  private PodNight(PodModel pod, double reusedShare) {
     this.pod = pod;
-    this.costs = new PodCosts(pod);
+    this.costs = new PodCosts(pod, reusedShare);
+  }
+
+  /** The same jobs on a night that finds this part of their kept stages' runs. */
+  PodNight reusing(double reusedShare) {
+    PodNight next = new PodNight(pod, reusedShare);
+    jobs.forEach(next::add);
+    next.tables.addAll(tables);
+    return next;
   }
 
   /** What the job would add: the stages that are here already cost nothing. */
@@ -63,12 +75,18 @@ final class PodNight {
         .ifPresent(stage -> oneSidedCosts.merge(stage.stage().id(), more, Cost::plus));
   }
 
-  Cost cost() {
+  @Override
+  public PodNight night() {
+    return this;
+  }
+
+  @Override
+  public Cost cost() {
     return cost;
   }
 
-  /** A measure of the cost, as large as if every node worked as hard as the busier partners do. */
-  double onBusierSide(ToDoubleFunction<Cost> measure) {
+  @Override
+  public double onBusiestNode(ToDoubleFunction<Cost> measure) {
     return measure.applyAsDouble(cost)
         + imbalance(oneSidedCosts.values().stream().mapToDouble(measure));
   }

@@ -12,8 +12,9 @@ import java.util.stream.Stream;
  * The sizes of a night's tables and jobs. They hold for any pod and any r.
  *
  * @param tableBytes of one copy, as stored; it has every table that a job reads
+ * @param newShare the part of each table that is appended between two nights, or null if unknown
  */
-public record Workload(Map<String, Long> tableBytes, List<Job> jobs) {
+public record Workload(Map<String, Long> tableBytes, List<Job> jobs, Double newShare) {
 
   /**
    * A stage that shuffles.
@@ -26,6 +27,10 @@ public record Workload(Map<String, Long> tableBytes, List<Job> jobs) {
    * @param longestTaskShare the part of {@code cpuSeconds} that one task takes, or 0 if unknown
    * @param scanShare the part of its tables' bytes that is in the columns which it reads
    * @param isSorted whether its owners store it as sorted runs
+   * @param isKept whether they keep its runs for later nights
+   * @param repliesTo the table to whose holders its rows go; null unless it is a reply
+   * @param readShares for each time that the job which lists it reads it, the part of it that is in
+   *     the columns read. If there are none, it is read once, by {@link Job#columnShare}.
    * @param measured null unless it was measured as the full-size pod would run it
    */
   public record Stage(
@@ -38,10 +43,13 @@ public record Workload(Map<String, Long> tableBytes, List<Job> jobs) {
       double longestTaskShare,
       double scanShare,
       boolean isSorted,
+      boolean isKept,
+      String repliesTo,
+      List<Double> readShares,
       Measured measured) {
     public Stage(
         String id, List<String> tables, double bytes, double cpuSeconds, boolean feedsOutput) {
-      this(id, tables, bytes, cpuSeconds, feedsOutput, BlockSizes.USUAL_ROWS, 0, 1, false, null);
+      this(id, tables, bytes, cpuSeconds, feedsOutput, BlockSizes.USUAL_ROWS, 0, 1, false, false, null, List.of(), null);
     }
 
     Stage scaled(double factor) {
@@ -55,6 +63,9 @@ public record Workload(Map<String, Long> tableBytes, List<Job> jobs) {
           longestTaskShare,
           scanShare,
           isSorted,
+          isKept,
+          repliesTo,
+          readShares,
           measured == null ? null : measured.scaled(factor));
     }
   }
@@ -153,6 +164,14 @@ public record Workload(Map<String, Long> tableBytes, List<Job> jobs) {
     jobs = List.copyOf(jobs);
   }
 
+  public Workload(Map<String, Long> tableBytes, List<Job> jobs) {
+    this(tableBytes, jobs, null);
+  }
+
+  public Workload withNewShare(Double share) {
+    return new Workload(tableBytes, jobs, share);
+  }
+
   int jobsThatRead(Stage stage) {
     return (int)
         jobs.stream()
@@ -165,13 +184,13 @@ public record Workload(Map<String, Long> tableBytes, List<Job> jobs) {
     List<Job> chosen = jobs.stream().filter(job -> isChosenName.test(job.name())).toList();
     Map<String, Long> read = new TreeMap<>(tableBytes);
     read.keySet().retainAll(chosen.stream().flatMap(Job::allTables).toList());
-    return new Workload(read, chosen);
+    return new Workload(read, chosen, newShare);
   }
 
   /** The same night over so many times the rows. */
   public Workload scaled(double factor) {
     SortedMap<String, Long> tables = new TreeMap<>();
     tableBytes.forEach((name, bytes) -> tables.put(name, Math.round(bytes * factor)));
-    return new Workload(tables, jobs.stream().map(job -> job.scaled(factor)).toList());
+    return new Workload(tables, jobs.stream().map(job -> job.scaled(factor)).toList(), newShare);
   }
 }

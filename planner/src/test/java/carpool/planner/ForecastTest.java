@@ -227,6 +227,9 @@ class ForecastTest {
             0,
             1,
             false,
+            false,
+            null,
+            List.of(),
             measured);
     return mirrored(1, MULTICAST, jobOf(stage, 0))
         .night()

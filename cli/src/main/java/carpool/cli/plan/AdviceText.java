@@ -52,6 +52,17 @@ public record AdviceText(Advice advice) {
                 advice.meetsWindow() ? "fits" : "MISSES",
                 Units.duration(advice.windowSeconds()),
                 bottleneck(best.night()));
+    verdict +=
+        "With a node lost it should take %s.\n"
+            .formatted(Units.duration(best.night().withLostNode().seconds()));
+    if (best.nextNight() != null) {
+      verdict +=
+          "The next night, with kept runs, should take %s, or %s with a node lost. Its bottleneck is %s.\n"
+              .formatted(
+                  Units.duration(best.nextNight().seconds()),
+                  Units.duration(best.nextNight().withLostNode().seconds()),
+                  bottleneck(best.nextNight()));
+    }
     return best.runsAsItStands()
         ? verdict
         : verdict

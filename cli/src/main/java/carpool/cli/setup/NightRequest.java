@@ -56,6 +56,11 @@ record NightRequest(
               "A file beside this one with the tables and jobs, as `report --sizes` prints them.")
           String sizes,
       @JsonPropertyDescription("Multiplies every size and time. Default: 1.") Double scale,
+      @JsonPropertyDescription(
+              "The part of each table that is appended between two nights. With it the plan also"
+                  + " predicts the next night, which reuses the stages that are `kept`.")
+          @JsonProperty("new_share")
+          Double newShare,
       @JsonPropertyDescription("Of all hosts together, if that is fewer than the nodes claim.")
           @JsonProperty("real_cores")
           Integer realCores,
@@ -85,6 +90,9 @@ record NightRequest(
       if (!(factor > 0) || !(speed > 0) || clients < 1 || requireNonNullElse(realCores, 1) < 1) {
         throw new UserError("scale, loaders, real_cores and core_speed must be above 0.");
       }
+      if (newShare != null && !(newShare >= 0 && newShare <= 1)) {
+        throw new UserError("new_share must be from 0 to 1, not " + newShare + ".");
+      }
       if (mtu != null && mtu < MIN_MTU) {
         throw new UserError("mtu must be at least " + MIN_MTU + ", not " + mtu + ".");
       }
@@ -95,7 +103,7 @@ record NightRequest(
         throw new UserError("that makes a table of over 100 PB: check its size and the scale.");
       }
       return new NightRequest(
-          workload.scaled(factor),
+          workload.scaled(factor).withNewShare(newShare),
           LinkRate.parse(link),
           requireNonNullElse(snooping, true),
           requireNonNullElse(mtu, Network.JUMBO_MTU),

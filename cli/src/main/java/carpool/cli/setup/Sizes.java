@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /** The {@code [tables]} and {@code [jobs]} of a pool file, or of {@code report --sizes}. */
 public record Sizes(Map<String, String> tables, Map<String, Job> jobs) {
@@ -55,8 +56,8 @@ public record Sizes(Map<String, String> tables, Map<String, Job> jobs) {
           }
         });
     for (Workload.Job job : all) {
-      job.allTables()
-          .filter(table -> !tableBytes.containsKey(table))
+      Stream.concat(job.allTables(), job.stages().stream().map(Workload.Stage::repliesTo))
+          .filter(table -> table != null && !tableBytes.containsKey(table))
           .findFirst()
           .ifPresent(
               table -> {
@@ -173,6 +174,15 @@ public record Sizes(Map<String, String> tables, Map<String, Job> jobs) {
           @JsonProperty("scan_share")
           Double scanShare,
       @JsonPropertyDescription("True if its owners store it as sorted runs.") boolean sorted,
+      @JsonPropertyDescription("True if they keep its runs for later nights.") boolean kept,
+      @JsonPropertyDescription("If it is a reply: the table to whose holders it goes.")
+          @JsonProperty("replies_to")
+          String repliesTo,
+      @JsonPropertyDescription(
+              "For each time that this job reads it, the part of it that is in the columns read."
+                  + " Default: once, by the job's `column_share`.")
+          @JsonProperty("read_shares")
+          List<Double> readShares,
       @JsonPropertyDescription(
               "Its size in the blocks of the full-size pod. Default: estimated from `bytes`.")
           Measured measured) {
@@ -194,6 +204,11 @@ public record Sizes(Map<String, String> tables, Map<String, Job> jobs) {
           share("longest_task_share", longestTaskShare, 0),
           share("scan_share", scanShare, 1),
           sorted,
+          kept,
+          repliesTo == null ? null : repliesTo.toLowerCase(Locale.ROOT),
+          requireNonNullElse(readShares, List.<Double>of()).stream()
+              .map(it -> share("read_shares", it, 1))
+              .toList(),
           measured == null ? null : measured.of(ownId));
     }
   }

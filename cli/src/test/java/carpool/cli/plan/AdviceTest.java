@@ -9,6 +9,7 @@ import carpool.cli.setup.WhatIf;
 import carpool.coding.Family;
 import carpool.metadata.common.Json;
 import carpool.metadata.common.UserError;
+import carpool.metadata.spec.PoolSpec;
 import carpool.planner.Plan;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
@@ -144,6 +145,27 @@ class AdviceTest {
   }
 
   @Test
+  void theNextNightIsPredictedIfTheFileSaysWhatIsNew() throws IOException {
+    String kept = POOL.formatted("1t").replace("\"20g\"", "\"20g\", kept = true");
+    Advice advice = read(kept.replace("window", "new_share = 0.1, window")).advice().orElseThrow();
+
+    assertThat(read(kept).plan().orElseThrow().nextNight()).isNull();
+    assertThat(advice.best().nextNight().linkBytes()).isLessThan(advice.best().night().linkBytes() / 2);
+    assertThat(new AdviceText(advice).toString()).contains("With a node lost", "The next night");
+  }
+
+  @Test
+  void aPoolKeepsItsDisksSpeedForItsDrivers() throws IOException {
+    String timed = POOL.formatted("1t").replace("cores = 4", "cores = 4, disk_speed = '100m'");
+    PoolSpec spec = read(timed).toSpec(dir, new Random(1));
+
+    assertThat(Json.fromBytes(Json.toBytes(spec), PoolSpec.class).node(0).diskBytesPerSecond())
+        .isEqualTo(100L << 20);
+    assertThat(Json.pretty(read(POOL.formatted("1t")).toSpec(dir, new Random(1))))
+        .doesNotContain("diskBytesPerSecond");
+  }
+
+  @Test
   void itSaysWhenNothingFits() throws IOException {
     PoolRequest request = read(POOL.formatted("3g"));
 
@@ -167,6 +189,9 @@ class AdviceTest {
           bytes = "20g"   | bytes = 1, measured = {} | its partitions and bytes
           count = 8       | count = 8000  | from 1 to 1000 jobs
           window = "2h"   | scale = -1    | above 0
+          window = "2h"   | new_share = 2 | new_share must be from 0 to 1
+          bytes = "20g"   | bytes = 1, read_shares = [2] | read_shares must be from 0 to 1
+          bytes = "20g"   | bytes = 1, replies_to = "x" | reads table x
           window = "2h"   | mtu = 100     | mtu must be at least
           cores = 4       | cores = 4, disk_seeks = 0 | must be above 0
           cores = 4       | cores = 4, card = "fast"  | not a link rate

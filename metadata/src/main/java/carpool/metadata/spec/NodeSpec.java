@@ -105,7 +105,6 @@ public record NodeSpec(
         memoryBytes,
         diskBytes,
         dir,
-        null,
         null);
   }
 

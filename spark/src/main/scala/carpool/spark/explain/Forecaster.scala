@@ -22,6 +22,7 @@ import carpool.spark.common.Failures
 import carpool.spark.plan.{JobPlan, Snapshot, Stage, StageBroadcast}
 import carpool.spark.stage.{
   CodingRules,
+  CostEstimate,
   Destinations,
   ExpectedOutput,
   FixedCosts,

@@ -102,10 +102,10 @@ private[spark] object CodingRules {
   ): Coding = {
     import size.{bytes, cpuSeconds, fixedCosts}
     // On a mirrored table both partners hear the rows, except at r=2, where only one of them works.
-    // An output's second copy is then made by copying the files, or by sending the rows again.
+    // An output's second copy is then made by copying the files, or by sending the rows uncoded.
     def secondCopies(r: Int) =
       if (layout.family != Family.MIRRORED || r != 2) 0.0
-      else outputs.map(output => math.min(output.bytes(bytes), bytes * loadAt(r))).sum
+      else outputs.map(output => math.min(output.bytes(bytes), bytes * loadAt(1))).sum
     val once = new Prices.Mapping(size.scannedBytes, bytes, cpuSeconds)
     def best(among: Seq[Int]) =
       among.minBy(r =>

@@ -28,7 +28,7 @@ object FullSizeNight {
   /** `NIGHT_FOLDER SCRATCH_FOLDER SIZES_FILE ROWS CHUNKS MEMORY_BYTES_PER_CORE NODE_CORES...` */
   def main(args: Array[String]): Unit = {
     val folder = Path.of(args(0))
-    val jobs = folder.resolve("jobs").toFile.list().toSeq.sorted.map(_.stripSuffix(".sql"))
+    val jobs = NightSpec.jobsIn(folder)
     val cores = args.toSeq.drop(6).map(_.toInt)
     val night =
       NightSpec(folder, jobs, args(3).toLong, args(4).toInt, cores, args(5).toLong, ModelRows)
@@ -75,13 +75,13 @@ object FullSizeNight {
     Using.resource(builder.config(all).getOrCreate())(body)
   }
 
-  private def inParallel[T](name: String, items: Seq[T])(work: T => Any): Unit = {
+  private[projection] def inParallel[T, R](name: String, items: Seq[T])(work: T => R): Seq[R] = {
     val threads = Executors.newFixedThreadPool(Threads)
     try {
-      val started = items.map(item => threads.submit((() => work(item)): Callable[Any]))
-      for ((result, index) <- started.zipWithIndex) {
+      val started = items.map(item => threads.submit((() => work(item)): Callable[R]))
+      for ((result, index) <- started.zipWithIndex) yield {
+        if (index % 10 == 0) Console.err.println(s"$index of ${items.size} $name")
         result.get()
-        if (index % 10 == 9) Console.err.println(s"${index + 1} of ${items.size} $name")
       }
     } finally threads.shutdownNow()
   }

@@ -75,7 +75,7 @@ private final case class NightSpec(
       new Decisions(Snapshot.partitionsFor(read, cores), "", JobPlan.segmentsOf(read))
     val plans =
       jobNames.map(name => JobPlan(session, new Job(name, Job.SQL, sqlOf(name)), tables, decide))
-    jobNames.zip(plans.map(new SharedScans(plans).stagesOf)).map { case (name, last) =>
+    FullSizeNight.inParallel("plans", jobNames.zip(plans.map(new SharedScans(plans).stagesOf))) { case (name, last) =>
       name -> AdaptivePlanner.foresee(last, counts.scaleOfKeySample).await(counts.keySample)
     }
   }
@@ -94,6 +94,9 @@ private object NightSpec {
 
   /** Plans go by a table's rows and bytes, but the rules that try a chunk need a table of so many. */
   val StandInChunks = 8
+
+  def jobsIn(folder: Path): Seq[String] =
+    folder.resolve("jobs").toFile.list().toSeq.sorted.map(_.stripSuffix(".sql"))
 
   def edit(sql: String, before: String, after: String): String = {
     require(sql.contains(before), s"the night's SQL no longer contains: $before")

@@ -134,8 +134,7 @@ private final class RowCounts(night: NightSpec, samples: NightSamples, folder: P
   private def run(stage: Stage, sample: Sample) = outputs(stage.id -> sample) {
     // The probe's one task draws for all the stage's tasks.
     def drawing(total: Int, weight: Attribute, child: SparkPlan) = {
-      val inputs = stage.inputs.map(_.partitions).maxOption.getOrElse(NightSpec.StandInChunks)
-      val all = (total.toLong * inputs).min(Int.MaxValue).toInt
+      val all = (total.toLong * StageProbe.inputCount(stage)).min(Int.MaxValue).toInt
       val plan = stage.plan.session.withActive(KeySampleExec(all, weight, child))
       new Stage(plan, stage.partitioning, None, stage.salt)
     }

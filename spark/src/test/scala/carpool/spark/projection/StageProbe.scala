@@ -46,7 +46,7 @@ private final class StageProbe(
       Using.resource(partition(from, 0).open())(_.readAllBytes())
   })
   require(
-    bound.rows.getNumPartitions == stage.inputs.map(_.partitions).maxOption.getOrElse(NightSpec.StandInChunks),
+    bound.rows.getNumPartitions == inputCount(stage),
     s"cannot measure $stage, because it has a union or changes its number of partitions"
   )
 
@@ -120,6 +120,10 @@ private object StageProbe {
     override def open(): InputStream =
       new SequenceInputStream(paths.iterator.map(Reference.FileSource(_).open()).asJavaEnumeration)
   }
+
+  /** How many tasks the stage has as it was planned, with a few chunks for each table. */
+  def inputCount(stage: Stage): Int =
+    (stage.inputs.map(_.partitions) ++ stage.scans.map(_.snapshot.chunks.size) :+ 1).max
 
   /** Equal values of a hot key are dealt out by their input, so the rows are cut into many inputs. */
   def hotShareOfRanges(route: RouteToRangesExec, routed: RowFile): Double = {

@@ -1,0 +1,127 @@
+package carpool.planner;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
+
+import carpool.coding.Family;
+import carpool.planner.Workload.Job;
+import carpool.planner.Workload.Measured;
+import carpool.planner.Workload.Stage;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** One shuffle of 1 TB on 40 equal nodes in pairs. A tenth of its table is new each night. */
+class LargeNightTest {
+  private static final long TB = 1_000_000_000_000L;
+  private static final int NODES = 40;
+  private static final double DISK_SPEED = 1e8;
+  private static final Stage KEPT = stage(List.of("logs"), true, null, List.of());
+
+  @Test
+  void theNextNightShufflesOnlyWhatIsNewAndReducesEverything() {
+    Plan plan = plan(1, TB, DISK_SPEED, job(KEPT, 0));
+
+    assertTerabytes(plan.night().linkBytes(), 1.02);
+    assertTerabytes(plan.nextNight().linkBytes(), 0.102);
+    assertTerabytes(plan.nextNight().disk().get(DiskUse.SCAN).readBytes(), 0.1);
+    assertTerabytes(plan.nextNight().disk().get(DiskUse.DIVIDE).writtenBytes(), 0.2);
+    assertTerabytes(plan.nextNight().disk().get(DiskUse.REDUCE).readBytes(), 1);
+  }
+
+  @Test
+  void aStageThatIsNotKeptIsShuffledEveryNight() {
+    Plan plan = plan(1, TB, DISK_SPEED, job(stage(List.of("logs"), false, null, List.of()), 0));
+
+    assertThat(plan.nextNight()).isEqualTo(plan.night());
+  }
+
+  /** The table takes 4 TB, a running stage 5 of which 2 are runs, and 1 TB is left. */
+  @Test
+  void runsThatTheDisksCannotKeepAreShuffledAgain() {
+    Stage other =
+        new Stage("other", KEPT.tables(), TB, 1e4, true, 2000, 0, 1, true, true, null, List.of(), KEPT.measured());
+    Job second = new Job("second", List.of(other), List.of(), 0, 1e4);
+    Plan plan = plan(1, Math.round(10.0 * TB / NODES / 0.95), DISK_SPEED, job(KEPT, 0), second);
+
+    assertTerabytes(plan.nextNight().linkBytes(), 1.02 * 2 * (1 - 0.9 * 3 / 4));
+  }
+
+  @Test
+  void thePartnerOfALostNodeShufflesForBothOnlyAtRTwo() {
+    Job[] jobs =
+        IntStream.range(0, 100)
+            .mapToObj(n -> new Stage("stage" + n, List.of("logs"), TB, 1e6, true))
+            .map(stage -> new Job(stage.id(), List.of(stage), List.of(), 0, 1, 0, 0, 1, 0, 0))
+            .toArray(Job[]::new);
+
+    assertThat(coresWithLostNode(plan(1, 100 * TB, DISK_SPEED, jobs).night())).isBetween(1.02, 1.03);
+    assertThat(coresWithLostNode(plan(2, 100 * TB, DISK_SPEED, jobs).night())).isBetween(1.9, 2.01);
+  }
+
+  @Test
+  void aLostNodeCostsTheNextNightAScanUnlessItsPartnerKeptTheRunsToo() {
+    Job job = new Job("a", List.of(KEPT), List.of(), 0, 1, 0, 0, 1, 0, 0);
+
+    assertThat(coresWithLostNode(plan(1, TB, DISK_SPEED, job).nextNight())).isLessThan(1.03);
+    assertThat(coresWithLostNode(plan(2, TB, DISK_SPEED, job).nextNight())).isGreaterThan(2.3);
+  }
+
+  @Test
+  void aReplyCrossesTheLinkOnceAndIsStoredByAllHolders() {
+    Plan.Night night = plan(1, TB, DISK_SPEED, job(stage(List.of(), false, "logs", List.of()), 0)).night();
+
+    assertTerabytes(night.linkBytes(), 1.02);
+    assertTerabytes(night.disk().get(DiskUse.INBOX).writtenBytes(), 4);
+  }
+
+  @Test
+  void aSplitWindowReadsItsShuffleSeveralTimes() {
+    Stage split = stage(List.of("logs"), false, null, List.of(0.25, 1.0));
+
+    assertTerabytes(
+        plan(1, TB, DISK_SPEED, job(split, 0)).night().disk().get(DiskUse.REDUCE).readBytes(), 1.25);
+  }
+
+  @Test
+  void autoDoesNotMapFourTimesOnSlowDisks() {
+    assertThat(plan(Setting.AUTO, TB, DISK_SPEED, job(KEPT, TB)).night().uncodedBytesByR())
+        .containsOnlyKeys(4);
+    assertThat(plan(Setting.AUTO, TB, DISK_SPEED / 4, job(KEPT, TB)).night().uncodedBytesByR())
+        .containsOnlyKeys(1);
+  }
+
+  /** Against the time that the night's processor time takes if it is spread evenly. */
+  private static double coresWithLostNode(Plan.Night night) {
+    return night.withLostNode().busySeconds().get(Resource.CORES) / (night.cpuSeconds() / (4 * NODES));
+  }
+
+  private static void assertTerabytes(long bytes, double terabytes) {
+    assertThat((double) bytes / TB).isCloseTo(terabytes, withinPercentage(2));
+  }
+
+  private static Stage stage(List<String> tables, boolean isKept, String repliesTo, List<Double> readShares) {
+    var measured = new Measured(Limits.partitions(TB, 4 * NODES), TB, null, 0);
+    return new Stage("a", tables, TB, 1e4, true, 2000, 0, 1, true, isKept, repliesTo, readShares, measured);
+  }
+
+  private static Job job(Stage stage, long outputBytes) {
+    List<String> tables = stage.repliesTo() == null ? List.of() : List.of(stage.repliesTo());
+    return new Job("a", List.of(stage), tables, outputBytes, 1e4);
+  }
+
+  private static Plan plan(int coding, long diskBytes, double diskSpeed, Job... jobs) {
+    Speeds speeds = new Speeds(diskSpeed, Double.POSITIVE_INFINITY, 1e9);
+    List<Machine> nodes =
+        IntStream.range(0, NODES)
+            .mapToObj(node -> new Machine("a", "host" + node, 4, 32L << 30, diskBytes, speeds))
+            .toList();
+    return Forecast.of(
+        new Hardware(nodes, new Network(1e8, true), 4 * NODES, 1),
+        new Workload(Map.of("logs", TB), List.of(jobs), 0.1),
+        new int[NODES],
+        new Setting(4, Family.MIRRORED, coding),
+        Calibration.fitted());
+  }
+}
