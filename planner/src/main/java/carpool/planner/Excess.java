@@ -13,8 +13,6 @@ public record Excess(Limit limit, String subject, long needed, long allowed) {
     MEMORY,
     /** A pod has more nodes than any code can have. */
     POD_NODES,
-    /** The disks hold the shuffles of fewer jobs than a driver starts at once. */
-    JOBS_AT_ONCE,
     /** In bytes, on the class of node that runs the driver. */
     DRIVER_HEAP,
     /** In bytes, on a class of node. A daemon knows every chunk, and each piece that it has. */

@@ -55,7 +55,8 @@ public final class Forecast {
     if (nodes > Layout.MAX_MEMBERS) {
       var excess = new Excess(Limit.POD_NODES, "pod", nodes, Layout.MAX_MEMBERS);
       List<PodUse> idle = nodesByPod.keySet().stream().map(pod -> podUse(pod, List.of())).toList();
-      return new Plan(idle, setting, List.of(), List.of(), null, null, null, null, List.of(excess));
+      return new Plan(
+          idle, setting, List.of(), List.of(), 0, null, null, null, null, List.of(excess));
     }
     pods = emptyPods(Math.min(nodesByPod.size(), workload.jobs().size()));
     Map<String, Integer> podOfJob =
@@ -64,8 +65,8 @@ public final class Forecast {
     workload.jobs().forEach(job -> pods.get(podOfJob.get(job.name())).add(job));
     Postings.storeUnread(workload, pods);
     int mostJobs = pods.stream().mapToInt(night -> night.jobs.size()).max().orElseThrow();
-    int wanted = Math.min(Limits.JOBS_AT_ONCE, mostJobs);
-    int atOnce = wanted;
+    // A driver holds a job back while its shuffles do not fit beside those under way.
+    int atOnce = Math.min(Limits.JOBS_AT_ONCE, mostJobs);
     List<ClassUse> classes = classUses(atOnce);
     while (atOnce > 1 && classes.stream().anyMatch(use -> use.diskShare() > 1)) {
       classes = classUses(--atOnce);
@@ -77,11 +78,12 @@ public final class Forecast {
         setting,
         tables,
         classes,
+        atOnce,
         night(pods, atOnce),
         workload.newShare() == null ? null : nextNight(atOnce),
         transfers.load(workload),
         transfers.fetch(),
-        excesses(tables, classes, wanted, atOnce));
+        excesses(tables, classes, atOnce));
   }
 
   /** The pods that have jobs share the link, which makes its bytes dearer to each. */
@@ -207,14 +209,12 @@ public final class Forecast {
     return demands;
   }
 
-  private List<Excess> excesses(
-      List<TableUse> tables, List<ClassUse> classes, int wantedAtOnce, int jobsAtOnce) {
+  private List<Excess> excesses(List<TableUse> tables, List<ClassUse> classes, int jobsAtOnce) {
     List<Excess> demands = new ArrayList<>();
     for (ClassUse use : classes) {
       demands.add(new Excess(Limit.DISK, use.name(), use.usedDiskBytes(), use.diskBytes()));
       demands.add(new Excess(Limit.MEMORY, use.name(), use.usedMemoryBytes(), use.memoryBytes()));
     }
-    demands.add(new Excess(Limit.JOBS_AT_ONCE, "pod", wantedAtOnce, jobsAtOnce));
     pods.forEach(night -> demands.addAll(new Heaps(night, tables, jobsAtOnce).demands()));
     pods.forEach(night -> demands.addAll(partitionDemands(night, classes)));
     return Stream.of(Limit.values())

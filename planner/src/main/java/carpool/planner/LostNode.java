@@ -39,7 +39,8 @@ final class LostNode implements PodLoad {
   /** Its chunks get new copies, and its pair's shares and outputs go to other nodes. */
   @Override
   public Cost cost() {
-    double movedBytes = night.storedBytes() + (night.pod.isMirrored ? fetchedBytes() + 2 * outputBytes : 0);
+    double movedBytes =
+        night.storedBytes() + (night.pod.isMirrored ? fetchedBytes() + 2 * outputBytes : 0);
     return night.cost().plus(remapping).plus(Cost.ofUnicast(lostShare * movedBytes));
   }
 

@@ -8,6 +8,7 @@ import java.util.Map;
 /**
  * One way to run a night, and what it is predicted to cost.
  *
+ * @param jobsAtOnce how many of a pod's heaviest jobs run together, which its disks may limit
  * @param night null if no code exists for so large a pod, which {@code excesses} then says
  * @param nextNight the same jobs with the runs that {@code night} has kept; null as that is, or if
  *     the workload does not say how much is new
@@ -20,6 +21,7 @@ public record Plan(
     Setting setting,
     List<TableUse> tables,
     List<ClassUse> classes,
+    int jobsAtOnce,
     Night night,
     Night nextNight,
     Transfer load,

@@ -58,7 +58,8 @@ final class PodCosts {
 
   /** To replace the kept runs of one node, all of their chunks are scanned for its few rows. */
   Cost mapKeptRunsAgain(StageModel stage) {
-    DiskTraffic scan = DiskTraffic.NONE.plusRead(DiskUse.SCAN, pod.scannedBytes(stage.stage()), stage.inputs());
+    DiskTraffic scan =
+        DiskTraffic.NONE.plusRead(DiskUse.SCAN, pod.scannedBytes(stage.stage()), stage.inputs());
     return Cost.ofCpu(stage.stage().cpuSeconds() * calibration.cpuFactor())
         .plus(Cost.ofDisk(scan))
         .times(1 - shuffledShare(stage));
@@ -174,7 +175,12 @@ final class PodCosts {
 
   private Cost resend(Job job) {
     return resent(job).stream()
-        .map(stage -> frames(stage).plus(divide(stage)).plus(Cost.ofDisk(exchange.delivery(stage))).times(shuffledShare(stage)))
+        .map(
+            stage ->
+                frames(stage)
+                    .plus(divide(stage))
+                    .plus(Cost.ofDisk(exchange.delivery(stage)))
+                    .times(shuffledShare(stage)))
         .reduce(Cost.NONE, Cost::plus);
   }
 

@@ -8,6 +8,8 @@ interface PodLoad {
 
   Cost cost();
 
-  /** A measure of the cost, as large as if every node worked as hard as the busiest for its size. */
+  /**
+   * A measure of the cost, as large as if every node worked as hard as the busiest for its size.
+   */
   double onBusiestNode(ToDoubleFunction<Cost> measure);
 }

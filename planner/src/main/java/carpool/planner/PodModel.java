@@ -67,7 +67,11 @@ final class PodModel {
             .mapToDouble(it -> it.speeds().diskBytesPerSecond() / it.cores())
             .min()
             .orElseThrow();
-    this.prices = new Prices(hardware.network().linkBytesPerSecond() / shared.busyPods(), cores, diskSpeedForEachCore * cores);
+    this.prices =
+        new Prices(
+            hardware.network().linkBytesPerSecond() / shared.busyPods(),
+            cores,
+            diskSpeedForEachCore * cores);
     nodes.forEach(node -> hosts.put(node, machine(node).host()));
     this.pairs = Pairing.of(members, List.of(hosts::get));
     Map<String, Layout> layouts = new HashMap<>();
@@ -249,7 +253,18 @@ final class PodModel {
     int receivers = shared.hardware().network().multicast() ? table.layout.r() : 1;
     var shares = ShareModel.of(bytes, inputs, Math.round(table.chunks), ownerShares, isMirrored);
     return new StageModel(
-        stage, null, 1, receivers, bytes, bytes, bytes, inputs, shares, ownerShares.length, 0, false);
+        stage,
+        null,
+        1,
+        receivers,
+        bytes,
+        bytes,
+        bytes,
+        inputs,
+        shares,
+        ownerShares.length,
+        0,
+        false);
   }
 
   private double dividedShare(Stage stage, double bytes, long partitions, ShareModel shares) {

@@ -49,7 +49,20 @@ public record Workload(Map<String, Long> tableBytes, List<Job> jobs, Double newS
       Measured measured) {
     public Stage(
         String id, List<String> tables, double bytes, double cpuSeconds, boolean feedsOutput) {
-      this(id, tables, bytes, cpuSeconds, feedsOutput, BlockSizes.USUAL_ROWS, 0, 1, false, false, null, List.of(), null);
+      this(
+          id,
+          tables,
+          bytes,
+          cpuSeconds,
+          feedsOutput,
+          BlockSizes.USUAL_ROWS,
+          0,
+          1,
+          false,
+          false,
+          null,
+          List.of(),
+          null);
     }
 
     Stage scaled(double factor) {

@@ -41,7 +41,20 @@ class LargeNightTest {
   @Test
   void runsThatTheDisksCannotKeepAreShuffledAgain() {
     Stage other =
-        new Stage("other", KEPT.tables(), TB, 1e4, true, 2000, 0, 1, true, true, null, List.of(), KEPT.measured());
+        new Stage(
+            "other",
+            KEPT.tables(),
+            TB,
+            1e4,
+            true,
+            2000,
+            0,
+            1,
+            true,
+            true,
+            null,
+            List.of(),
+            KEPT.measured());
     Job second = new Job("second", List.of(other), List.of(), 0, 1e4);
     Plan plan = plan(1, Math.round(10.0 * TB / NODES / 0.95), DISK_SPEED, job(KEPT, 0), second);
 
@@ -56,7 +69,8 @@ class LargeNightTest {
             .map(stage -> new Job(stage.id(), List.of(stage), List.of(), 0, 1, 0, 0, 1, 0, 0))
             .toArray(Job[]::new);
 
-    assertThat(coresWithLostNode(plan(1, 100 * TB, DISK_SPEED, jobs).night())).isBetween(1.02, 1.03);
+    assertThat(coresWithLostNode(plan(1, 100 * TB, DISK_SPEED, jobs).night()))
+        .isBetween(1.02, 1.03);
     assertThat(coresWithLostNode(plan(2, 100 * TB, DISK_SPEED, jobs).night())).isBetween(1.9, 2.01);
   }
 
@@ -70,7 +84,8 @@ class LargeNightTest {
 
   @Test
   void aReplyCrossesTheLinkOnceAndIsStoredByAllHolders() {
-    Plan.Night night = plan(1, TB, DISK_SPEED, job(stage(List.of(), false, "logs", List.of()), 0)).night();
+    Plan.Night night =
+        plan(1, TB, DISK_SPEED, job(stage(List.of(), false, "logs", List.of()), 0)).night();
 
     assertTerabytes(night.linkBytes(), 1.02);
     assertTerabytes(night.disk().get(DiskUse.INBOX).writtenBytes(), 4);
@@ -81,7 +96,8 @@ class LargeNightTest {
     Stage split = stage(List.of("logs"), false, null, List.of(0.25, 1.0));
 
     assertTerabytes(
-        plan(1, TB, DISK_SPEED, job(split, 0)).night().disk().get(DiskUse.REDUCE).readBytes(), 1.25);
+        plan(1, TB, DISK_SPEED, job(split, 0)).night().disk().get(DiskUse.REDUCE).readBytes(),
+        1.25);
   }
 
   @Test
@@ -94,16 +110,19 @@ class LargeNightTest {
 
   /** Against the time that the night's processor time takes if it is spread evenly. */
   private static double coresWithLostNode(Plan.Night night) {
-    return night.withLostNode().busySeconds().get(Resource.CORES) / (night.cpuSeconds() / (4 * NODES));
+    return night.withLostNode().busySeconds().get(Resource.CORES)
+        / (night.cpuSeconds() / (4 * NODES));
   }
 
   private static void assertTerabytes(long bytes, double terabytes) {
     assertThat((double) bytes / TB).isCloseTo(terabytes, withinPercentage(2));
   }
 
-  private static Stage stage(List<String> tables, boolean isKept, String repliesTo, List<Double> readShares) {
+  private static Stage stage(
+      List<String> tables, boolean isKept, String repliesTo, List<Double> readShares) {
     var measured = new Measured(Limits.partitions(TB, 4 * NODES), TB, null, 0);
-    return new Stage("a", tables, TB, 1e4, true, 2000, 0, 1, true, isKept, repliesTo, readShares, measured);
+    return new Stage(
+        "a", tables, TB, 1e4, true, 2000, 0, 1, true, isKept, repliesTo, readShares, measured);
   }
 
   private static Job job(Stage stage, long outputBytes) {

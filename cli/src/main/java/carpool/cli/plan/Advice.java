@@ -97,9 +97,6 @@ public record Advice(List<Plan> ranked, double windowSeconds) {
       case POD_NODES ->
           "no code has few enough batches for a pod of %s nodes (%s at most)"
               .formatted(count, most);
-      case JOBS_AT_ONCE ->
-          "a pod starts %s jobs at once, but its disks hold the shuffles of %s: run that many at a time"
-              .formatted(count, most);
       case DRIVER_HEAP ->
           "the driver, which tracks each chunk of each running stage, would need a heap of %s; on a %s node it has %s"
               .formatted(bytes, subject, room);

@@ -107,6 +107,7 @@ public record AdviceText(Advice advice) {
         Cards:     %s
         Cores:     %s of processor time; the busiest alone take %s
         Disks:     %s and %s seeks; %s
+        Room:      for the shuffles of %d of the heaviest jobs at once
         Loading:   %s and %s more, if all the tables are loaded first
         Fetching:  %s and %s more, if all the outputs are fetched afterwards
         """
@@ -122,6 +123,7 @@ public record AdviceText(Advice advice) {
             Units.bytes(night.diskBytes()),
             Units.count(night.diskSeeks()),
             timeIfKnown(night, Resource.DISKS, "disk_speed"),
+            plan.jobsAtOnce(),
             Units.bytes(plan.load().linkBytes()),
             Units.duration(plan.load().seconds()),
             Units.bytes(plan.fetch().linkBytes()),

@@ -109,6 +109,6 @@ record NodeRequest(
         poolDir.resolve(requireNonNullElse(dir, "nodes/" + name)).normalize().toString(),
         rack,
         dataDirs.stream().map(it -> DataDirRules.resolve(poolDir, it)).toList(),
- size.diskBytesPerSecond());
+        size.diskBytesPerSecond());
   }
 }

@@ -35,7 +35,8 @@ public record NodeSize(int cores, long memoryBytes, long diskBytes, Long diskByt
 
   NodeSize withMemoryScaled(double factor) {
     long scaledBytes = (long) (memoryBytes * factor) / MIB * MIB;
-    return new NodeSize(cores, Math.max(MIN_MEMORY_BYTES, scaledBytes), diskBytes, diskBytesPerSecond);
+    return new NodeSize(
+        cores, Math.max(MIN_MEMORY_BYTES, scaledBytes), diskBytes, diskBytesPerSecond);
   }
 
   /**

@@ -186,7 +186,7 @@ public final class PoolFile {
           cores,
           memory == null ? standard.memoryBytes() : NodeSize.parseBytes(memory),
           disk == null ? standard.diskBytes() : NodeSize.parseBytes(disk),
- diskSpeed == null ? null : Math.round(speeds().diskBytesPerSecond()));
+          diskSpeed == null ? null : Math.round(speeds().diskBytesPerSecond()));
     }
   }
 

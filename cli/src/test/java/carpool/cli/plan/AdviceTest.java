@@ -150,7 +150,8 @@ class AdviceTest {
     Advice advice = read(kept.replace("window", "new_share = 0.1, window")).advice().orElseThrow();
 
     assertThat(read(kept).plan().orElseThrow().nextNight()).isNull();
-    assertThat(advice.best().nextNight().linkBytes()).isLessThan(advice.best().night().linkBytes() / 2);
+    assertThat(advice.best().nextNight().linkBytes())
+        .isLessThan(advice.best().night().linkBytes() / 2);
     assertThat(new AdviceText(advice).toString()).contains("With a node lost", "The next night");
   }
 

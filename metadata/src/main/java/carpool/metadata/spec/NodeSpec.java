@@ -93,19 +93,7 @@ public record NodeSpec(
       long memoryBytes,
       long diskBytes,
       String dir) {
-    this(
-        id,
-        name,
-        nodeClass,
-        pod,
-        host,
-        address,
-        port,
-        cores,
-        memoryBytes,
-        diskBytes,
-        dir,
-        null);
+    this(id, name, nodeClass, pod, host, address, port, cores, memoryBytes, diskBytes, dir, null);
   }
 
   public NodeSpec inRack(String newRack) {
@@ -128,7 +116,20 @@ public record NodeSpec(
 
   public NodeSpec withDisks(List<String> dirs, long bytes) {
     return new NodeSpec(
-        id, name, nodeClass, pod, host, address, port, cores, memoryBytes, bytes, dir, rack, dirs, diskBytesPerSecond);
+        id,
+        name,
+        nodeClass,
+        pod,
+        host,
+        address,
+        port,
+        cores,
+        memoryBytes,
+        bytes,
+        dir,
+        rack,
+        dirs,
+        diskBytesPerSecond);
   }
 
   public InetSocketAddress socketAddress() {

@@ -46,7 +46,8 @@ private final class Forecaster(pool: Pool, poolDir: Path, process: OneProcess, f
   private val hasMulticast = MulticastCheck.worksInPods(pool.spec, pool.secret)
 
   /** Until a driver has gauged the link it is taken to be congested, as Carpool is meant for. */
-  private val prices = new CodingRules(pool.spec.nodesOf(pod).asScala.toSeq).prices(pool.journal.linkBytesPerSecond.orElse(1.0))
+  private val prices = new CodingRules(pool.spec.nodesOf(pod).asScala.toSeq)
+    .prices(pool.journal.linkBytesPerSecond.orElse(1.0))
   private val estimator = new Estimator(process, sharesOf)
 
   def of(job: Job): Forecast =
@@ -141,7 +142,12 @@ private final class Forecaster(pool: Pool, poolDir: Path, process: OneProcess, f
       .getOrElse {
         val chunks = stage.scans.map(_.snapshot.chunks.size).sum
         val fixedCosts = FixedCosts(nodes.size, chunks, sharesOf(stage).count)
-        val size = CodingRules.Size(estimate.bytes, estimate.cpuSeconds, fixedCosts, CostEstimate.scanned(stage))
+        val size = CodingRules.Size(
+          estimate.bytes,
+          estimate.cpuSeconds,
+          fixedCosts,
+          CostEstimate.scanned(stage)
+        )
         CodingRules.cheapest(layout.get, rules.load(stage, layout.get), size, outputs, prices)
       }
     def load(r: Int) = layout.fold(movedShare(rules))(rules.load(stage, _)(r))

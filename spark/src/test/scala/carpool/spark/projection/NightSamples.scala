@@ -175,8 +175,10 @@ private object NightSamples {
   /** Each id becomes one of `factor` consecutive ones, so ids keep their order and still join. */
   private def widened(table: String, factor: Long): String = {
     val columns = GrowingIds(table).map {
-      case id @ "driver_id" => s"(($id - 10000) * $factor + hash($id) % $factor)::INTEGER AS $id"
-      case id @ "truck_id" => s"($id * $factor + hash($id) % $factor)::INTEGER AS $id"
+      // A tiny night has more than its share of trucks, so their ids may have to wrap round.
+      case id @ ("driver_id" | "truck_id") =>
+        val first = if (id == "driver_id") 10000 else 0
+        s"((($id - $first)::BIGINT * $factor + hash($id) % $factor) % ${Int.MaxValue})::INTEGER AS $id"
       case id @ "event_id" =>
         s"(($id - 4000000000000) * $factor + hash($id) % $factor)::BIGINT AS $id"
       case id => s"($id * $factor + hash($id) % $factor)::BIGINT AS $id"

@@ -75,8 +75,9 @@ private final case class NightSpec(
       new Decisions(Snapshot.partitionsFor(read, cores), "", JobPlan.segmentsOf(read))
     val plans =
       jobNames.map(name => JobPlan(session, new Job(name, Job.SQL, sqlOf(name)), tables, decide))
-    FullSizeNight.inParallel("plans", jobNames.zip(plans.map(new SharedScans(plans).stagesOf))) { case (name, last) =>
-      name -> AdaptivePlanner.foresee(last, counts.scaleOfKeySample).await(counts.keySample)
+    FullSizeNight.inParallel("plans", jobNames.zip(plans.map(new SharedScans(plans).stagesOf))) {
+      case (name, last) =>
+        name -> AdaptivePlanner.foresee(last, counts.scaleOfKeySample).await(counts.keySample)
     }
   }
 

@@ -5,7 +5,7 @@ import java.nio.file.{Files, Path}
 import carpool.link.Digest
 import carpool.spark.plan.{RunOrder, Stage, StageScan, ToHolders}
 import carpool.spark.plan.rules.StableSortExec
-import carpool.spark.task.{KeySampleExec, RowSampleExec}
+import carpool.spark.task.{KeySampleExec, RowSampleExec, SpreadExec}
 import carpool.spark.window.RouteToRangesExec
 import org.apache.spark.sql.catalyst.expressions.Attribute
 import org.apache.spark.sql.catalyst.plans.physical.HashPartitioning
@@ -50,7 +50,9 @@ private final class RowCounts(night: NightSpec, samples: NightSamples, folder: P
   /** The blocks of a stage that samples keys for the planner, or that tries a whole chunk. */
   def keySample(stage: Stage): Array[Byte] = {
     val isSpread = stage.inputs.isEmpty && stage.plan.isInstanceOf[KeySampleExec]
-    Files.readAllBytes(Path.of(output(stage, if (isSpread) Sample.Spread else sampleOf(stage)).path))
+    Files.readAllBytes(
+      Path.of(output(stage, if (isSpread) Sample.Spread else sampleOf(stage)).path)
+    )
   }
 
   def scaleOfKeySample(stage: Stage): Double =
@@ -182,10 +184,13 @@ private object RowCounts {
         case (column, read) if aggregate.groupingExpressions.exists(_.semanticEquals(read)) =>
           from.plan.output(column)
       }
-      from.partitioning.exists {
-        case HashPartitioning(keys, _) => keys.forall(key => grouped.exists(key.semanticEquals))
-        case _ => false
+      val keys = from.plan match {
+        // Only the few groups of hot keys are in several tasks.
+        case route: RouteToRangesExec => Some(route.keys)
+        case spread: SpreadExec => Some(spread.keys)
+        case _ => from.partitioning.collect { case HashPartitioning(keys, _) => keys }
       }
+      keys.exists(_.forall(key => grouped.exists(key.semanticEquals)))
     case _ => false
   }
 }

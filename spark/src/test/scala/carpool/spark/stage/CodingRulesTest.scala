@@ -20,7 +20,12 @@ class CodingRulesTest {
   private def choose(bytes: Double, cpuSeconds: Double, mbit: Double, outputs: ExpectedOutput*) =
     chooseAt(new Prices(mbit * 1e6 / 8, 300), bytes, cpuSeconds, outputs: _*)
 
-  private def chooseAt(prices: Prices, bytes: Double, cpuSeconds: Double, outputs: ExpectedOutput*) =
+  private def chooseAt(
+      prices: Prices,
+      bytes: Double,
+      cpuSeconds: Double,
+      outputs: ExpectedOutput*
+  ) =
     CodingRules.cheapest(
       layout,
       layout.theoryLoad(_, keyShares),
