@@ -124,10 +124,11 @@ private final class Measurer(night: NightSpec, val samples: NightSamples, val co
       else {
         val shares = night.sharesOf(stage, counts.tasks(stage), counts.inputRows(stage))
         val cost = probe.shuffle(shares)
+        lazy val again = counts.probeOfOutput(stage, Sample.Chunk)
         val withCodebook =
-          codebookOf(stage, shares).map(it => probe.shuffle(shares, Some(it)).bytes)
+          codebookOf(stage, shares).map(it => again.shuffle(shares, Some(it)).bytes)
         val inLargeBlocks =
-          if (stage.inputs.isEmpty) probe.bytesInLargeBlocks
+          if (stage.inputs.isEmpty) again.bytesInLargeBlocks
           else counts.output(stage, counts.model).bytes
         val shuffle = ShuffleSizes(
           stage.partitions,

@@ -35,6 +35,14 @@ private final class RowCounts(night: NightSpec, samples: NightSamples, folder: P
       else Seq.fill(copies(from))(output(from, sample))
   )
 
+  /** Shuffles the same rows as [[probe]], without spending the time to aggregate them again. */
+  def probeOfOutput(stage: Stage, sample: Sample): StageProbe =
+    if (partialAggregate(stage.plan).isEmpty) probe(stage, sample)
+    else {
+      val scan = stage.plan.session.withActive(StageScan(stage))
+      new StageProbe(stage.withPlan(scan), samples(_, sample), _ => Seq(output(stage, sample)))
+    }
+
   /** Whether the reader gets the shuffle from sorted runs. */
   def readsSorted(reader: Stage, from: Stage): Boolean =
     new RunOrder(from).helps(reader) && copies(from) == 1
