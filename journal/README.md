@@ -25,6 +25,8 @@ mostly taken once, on a busy machine; [BENCHMARKS.md](../BENCHMARKS.md) has the 
 
 - [Sharing a shuffle between jobs](sharing.md)
 - [Kept runs: the next night shuffles only what is new](kept-runs.md)
+- [Shuffling an append before the night](prepare.md)
+- [Admitting jobs by bytes, and refusing those that cannot fit](admission.md)
 - [Stage files are a cache](stage-cache.md)
 - [Fingerprints](fingerprints.md)
 - [Fewer and narrower exchanges](fewer-exchanges.md)

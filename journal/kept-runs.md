@@ -63,12 +63,38 @@ A first night with ample memory writes 1.3 times the bytes, since it writes runs
 **The roofline.** The next night must still read every kept row for each job, reduce it and write the outputs. So its time cannot fall below the reducers', and kept runs save only the maps and the link.
 On a pool whose cores are the limit, as here, that is far less than two thirds.
 
+## What the next night still sent
+
+One run at cc8584e7, over 10M scans on four nodes of two cores, with a link of 294 Mbit/s. The link carried 736 MB, after 1,335 on the first night. The parts are the report's.
+
+| MB | What |
+|--:|---|
+| 386 | Job 24: 156 for its sort, and 230 for its output's copies |
+| 165 | Job 25's output copies. The host was overloaded, which makes writing a file twice look dearer than copying it |
+| 100 | The requests of jobs 04 and 23, and the replies |
+| 30 | Stages that read earlier shuffles |
+| 17 | `shipments`, of which nothing was reused. The likely reason is that it had just grown past the 16 MB under which nothing is kept |
+| 12 | All the stages that were kept, map-side aggregates among them |
+| 1 | Samples and broadcasts' stages |
+
+So the kept stages were at their floor, and two thirds of the rest belonged to job 24 and the requests. No hot key was split at this size.
+
+## More cases in which runs serve
+
+**A job that runs alone.** The driver remembers the plans of its last three nights that shared kept scans. A smaller night is laid out once more with those jobs among its own, and takes that layout if every scan that it gains has an id that the earlier night had.
+So nothing new must be proved: the job is a consumer of the scan like any other. Proving that kept columns and filters cover a job was the other option. It would also work after an append, but a mistake in it would be a wrong answer, since a shared scan blanks columns.
+
+**A node added.** An append recorded the pod's cores, and jobs are partitioned by them. It now keeps the earlier figure until the pod has shrunk or has grown by over a quarter. The price is that a lone stage can leave a fifth of the cores without a reducer.
+
+**The other partner.** On mirrored pairs at r = 2 one partner receives a stage, and which one follows the stage's place in the night. A reducer now goes to the node that keeps its runs even if tonight's rows went elsewhere, and fetches only those.
+
+**A dropped table.** The first 32 bits of a family's id are a hash of its table's name, which leaves 96 for the rest. Every ten seconds the driver tells the nodes which tables exist. Sending the drop itself would miss a node that is away.
+
 ## Not done
 
-- A job reads only its own family. One that runs alone could read the wider runs of the scan that it shares at night, but shuffles its own instead.
-- The number of partitions follows the pod's size at the last append, so the night after a pool grows and a table is appended to is a cold one.
-- A dropped table's runs wait for their expiry, or for a disk to need the room.
-- No command shuffles an append before the night. Running the night's jobs does.
+- A job that runs alone shuffles its own rows after an append or a driver's restart.
+- Split joins and windows, and stages that read earlier shuffles, are not kept.
+- The leader does not know which pod has a job's runs. The same jobs are spread alike each night, but other jobs may move them.
 
 ## What each change makes a stage shuffle
 
@@ -80,11 +106,11 @@ A **slice** is the chunks of one append, or of one partition folder in it. A **r
 | `load --sync`, or `drop` of some folders | The new chunks, and what is left of a slice that lost rows. Small folders share a slice of up to 1/32 of the table |
 | A filter on partition columns has moved, as in `WHERE day >= current_date() - 28` | The new days, and a chunk that the filter's edge cuts through |
 | A job was edited after its first shuffle | Nothing more |
-| A job was edited before its first shuffle, or has another setting | All of that stage. If jobs share it, the same goes for a change in the columns and rows that they want between them, as when one of them runs alone |
+| A job was edited before its first shuffle, or has another setting | All of that stage. If jobs share it, the same goes for a change in the columns and rows that they want between them |
 | A small table that the stage joins, or the value of a subquery, has changed | All of that stage |
 | The number of partitions has changed | All of that stage |
 | Carpool or Java was upgraded | Everything |
 | A node was lost, or a run was damaged or evicted | The slices that are missing, for those partitions only |
-| A node was added | Nothing more, and runs that a join needs on other nodes are copied there. But the next append gives the table more partitions, so the night after that shuffles all of it |
+| A node was added | Nothing more, and runs that a join needs on other nodes are copied there. If the pod has grown by over a quarter, the next append gives the table more partitions, so the night after that shuffles all of it |
 
 `carpool run --again` uses no kept runs. It deletes those of its stages, and keeps new ones.

@@ -12,6 +12,7 @@ import carpool.cli.command.job.GetCommand;
 import carpool.cli.command.job.GetPlanCommand;
 import carpool.cli.command.job.HistoryCommand;
 import carpool.cli.command.job.LogsCommand;
+import carpool.cli.command.job.PrepareCommand;
 import carpool.cli.command.job.ReferenceCommand;
 import carpool.cli.command.job.ReportCommand;
 import carpool.cli.command.job.RunCommand;
@@ -77,6 +78,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       UpCommand.class,
       LoadCommand.class,
       RunCommand.class,
+      PrepareCommand.class,
       SqlCommand.class,
       StreamCommand.class,
       ConnectCommand.class,

@@ -2,8 +2,11 @@ package carpool.planner;
 
 /** The sizes by which a running pool goes, and which the planner must therefore know. */
 public final class Limits {
-  /** In one pod. */
-  public static final int JOBS_AT_ONCE = 12;
+  /** In a pod whose driver has the smallest heap. */
+  public static final int JOBS_AT_ONCE = jobsAtOnce(0);
+
+  /** What a driver's heap must have for each running job: its plans, tasks and broadcasts. */
+  private static final long DRIVER_BYTES_A_JOB = 80L << 20;
 
   /** A daemon checks its stored files at this rate: a tenth of what a spinning disk can read. */
   public static final long SCRUB_BYTES_PER_SECOND = 16 << 20;
@@ -50,6 +53,14 @@ public final class Limits {
     return cores * Math.min(rounds, Math.max(1, ENOUGH_PARTITIONS / cores));
   }
 
+  /**
+   * The cores that a table's jobs are partitioned for after an append. Another count spoils its
+   * kept runs, so the earlier one stays until the pod has shrunk, or has grown by over a quarter.
+   */
+  public static int partitionedCores(int earlier, int podCores) {
+    return earlier <= podCores && 4L * podCores <= 5L * earlier ? earlier : podCores;
+  }
+
   /** Into how many blocks a pod's pairs are cut, with a multicast address for every two blocks. */
   static int multicastBlocks(int pairs) {
     return pairs < MIN_PAIRS_FOR_BLOCKS
@@ -59,6 +70,14 @@ public final class Limits {
 
   public static long driverHeapBytes(long nodeMemoryBytes) {
     return Math.max(MIN_DRIVER_HEAP_BYTES, nodeMemoryBytes / 4);
+  }
+
+  /** In one pod, if the disks and the daemons have room for them. */
+  public static int jobsAtOnce(long driverHeapBytes) {
+    return (int)
+        Math.min(
+            Integer.MAX_VALUE,
+            Math.max(driverHeapBytes, MIN_DRIVER_HEAP_BYTES) / DRIVER_BYTES_A_JOB);
   }
 
   public static long daemonHeapBytes(long nodeMemoryBytes) {

@@ -12,7 +12,7 @@ import scala.util.Using
 import carpool.spark.adaptive.AdaptivePlanner
 import carpool.metadata.Pool
 import carpool.metadata.common.{UnavailableException, UserError}
-import carpool.metadata.jobs.{Job, JobRecord}
+import carpool.metadata.jobs.{Job, JobRecord, Preparation}
 import carpool.metadata.spec.StoredFile
 import carpool.planner.Limits.ENOUGH_PARTITIONS
 import carpool.spark.columnar.{BlockDecoder, BlockSink, Shares}
@@ -38,6 +38,7 @@ object ReferenceMain {
       if (record.job.isProgram && args(3) != "programs-too") {
         throw new UserError(s"job '${args(1)}' has just been replaced by a program: try again")
       }
+      Preparation.requireNone(record.job)
       val decisions = Option(record.decisions).getOrElse {
         throw new UserError(s"job '${args(1)}' has not been planned yet: see `carpool report`")
       }

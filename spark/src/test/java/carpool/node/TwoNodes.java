@@ -26,6 +26,10 @@ public final class TwoNodes implements AutoCloseable {
   private final Resources resources = new Resources();
 
   public TwoNodes(Path dir) throws Exception {
+    this(dir, 1L << 30);
+  }
+
+  public TwoNodes(Path dir, long diskBytes) throws Exception {
     Random random = new Random();
     String network = random.nextInt(100, 250) + "." + random.nextInt(250) + ".";
     List<NodeSpec> nodes = new ArrayList<>();
@@ -34,7 +38,7 @@ public final class TwoNodes implements AutoCloseable {
       String folder = dir.resolve("n" + id).toString();
       nodes.add(
           new NodeSpec(
-              id, "n" + id, "small", 0, "host", address, 21_300, 1, 1L << 30, 1L << 30, folder));
+              id, "n" + id, "small", 0, "host", address, 21_300, 1, 1L << 30, diskBytes, folder));
     }
     new PoolSpec("test", nodes, List.of(0), null, "239." + network + 1, 21_299, false).write(dir);
     PoolSecret.create(PoolSpec.secretDir(dir));

@@ -17,6 +17,8 @@ import org.junit.jupiter.api.Test;
 /** Kept runs on real processes: whatever befalls the nodes between nights costs only time. */
 class NextNightTest {
   private static final int ROWS_A_DAY = 40_000;
+  private static final long DISK_BYTES = 80L << 20;
+  private static final int FILLER_BYTES_A_ROW = 9;
 
   private static final Map<String, String> JOBS =
       Map.of(
@@ -67,16 +69,19 @@ class NextNightTest {
     pool.carpool("add", "extra").succeeds();
     edition++;
     assertThat(run().figure("maps_reused")).isPositive();
-    // The next append gives the table a partition for the new node, so that night is a cold one.
-    nextNight();
     assertThat(nextNight().figure("maps_reused")).isPositive();
+    append();
+    pool.carpool("prepare", "--coding", 2, jobFiles()).succeeds();
+    long reusedToPrepare = pool.report().figure("maps_reused");
+    assertThat(reusedToPrepare).isPositive();
+    assertThat(run().figure("maps_reused")).isGreaterThan(reusedToPrepare);
     pool.get("sums").assertIdenticalTo(pool.reference("sums"));
     pool.get("pairs").assertIdenticalTo(pool.reference("pairs"));
 
     long before = runBytes();
     for (int table = 0; runBytes() == before; table++) {
       assertThat(table).as("tables loaded before a run made way").isLessThan(30);
-      pool.load(filler(table), 4);
+      pool.load(filler(table, fillerRows()), 4);
     }
     pool.tables().stream()
         .filter(table -> table.startsWith("filler"))
@@ -85,10 +90,21 @@ class NextNightTest {
     nextNight();
   }
 
+  /** Enough for most of the room on the fullest node, and in the end less than its runs take. */
+  private long fillerRows() {
+    long fullest =
+        pool.nodes().stream()
+            .map(TestNode::folder)
+            .mapToLong(it -> it.resolve("blobs").bytes() + it.resolve("stages").bytes())
+            .max()
+            .orElseThrow();
+    return Math.max(500_000, (DISK_BYTES * 9 / 10 - fullest) / FILLER_BYTES_A_ROW);
+  }
+
   /** Each has other rows, since a node does not store a chunk again that it has. */
-  private Path filler(int number) {
-    String rows = "SELECT i AS id, (hash(i, %d) >> 1)::BIGINT AS seal FROM range(500000) t(i)";
-    return pool.oracle().makeTable("filler" + number, rows.formatted(number));
+  private Path filler(int number, long count) {
+    String rows = "SELECT i AS id, (hash(i, %d) >> 1)::BIGINT AS seal FROM range(%d) t(i)";
+    return pool.oracle().makeTable("filler" + number, rows.formatted(number, count));
   }
 
   private Report nextNight() {

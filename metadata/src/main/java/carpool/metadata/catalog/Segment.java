@@ -24,8 +24,8 @@ import java.util.stream.Stream;
  * @param loadedAtMillis by the loader's clock or ZooKeeper's, whichever is later; 0 if that is not
  *     known
  * @param folders that all its rows came from, in order; none if the source had no partition folders
- * @param cores of a pod when it was loaded, or 0 if that is not known. Jobs are partitioned by it,
- *     so that their files do not change with the pool.
+ * @param cores of a pod when it or an earlier segment was loaded, or 0 if that is not known. Jobs
+ *     are partitioned by it, so that their files do not change with the pool.
  * @param load null unless the loader cut its rows into chunks, and in what an earlier release wrote
  * @param inheritedFolders those of the segments that an overwrite replaced by this one, or its own
  *     if they gave no columns. They say nothing about this segment's rows, only that an append must

@@ -26,6 +26,9 @@ public record Job(
     Map<String, String> needs) {
   public static final String SQL = "sql";
 
+  /** Its text is SQL, of which only the shuffles that are kept run. See {@link Preparation}. */
+  public static final String PREPARE = "prepare";
+
   /** Its text is a {@link StreamSpec}. */
   public static final String STREAM = "stream";
 
@@ -58,7 +61,7 @@ public record Job(
 
   /** False for plain SQL, whose rows depend only on its text, its settings and its tables. */
   public boolean mayRunUsersCode() {
-    return !kind.equals(SQL) || CodeInSql.isAllowed(this);
+    return !kind.equals(SQL) && !kind.equals(PREPARE) || CodeInSql.isAllowed(this);
   }
 
   public Job withFiles(List<StoredFile> files) {

@@ -214,6 +214,7 @@ public record JobRecord(
    * @throws UserError unless the job is complete
    */
   public Output completeOutput() {
+    Preparation.requireNone(job);
     return switch (state) {
       case COMPLETE -> output;
       case FAILED ->

@@ -1,5 +1,6 @@
 package carpool.shuffle.retention;
 
+import carpool.link.Digest;
 import java.time.Duration;
 
 /**
@@ -14,4 +15,15 @@ public final class RunRetention {
   public static final int MAX_FILES = 100_000;
 
   private RunRetention() {}
+
+  /**
+   * Puts a table's tag in the first 32 bits of a family's id, so that its runs go with the table.
+   */
+  public static Digest withTable(Digest family, int tag) {
+    return new Digest((long) tag << 32 | family.high() >>> 32, family.low());
+  }
+
+  public static int tableOf(Digest family) {
+    return (int) (family.high() >>> 32);
+  }
 }

@@ -80,6 +80,9 @@ final class RunService {
     if (request.getAll()) {
       store.dropAll(family);
     }
+    if (request.hasAllBut()) {
+      store.keepOnlyTables(request.getAllBut().getTagsList());
+    }
     request.getKeysList().forEach(key -> store.drop(family, key));
     return NOTHING;
   }

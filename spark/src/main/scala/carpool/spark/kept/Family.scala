@@ -54,12 +54,13 @@ object Family {
     val scan = stage.scans.head
     val tests = new FolderTests(stage.plan, scan)
     def contents(of: Stage) = s"${of.schema.catalogString} ${Digest.of(fetched(of))}"
-    val id = stage.nameWith(tests.plan, Seq(Software, scope, sortedBy, router)) {
+    val name = stage.nameWith(tests.plan, Seq(Software, scope, sortedBy, router)) {
       case ChunkScan(snapshot, columns, _) =>
         s"table ${snapshot.table.name} ${snapshot.table.schemaJson} ${columns.mkString(",")}"
       case StageBroadcast(from, _, _) => s"broadcast ${contents(from)}"
       case StageScan(from, columns, _) => s"subquery ${contents(from)} ${columns.mkString(",")}"
     }
+    val id = DroppedTables.tagged(name, scan.snapshot.table.name)
     val all = scan.snapshot.table.segments.asScala.iterator.flatMap(chunksOf(_, tests))
     new Family(
       id,

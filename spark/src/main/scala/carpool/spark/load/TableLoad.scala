@@ -32,6 +32,7 @@ import carpool.node.client.Uploader
 import carpool.node.client.Uploader.Upload
 import carpool.node.process.ParentCommand
 import carpool.node.store.{RetryWindow, StoreClient}
+import carpool.planner.Limits
 import carpool.spark.hadoop.ReadErrors
 import carpool.spark.load.format.{ParquetSource, Units}
 import carpool.spark.load.source.{FileSelection, LoadedFiles, Source, Survey, Workers}
@@ -262,7 +263,10 @@ final class TableLoad(
       // `drop --loaded-before` goes by this time, so one clock that is behind must not make new rows old.
       draft.loadedAtMillis.getOrElse(math.max(System.currentTimeMillis(), lease.takenAtMillis)),
       draft.folders.asJava,
-      pool.spec.nodes.asScala.groupMapReduce(_.pod)(_.cores)(_ + _).values.max,
+      Limits.partitionedCores(
+        existing.filter(_ => request.append || request.syncs).fold(0)(new Snapshot(_).cores),
+        pool.spec.nodes.asScala.groupMapReduce(_.pod)(_.cores)(_ + _).values.max
+      ),
       draft.load,
       draft.inheritedFolders.asJava
     )

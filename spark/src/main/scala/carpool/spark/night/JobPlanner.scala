@@ -8,6 +8,7 @@ import scala.concurrent.Future
 import scala.jdk.CollectionConverters._
 import scala.jdk.FutureConverters._
 import scala.jdk.OptionConverters._
+import scala.ref.SoftReference
 import scala.util.{Failure, Try}
 
 import carpool.link.Digest
@@ -25,6 +26,9 @@ private[spark] final class JobPlanner(podContext: NightContext) extends Logging 
 
   private val journal = podContext.pool.journal
   private val crashLoopGuard = podContext.crashLoopGuard
+
+  /** The latest nights that shared kept scans. Forgetting one costs only a shuffle. */
+  @volatile private var lenders = Seq.empty[SoftReference[NightPlan]]
 
   /** A job that can't be planned fails alone. */
   def plan(night: Night, records: Seq[JobRecord]): Future[Seq[Try[JobPlan]]] =
@@ -66,7 +70,13 @@ private[spark] final class JobPlanner(podContext: NightContext) extends Logging 
     def apart(isIn: String => Boolean) =
       new NightPlan(night, plans.filter(job => isIn(job._1)), prices, mayShare = false, outputs)
     crashLoopGuard
-      .all(Phase.ARRANGING, records)(new NightPlan(night, plans, prices, night.share, outputs))
+      .all(Phase.ARRANGING, records) {
+        val together =
+          new NightPlan(night, plans, prices, night.share, outputs, () => lenders.flatMap(_.get))
+        if (together.sharesKeptScans)
+          lenders = (SoftReference(together) +: lenders).take(JobPlanner.MaxLenders)
+        together
+      }
       .map(_ -> Map.empty[String, Throwable])
       .recoverWith { failure =>
         logError(s"The jobs of night ${night.id} can't be laid out together", failure)
@@ -153,6 +163,7 @@ private[spark] final class JobPlanner(podContext: NightContext) extends Logging 
 }
 
 private[spark] object JobPlanner {
+  private val MaxLenders = 3
 
   /**
    * Blocks. By job, what `convert` makes of the loaded tables that it reads. Most jobs read the same

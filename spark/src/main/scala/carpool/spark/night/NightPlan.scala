@@ -6,34 +6,74 @@ import carpool.link.Digest
 import carpool.metadata.jobs.{Night, Output}
 import carpool.planner.Prices
 import carpool.spark.plan.{JobPlan, SharedScans, Stage}
-import carpool.spark.stage.{CostEstimate, ExpectedOutput, StageOptions}
+import carpool.spark.stage.{CostEstimate, ExpectedOutput, KeptStage, StageOptions}
 import org.slf4j.LoggerFactory
 
 /**
  * How the jobs that were submitted together are run: their stages, in what order, and where.
  *
  * @param earlierOutputs by job, what its last run wrote
+ * @param lenders earlier nights, whose shared scans have kept runs that these jobs may read too
  */
 private[spark] final class NightPlan(
     night: Night,
-    jobs: Seq[(String, JobPlan)],
+    private val jobs: Seq[(String, JobPlan)],
     prices: Prices,
     mayShare: Boolean,
-    earlierOutputs: Map[String, Output]
+    earlierOutputs: Map[String, Output],
+    lenders: () => Seq[NightPlan] = () => Nil
 ) {
-  private val shared =
-    try Option.when(mayShare)(new SharedScans(jobs.map(_._2).filter(_.mayShareStages)))
+  private def sharedWith(others: Seq[(String, JobPlan)]) =
+    try Option.when(mayShare)(new SharedScans((others ++ jobs).map(_._2).filter(_.mayShareStages)))
     catch {
       case NonFatal(e) =>
         LoggerFactory.getLogger(getClass).error("Sharing failed, so every job runs by itself", e)
         None
     }
 
-  private val lastStageOf = jobs.map { case (name, plan) =>
+  private def cut(shared: Option[SharedScans]) = jobs.map { case (name, plan) =>
     name -> shared
       .filter(_ => plan.mayShareStages && !plan.regroupsPartitions)
       .fold(plan.cut(s"${plan.decisions.salt} $name"))(_.stagesOf(plan))
   }.toMap
+
+  /** With the lender's readers of each stage, which decided the order of its runs. */
+  private val (lastStageOf, earlierReaders) = layOut()
+
+  private def layOut(): (Map[String, Stage], Map[Digest, Seq[Stage]]) = {
+    val alone = cut(sharedWith(Nil))
+    val own = alone.values.flatMap(_.lineage).map(_.id).toSet
+    lenders().iterator
+      .filter(lender => mayShare && lender.jobs.size > jobs.size)
+      .map(lender => lender -> cut(sharedWith(lender.jobs)))
+      .collectFirst {
+        case (lender, together) if lender.serves(together, own) => together -> lender.readers
+      }
+      .getOrElse(alone -> Map.empty)
+  }
+
+  /**
+   * Whether the scans that another night's jobs get by joining this one are exactly as it ran them, so
+   * that their kept runs have the same names. A wider scan would have to be shuffled whole.
+   *
+   * @param own the stages that those jobs have without it
+   */
+  private def serves(together: Map[String, Stage], own: Set[Digest]): Boolean = {
+    val stages = together.values.flatMap(_.lineage).toSeq
+    val borrowed = stages.filter(it => it.scans.nonEmpty && it.inputs.isEmpty && !own(it.id))
+    borrowed.exists(KeptStage.isCandidate) && borrowed.forall { scan =>
+      val before = readers.getOrElse(scan.id, Nil)
+      val added = stages.filter(_.inputs.exists(_.id == scan.id))
+      users.contains(scan.id) &&
+      KeptStage.sortedBy(scan, before) == KeptStage.sortedBy(scan, before ++ added)
+    }
+  }
+
+  /** Whether later nights could gain by having it among their lenders. */
+  def sharesKeptScans: Boolean = KeptStage.isOn &&
+    lastStages
+      .flatMap(_._2.lineage)
+      .exists(it => users(it.id).size > 1 && KeptStage.isCandidate(it))
 
   private val order = new NightOrder(jobs.map { case (name, plan) =>
     val stages = lastStageOf(name).lineage
@@ -49,7 +89,7 @@ private[spark] final class NightPlan(
   val lastStages: Seq[(String, Stage)] =
     order.starts.map(_.name).sortBy(-night.priority(_)).map(name => name -> lastStageOf(name))
 
-  private val users = lastStages
+  private val users: Map[Digest, Seq[String]] = lastStages
     .flatMap { case (job, last) => last.lineage.map(_.id -> job) }
     .groupMap(_._1)(_._2)
   private val joined = lastStages
@@ -58,7 +98,7 @@ private[spark] final class NightPlan(
     .flatMap(_.inputs.map(_.id))
     .toSet
 
-  private val readers = lastStages
+  private val readers: Map[Digest, Seq[Stage]] = lastStages
     .flatMap(_._2.lineage)
     .distinctBy(_.id)
     .flatMap(reader => reader.inputs.map(_.id -> reader))
@@ -85,7 +125,7 @@ private[spark] final class NightPlan(
       users(stage.id).flatMap { job =>
         ExpectedOutput.of(stage, lastStageOf(job), earlierOutputs.get(job))
       },
-      readers.getOrElse(stage.id, Nil)
+      readers.getOrElse(stage.id, Nil) ++ earlierReaders.getOrElse(stage.id, Nil)
     )
 }
 

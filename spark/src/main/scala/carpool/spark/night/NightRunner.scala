@@ -4,16 +4,15 @@ import scala.collection.mutable
 import scala.concurrent.{Await, Future}
 import scala.concurrent.duration.Duration
 import scala.jdk.CollectionConverters._
-import scala.jdk.FutureConverters._
 import scala.util.{Failure, Success}
 
-import carpool.link.Digest
-import carpool.metadata.jobs.{JobRecord, Night}
+import carpool.metadata.jobs.{JobRecord, Night, Preparation}
 import carpool.metadata.journal.CrashMarkers.Phase
-import carpool.planner.{Limits, Prices}
+import carpool.planner.Prices
 import carpool.spark.host.{ApplicationRun, ProgramTries}
-import carpool.spark.plan.{JobPlan, Stage}
-import carpool.spark.stage.{CodingRules, JobRun, KeptStage, Run, RunName, StageOptions, StageRuns}
+import carpool.spark.kept.DroppedTables
+import carpool.spark.plan.JobPlan
+import carpool.spark.stage._
 
 /**
  * Runs whatever the journal says is unfinished and posted to its pod, whoever submitted it and whether or not a client
@@ -31,11 +30,11 @@ final class NightRunner(podContext: NightContext) {
   private val latestEfforts = mutable.Map.empty[String, Double]
   private val waiting = mutable.LinkedHashMap.empty[Submission, CrashSuspicion]
   private val running = mutable.Set.empty[Submission]
-  private val disks = new DiskAdmission[Digest]
+  private val admission = new JobAdmission(podContext, runs)
+  private val droppedTables = new DroppedTables(podContext.pod)
 
-  /** By job, about what its shuffles of tables put on the disks. */
-  private val diskBytes =
-    mutable.Map.empty[Submission, Map[Digest, Double]].withDefaultValue(Map.empty)
+  /** Jobs that the disks may be too small for. They go first, so that a refusal comes at once. */
+  private val doubtful = mutable.Set.empty[Submission]
   private var isServing = false
   private val reading = new Reading(podContext)(() => read())
 
@@ -82,6 +81,9 @@ final class NightRunner(podContext: NightContext) {
       podContext.attempt.requireCurrent()
       reading.request()
       podContext.loop.execute(() => runs.unusedStages.sweepPeriodically())
+      podContext
+        .background(podContext.files.tables().map(_.name).toSet)
+        .foreach(droppedTables.keepOnly)
     }
   }
 
@@ -139,6 +141,7 @@ final class NightRunner(podContext: NightContext) {
   private def begin(night: Night, all: Seq[JobRecord], fresh: Seq[Submission]): Unit = {
     fresh.foreach(job => inCare(job.name) = job)
     measureDisks()
+    val roomBytes = podContext.background(JobAdmission.roomBytes(podContext))
     val started = for {
       tries <- planner.plan(night, all)
       sound = all.zip(tries).collect { case (record, Success(plan)) => record -> plan }
@@ -146,14 +149,18 @@ final class NightRunner(podContext: NightContext) {
       ((nightPlan, failures), suspicion) <-
         planner.arrange(night, sound, prices).zip(crashLoopGuard.suspicions(Phase.RUNNING))
       plans = all.map(_.job.name).zip(tries).toMap ++ failures.view.mapValues(Failure(_))
+      room <- roomBytes
       toRun <- Future.traverse(fresh)(job => triage(job, plans(job.name)))
     } yield {
       val byName = toRun.flatten.map { case (job, plan) => job.name -> (job, plan) }.toMap
       for ((name, last) <- nightPlan.lastStages; (job, plan) <- byName.get(name)) {
-        diskBytes(job) = diskBytesOf(last, night.coding)
+        admission.add(job, last, night.coding)
+        if (admission.mayExceed(job, room)) doubtful += job
         enqueue(job, suspicion(job.record)) {
           val stageOptions =
-            (nightPlan.stageOptions(_)).andThen(_.copy(run = Some(RunName.of(job.record))))
+            (nightPlan
+              .stageOptions(_))
+              .andThen(_.copy(run = Some(RunName.of(job.record)), roomBytes = room))
           if (plan.isRecursive) {
             new RecursiveRun(
               podContext,
@@ -163,11 +170,15 @@ final class NightRunner(podContext: NightContext) {
               stageOptions(last).copy(seatsBySize = false)
             )
           } else {
-            val keeping = Some(keepingOf(night, name, plan))
+            val keeping = Some(keepingOf(night, Preparation.nameServed(job.record.job), plan))
             val options = stageOptions.andThen(_.copy(keeping = keeping))
-            val run = new JobRun(podContext, runs, plan, last, options)
-            latestEfforts(name) = run.effort
-            run
+            if (Preparation.isOne(job.record.job))
+              new PrepareRun(podContext, runs, plan, last, options)
+            else {
+              val run = new JobRun(podContext, runs, plan, last, options)
+              latestEfforts(name) = run.effort
+              run
+            }
           }
         }
       }
@@ -251,26 +262,25 @@ final class NightRunner(podContext: NightContext) {
       inCare -= job.name
       waiting -= job
       running -= job
-      diskBytes -= job
+      doubtful -= job
+      admission.remove(job)
       if (turns.giveBack(job)) crashLoopGuard.noteEnd(job.record)
       startMore()
       reading.request()
   }
 
-  /** Nothing waits for the answers, since a node may never give one. */
   private def measureDisks(): Unit = {
-    val cores = podContext.cores.toDouble
-    for (node <- podContext.nodes; stats <- podContext.store.stats(node.id).asScala)
-      disks.recordFree(node.id, stats.freeBytes, node.cores / cores)
+    admission.measureDisks()
     podContext.loop.schedule(MeasureMillis, () => startMore())
   }
 
   /** The gravest suspects go first: they must otherwise wait until the driver has nothing else. */
   private def startMore(): Unit =
     for {
-      (job, suspicion) <- waiting.toSeq.sortBy { case (job, its) => (-its.crashes, -job.priority) }
-      if isServing && running.size < Limits.JOBS_AT_ONCE
-      if disks.admits(diskBytes(job), running.toSeq.map(diskBytes), runs.isReady(_: Digest))
+      (job, suspicion) <- waiting.toSeq.sortBy { case (job, its) =>
+        (-its.crashes, -job.priority, !doubtful(job))
+      }
+      if isServing && admission.admits(job, running.toSeq)
       if job.isServer || turns.take(job, suspicion)
     } {
       waiting -= job
@@ -284,18 +294,6 @@ private[spark] object NightRunner {
   private val ProgressMillis = 5000L
   private val SweepMillis = 10000L
   private val MeasureMillis = 500L
-
-  /** A shuffled row is in each of its map outputs, in an inbox and in a run. */
-  private def diskBytesOf(last: Stage, coding: Int): Map[Digest, Double] =
-    last.lineage.init
-      .filter(_.scans.nonEmpty)
-      .map { stage =>
-        val layouts =
-          stage.scans.flatMap(_.snapshot.table.segments.asScala).flatMap(_.layouts.asScala)
-        val r = if (coding > 0) coding else layouts.map(_.r).maxOption.getOrElse(1)
-        stage.id -> NightPlan.shuffledBytes(stage) * (r + 2)
-      }
-      .toMap
 
   /** A job that is started afresh, by `--again` or after its rows were found to differ, has a new salt. */
   private def keepingOf(night: Night, job: String, plan: JobPlan) = KeptStage.Options(

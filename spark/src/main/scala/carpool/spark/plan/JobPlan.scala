@@ -125,7 +125,7 @@ object JobPlan {
     val session = root.newSession().asInstanceOf[classic.SparkSession]
     session.withActive {
       job.kind match {
-        case Job.SQL =>
+        case Job.SQL | Job.PREPARE =>
           val now = clock.fold(Instant.now)(it => DateTimeUtils.microsToInstant(it.micros))
           TodaysDate.setNight(session, now)
           val fixed = new SeedsAndClock(session, seed.getOrElse(Random.nextLong()), now)

@@ -48,7 +48,12 @@ private[spark] final class JobRun(
   override def output: Future[Output] = result.future
 
   override def start(): Unit = if (!result.isCompleted) {
-    result.completeWith(stages.adapt(output).flatMap(runs.prepare).flatMap { case (name, inputs) =>
+    val prepared = stages.adapt(output).flatMap(runs.prepare).recoverWith {
+      // Its own rows may fit, where those of all the jobs that share a scan do not.
+      case _: RoomCheck.Refusal if planned.id != plan.stages.id =>
+        stages.adapt(output, plan.stages).flatMap(runs.prepare)
+    }
+    result.completeWith(prepared.flatMap { case (name, inputs) =>
       output.onComplete(_ => podContext.background(inputs.bound.unpersistBroadcasts()))
       publish(name, inputs)
     })

@@ -15,7 +15,7 @@ import carpool.spark.plan.Stage
  *
  * @param isClaimed whether the caller answers for the stages before the last
  */
-private[stage] final class JobStages(
+private[spark] final class JobStages(
     podContext: StageContext,
     runs: StageRuns,
     planned: Stage,
@@ -56,20 +56,28 @@ private[stage] final class JobStages(
     }
 
   /** Gives the last stage, once the plan is final. It claims nothing after `job` has ended. */
-  def adapt(job: Future[_]): Future[Stage] = {
+  def adapt(job: Future[_], from: Stage = planned): Future[Stage] = {
     def follow(decide: => Decision[Stage]): Future[Stage] = podContext.background(decide).flatMap {
-      case _ if job.isCompleted =>
-        Future.failed(new StageFailure(FailureKind.FINAL, "the job has ended"))
+      case _ if job.isCompleted => ended
       case Decision.Made(stage) =>
-        if (stage ne planned) replaceLast(stage)
+        if (stage ne current) replaceLast(stage)
         Future.successful(stage)
       case Decision.Pending(stages, resume) =>
-        probes ++= stages
-        claim(stages.flatMap(_.lineage))
-        StageRuns.all(stages.map(runs.run(_).blocks)).flatMap(blocks => follow(resume(blocks)))
+        probe(stages, job).flatMap(blocks => follow(resume(blocks)))
     }
-    if (isClaimed) Future.successful(planned) else follow(AdaptivePlanner(planned))
+    if (isClaimed) Future.successful(planned) else follow(AdaptivePlanner(from))
   }
+
+  /** Runs stages of one partition that are not in the plan, and gives their blocks. */
+  def probe(stages: Seq[Stage], job: Future[_]): Future[Seq[Array[Byte]]] =
+    if (job.isCompleted) ended
+    else {
+      probes ++= stages
+      claim(stages.flatMap(_.lineage))
+      StageRuns.all(stages.map(runs.run(_).blocks))
+    }
+
+  private def ended = Future.failed(new StageFailure(FailureKind.FINAL, "the job has ended"))
 
   /** Gives the job's share of the costs. */
   def release(keepData: Boolean): Seq[StageReport] = {

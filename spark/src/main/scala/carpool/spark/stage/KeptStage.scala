@@ -103,7 +103,7 @@ private[spark] object KeptStage {
   /** Slices are joined until their runs have about so many rows. */
   private val MinRunRows = 256
 
-  private def isOn = !Variable.CARPOOL_KEEP_RUNS.value.toScala.contains("0")
+  def isOn: Boolean = !Variable.CARPOOL_KEEP_RUNS.value.toScala.contains("0")
 
   /** Whether it shuffles a table that is large enough for anyone to want its runs kept. */
   def isCandidate(stage: Stage): Boolean =
@@ -114,6 +114,12 @@ private[spark] object KeptStage {
     if (!isOn) Some("the driver was started with CARPOOL_KEEP_RUNS=0")
     else if (options.keeping.isEmpty) Some("it belongs to a program or a recursion")
     else Keepable.whyNot(stage)
+
+  /** The columns that the stage's runs are sorted by, if it has these readers. */
+  def sortedBy(stage: Stage, readers: Seq[Stage]): Seq[Int] = {
+    val order = new RunOrder(stage)
+    if (readers.forall(order.isHarmlessTo) && readers.exists(order.helps)) order.columns else Nil
+  }
 
   /** Asks the nodes what they keep of the stage, and deletes what no later night will want. */
   private[stage] def find(
@@ -129,10 +135,7 @@ private[spark] object KeptStage {
     if (!isCandidate(stage) || !hasAnInputForEachChunk || whyNot(stage, options).nonEmpty)
       Future.successful(None)
     else {
-      val order = new RunOrder(stage)
-      val isSorted =
-        options.readers.forall(order.isHarmlessTo) && options.readers.exists(order.helps)
-      val sortedBy = if (isSorted) order.columns else Nil
+      val sortedBy = KeptStage.sortedBy(stage, options.readers)
       val Options(scope, mayReuse) = options.keeping.get
       for {
         family <- podContext.background(

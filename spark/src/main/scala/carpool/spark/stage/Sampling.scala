@@ -5,7 +5,10 @@ import scala.jdk.CollectionConverters._
 import scala.jdk.FutureConverters._
 
 import carpool.link.Meter
+import carpool.metadata.common.UserError
 import carpool.shuffle.tasks.{SamplingRun, Work}
+import carpool.spark.columnar.codebook.Codebook
+import carpool.spark.task.{Sample, SampleWriter}
 
 /**
  * Starts the sampling runs of a stage, and stops them if the stage fails or is cancelled.
@@ -21,4 +24,60 @@ private[spark] final class Sampling(podContext: StageContext, stage: Future[_], 
     stage.failed.foreach(samples.completeExceptionally)
     samples.asScala
   }
+}
+
+/**
+ * Refuses a shuffle of a table that cannot fit on the disks, before it fills them. A wrong refusal
+ * would be worse than a late failure, so each figure errs towards running it. See journal/admission.md.
+ */
+private[stage] object RoomCheck {
+  final class Refusal(message: String) extends UserError(message)
+
+  private val Samples = 4
+
+  /** A stage is sampled only if the room is under so many times the chunks that it reads. */
+  private val AmpleRoom = 8
+
+  def apply(
+      podContext: StageContext,
+      inputs: StageInputs,
+      codebook: Option[Codebook],
+      options: StageOptions,
+      sampling: Sampling
+  ): Future[Unit] = {
+    import podContext.onLoop
+    val stage = inputs.stage
+    val readBytes = (0 until inputs.count).iterator.map(inputs.bytes).sum
+    if (stage.inputs.nonEmpty || readBytes <= options.roomBytes / AmpleRoom || !stage.mayBeSampled)
+      Future.unit
+    else {
+      val title = s"size of ${StageLabel(options.jobs, stage.id, stage)}"
+      val writer = SampleWriter(stage.schema, inputs.bound.router, inputs.shares, codebook)
+      val work =
+        new SparkWork[Sample, Sample](
+          podContext,
+          title,
+          -1,
+          inputs,
+          writer,
+          identity,
+          sampling.meter
+        )
+      sampling.run(work, inputs.spread(Samples)).map { samples =>
+        val bytes = samples.asScala.map { case (input, sample) =>
+          sample.outputBytes * readBytes.toDouble / inputs.bytes(input).max(1)
+        }.min
+        // Each row is in a map output, and in an inbox too unless its mapper owns it.
+        val needed = bytes * (2 - podContext.nodes.map(_.cores).max.toDouble / podContext.cores)
+        if (needed > options.roomBytes)
+          throw new Refusal(
+            s"'$stage' would shuffle at least ${megabytes(bytes)}, which takes ${megabytes(needed)} " +
+              s"of disk, but the tables leave only ${megabytes(options.roomBytes.toDouble)} in the pod. " +
+              "Drop tables, add nodes or disks, or have the job read fewer rows or columns."
+          )
+      }
+    }
+  }
+
+  private def megabytes(bytes: Double) = "%,.0f MB".formatLocal(java.util.Locale.ROOT, bytes / 1e6)
 }

@@ -58,6 +58,16 @@ private[spark] final case class Shuffled(
   /** The nodes that kept most of the partition from earlier nights, those with most first. */
   def keepers(partition: Int): Seq[Int] = kept.fold(Seq.empty[Int])(_.keptAtFirst(partition))
 
+  /**
+   * The same, if tonight's rows went to none of them and are fewer than theirs. That happens when the
+   * other partner of a pair receives them, or when a node has joined.
+   */
+  def keepersLeftOut(partition: Int): Seq[Int] = {
+    val all = keepers(partition)
+    def keepMore = kept.exists(_.bytes(partition) > bytes(partition) / 2)
+    if (all.nonEmpty && !holders(partition).exists(all.contains) && keepMore) all else Nil
+  }
+
   /** With the stage's id, these determine its rows, however many of them were kept. */
   def contents: Seq[Digest] =
     kept.fold(exchange.acceptedChecksums.asScala.toSeq)(it => Seq(it.family))

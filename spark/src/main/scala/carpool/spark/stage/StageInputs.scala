@@ -263,7 +263,9 @@ private[spark] final class StageInputs(
         partitionsOf(input).forall { case (from, p) => from.holders(p).contains(node) }
       }
       val dealtAs = largest.collect { case (from, `input`) => from.dealtAs(input) }
-      (complete ++ others ++ heirs().map(_(dealtAs.getOrElse(input)))).distinct
+      // A node that keeps a partition's runs lacks only tonight's rows, whoever was sent those.
+      val keepers = largest.toSeq.flatMap { case (from, p) => from.keepersLeftOut(p) }
+      (keepers ++ complete ++ others ++ heirs().map(_(dealtAs.getOrElse(input)))).distinct
   }
 
   /** The scheduler asks again while an input waits, and so learns what the catalog has answered. */

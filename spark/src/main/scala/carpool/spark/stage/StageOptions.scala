@@ -15,6 +15,7 @@ import carpool.spark.plan.Stage
  * @param readers the stages that read its partitions, if they were planned with it
  * @param run for a job's last stage, if a later driver of that run may adopt its finished parts
  * @param keeping present if its runs may be kept for later nights
+ * @param roomBytes what the tables leave of the pod's disks
  */
 private[spark] final case class StageOptions(
     priority: Int,
@@ -27,7 +28,8 @@ private[spark] final case class StageOptions(
     outputs: Seq[ExpectedOutput] = Seq(ExpectedOutput.Unknown),
     readers: Seq[Stage] = Nil,
     run: Option[RunName] = None,
-    keeping: Option[KeptStage.Options] = None
+    keeping: Option[KeptStage.Options] = None,
+    roomBytes: Long = Long.MaxValue
 )
 
 /** The r that a stage runs at, and why if that is 1. */

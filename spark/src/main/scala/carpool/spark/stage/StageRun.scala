@@ -66,6 +66,7 @@ private[spark] final class StageRun(
     codebook <-
       if (isRemake) Future.successful(None)
       else Codebooks.train(podContext, inputs.stage, inputs, label, sampling)
+    _ <- RoomCheck(podContext, inputs, codebook, stageOptions, sampling)
     chosen <- policy.choose(inputs.stage, inputs, codebook, stageOptions, sampling)
     done <- start(codebook.fold(name)(_.qualify(name)), inputs, codebook, chosen)
   } yield found.fold(done)(withKeptRuns(done, _)))

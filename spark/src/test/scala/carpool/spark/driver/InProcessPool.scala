@@ -25,9 +25,10 @@ import org.apache.spark.sql.{classic, SparkSession}
  * Two real nodes and a local Spark in this JVM, with a table `t` of 100 rows: `id` counts from 1, and
  * `k` is `id % 3`. Tasks find their nodes through a static field, so a JVM can have only one.
  */
-private[spark] final class InProcessPool(root: Path) extends AutoCloseable {
+private[spark] final class InProcessPool(root: Path, diskBytes: Long = 1L << 30)
+    extends AutoCloseable {
   private val dir = root.resolve("pool")
-  private val nodes = new TwoNodes(dir)
+  private val nodes = new TwoNodes(dir, diskBytes)
   private var nights = 0
 
   val pool: Pool = nodes.pool
@@ -91,9 +92,11 @@ private[spark] final class InProcessPool(root: Path) extends AutoCloseable {
   /** Submits a night of SQL jobs, each given as its name and its query. */
   def submit(jobs: (String, String)*): Night = submit(again = false, jobs)
 
-  def submit(again: Boolean, jobs: Seq[(String, String)]): Night = {
+  def submit(again: Boolean, jobs: Seq[(String, String)]): Night =
+    submitJobs(again, jobs.map { case (name, sql) => new Job(name, Job.SQL, sql) })
+
+  def submitJobs(again: Boolean, all: Seq[Job]): Night = {
     nights += 1
-    val all = jobs.map { case (name, sql) => new Job(name, Job.SQL, sql) }
     pool.journal.submit(
       new Night(s"night-$nights", all.asJava, 1, true, again, System.currentTimeMillis)
     )

@@ -19,6 +19,7 @@ import carpool.metadata.common.UserError;
 import carpool.metadata.common.Variable;
 import carpool.metadata.jobs.Job;
 import carpool.metadata.jobs.Night;
+import carpool.metadata.jobs.Preparation;
 import java.io.IOException;
 import java.util.List;
 import java.util.UUID;
@@ -138,7 +139,7 @@ final class Submitting {
       pool.journal().job(job.name()).stream()
           .flatMap(
               record ->
-                  job.isProgram()
+                  job.isProgram() || Preparation.isOne(job)
                       ? record.notes().stream()
                       : record.stages().stream().flatMap(it -> it.fixedCostWarning().stream()))
           .forEach(note -> System.err.println(job.name() + ": " + note));

@@ -269,6 +269,14 @@ public final class RunStore implements DiskCache {
     family(id).entries().toList().forEach(entry -> remove(id, entry));
   }
 
+  /** Deletes the unused families whose tables have other tags. */
+  public synchronized void keepOnlyTables(Collection<Integer> tags) {
+    Set<Integer> stored = Set.copyOf(tags);
+    List.copyOf(families.keySet()).stream()
+        .filter(id -> !inUse.contains(id) && !stored.contains(RunRetention.tableOf(id)))
+        .forEach(this::dropAll);
+  }
+
   /** Notes which families are in use, and deletes the runs of others that have expired. */
   public synchronized void sweep(Collection<Digest> used) {
     inUse.clear();

@@ -1,0 +1,35 @@
+# Admitting jobs by bytes, and refusing those that cannot fit
+
+## The problem
+
+A pod ran twelve jobs at once, whatever its size. Sixteen of the benchmark's jobs read its largest shuffle, which stays on the disks until the last of them ends.
+And a shuffle that was too large for the disks failed only once it had filled them.
+
+## Admission
+
+`JobAdmission` starts a job when three things have room. A stage that a running job has claimed is not counted again, and a job that would run alone always starts.
+
+| Room | What a job takes |
+|---|---|
+| The disks' free bytes | Each shuffle of a table r times as map outputs, and twice on each receiver, as an inbox and as runs |
+| A quarter of the daemons' heaps | The lists of those shuffles' pieces |
+| The driver's heap | 80 MB |
+
+The 80 MB is not a measurement. It gives the smallest driver the twelve jobs that it is known to manage, and a driver of 4 GiB 51. Executors' memory is not counted: Spark divides it among the tasks, of which a core runs one.
+
+## Refusal
+
+`RoomCheck` maps four chunks of a stage that reads over an eighth of the room, which is the pod's disks less its tables. It scales up the smallest sample, and counts one map output and one inbox. If even that does not fit, the stage is refused, with the sizes.
+Jobs that may be refused start first, so the answer comes at the night's start.
+
+| Option | Why not |
+|---|---|
+| Refusing by the plan's estimate | It takes all columns to be equally wide, and most filters to pass everything. It would refuse jobs that fit |
+| Sampling before the job starts | The adaptive planner may still broadcast the other side, or prune the table. And kept runs leave only the new rows to shuffle |
+| Going by the free bytes | Other jobs' shuffles will give theirs back |
+
+**A wrong first version** also refused a job that wanted 2% of the rows, because it shared its scan with one that wanted all. A job whose shared scan is refused is now planned again by itself.
+
+## Not done
+
+Only shuffles of tables are checked. A later stage or an output that is too large still fails when the disks are full.

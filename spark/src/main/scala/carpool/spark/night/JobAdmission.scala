@@ -1,0 +1,81 @@
+package carpool.spark.night
+
+import scala.collection.mutable
+import scala.jdk.CollectionConverters._
+import scala.jdk.FutureConverters._
+
+import carpool.link.Digest
+import carpool.planner.Limits
+import carpool.spark.plan.Stage
+import carpool.spark.stage.StageRuns
+
+/** Says whether the pod's disks and heaps have room for one more job. For the loop. */
+private[spark] final class JobAdmission(podContext: NightContext, runs: StageRuns) {
+  import JobAdmission.Demand
+  import podContext.onLoop
+
+  private val disks = new DiskAdmission[Digest]
+
+  /** By job, what each of its shuffles of a table takes. A program's are not known. */
+  private val demands =
+    mutable.Map.empty[Submission, Map[Stage, Demand]].withDefaultValue(Map.empty)
+
+  /** @param coding the r that the user forced, or 0 */
+  def add(job: Submission, last: Stage, coding: Int): Unit =
+    demands(job) = last.lineage.init
+      .filter(_.scans.nonEmpty)
+      .map { stage =>
+        val layouts =
+          stage.scans.flatMap(_.snapshot.table.segments.asScala).flatMap(_.layouts.asScala)
+        val r = if (coding > 0) coding else layouts.map(_.r).maxOption.getOrElse(1)
+        // A row is in each map output, and in an inbox and a run on each node that receives it.
+        val receivers = if (podContext.pod.pairs.isEmpty || r == 2) 1 else 2
+        stage -> Demand(
+          NightPlan.shuffledBytes(stage) * (r + 2 * receivers),
+          MemoryAdmission.pieceBytes(stage, r, podContext.nodes.size)
+        )
+      }
+      .toMap
+
+  def remove(job: Submission): Unit = demands -= job
+
+  /** Nothing waits for the answers, since a node may never give one. */
+  def measureDisks(): Unit = {
+    val cores = podContext.cores.toDouble
+    for (node <- podContext.nodes; stats <- podContext.store.stats(node.id).asScala)
+      disks.recordFree(node.id, stats.freeBytes, node.cores / cores)
+  }
+
+  def admits(job: Submission, running: Seq[Submission]): Boolean = {
+    val daemonHeapBytes = podContext.nodes.map(it => Limits.daemonHeapBytes(it.memoryBytes)).sum
+    new MemoryAdmission(Runtime.getRuntime.maxMemory, daemonHeapBytes)
+      .admits(heapBytes(job), running.map(heapBytes)) &&
+    disks.admits(diskBytes(job), running.map(diskBytes), runs.isReady(_: Digest))
+  }
+
+  def mayExceed(job: Submission, roomBytes: Long): Boolean =
+    demands(job).keys.exists(NightPlan.shuffledBytes(_) > roomBytes / 2)
+
+  private def heapBytes(job: Submission) = demands(job).map { case (stage, demand) =>
+    stage.id -> demand.heapBytes
+  }
+
+  private def diskBytes(job: Submission) = demands(job).map { case (stage, demand) =>
+    stage.id -> demand.diskBytes
+  }
+}
+
+private[spark] object JobAdmission {
+  private final case class Demand(diskBytes: Double, heapBytes: Double)
+
+  /** Blocks. No shuffle can have more of the pod's disks than its tables leave. */
+  def roomBytes(podContext: NightContext): Long = {
+    val own = podContext.nodes.map(_.id).toSet
+    val stored = podContext.pool.catalog.tables.asScala.iterator
+      .flatMap(podContext.viewOf(_).chunks.asScala)
+      .distinctBy(_.digest)
+      .map(chunk => chunk.bytes * chunk.holders.asScala.count(own(_)))
+      .sum
+    (podContext.nodes.map(_.diskBytes.toDouble).sum - stored).max(0).toLong
+  }
+}

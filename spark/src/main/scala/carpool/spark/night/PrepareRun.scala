@@ -1,0 +1,87 @@
+package carpool.spark.night
+
+import scala.concurrent.{Future, Promise}
+
+import carpool.metadata.jobs.{Decisions, Output}
+import carpool.metadata.metrics.StageReport
+import carpool.metadata.spec.StoredFile
+import carpool.shuffle.health.{Setback, StageFailure}
+import carpool.shuffle.health.StageFailure.FailureKind
+import carpool.spark.plan.{JobPlan, Stage, StageScan}
+import carpool.spark.stage._
+import carpool.spark.task.SizeExec
+import org.apache.spark.sql.catalyst.plans.physical.SinglePartition
+import org.apache.spark.sql.types.StructType
+
+/**
+ * One try at `carpool prepare` for a job. It claims the stages that the job would, so that they get
+ * the same owners and names, but runs only those whose runs are kept. See journal/prepare.md.
+ */
+private[spark] final class PrepareRun(
+    podContext: StageContext,
+    runs: StageRuns,
+    plan: JobPlan,
+    planned: Stage,
+    plannedOptions: Stage => StageOptions
+) extends Run {
+  import podContext.onLoop
+
+  private val stages = new JobStages(podContext, runs, planned, plannedOptions, isClaimed = false)
+  private val result = Promise[Output]()
+  private var readers = Seq.empty[Stage]
+
+  override def output: Future[Output] = result.future
+
+  override def decisions: Decisions = plan.decisions
+
+  override def plannedChunks: Seq[StoredFile] =
+    planned.lineage.flatMap(_.scans).flatMap(_.snapshot.chunks)
+
+  override def start(): Unit = if (!result.isCompleted) {
+    result.completeWith(for {
+      last <- stages.adapt(output)
+      kept = last.lineage.init.filter { stage =>
+        KeptStage.isCandidate(stage) && KeptStage.whyNot(stage, stages.options(stage)).isEmpty
+      }
+      all <- podContext.background(kept.map(PrepareRun.readerOf))
+      _ = readers = all
+      _ <- stages.probe(all, output)
+    } yield PrepareRun.NoOutput)
+  }
+
+  override def progress: String = s"${readers.count(runs.isReady)} of ${readers.size} shuffles"
+
+  override def cancel(): Unit =
+    result.tryFailure(new StageFailure(FailureKind.FINAL, "the job was replaced"))
+
+  override def notes: Seq[String] =
+    if (readers.isEmpty) Seq("none of its shuffles can be kept: see `carpool explain`") else Nil
+
+  private def started = stages.earlier.flatMap(runs.started)
+
+  override def takePrinted(): Seq[String] = started.flatMap(_.printout).flatMap(_.take())
+
+  override def isRepeatable: Boolean = true
+
+  override def evictionNotes: Seq[String] = started.flatMap(_.evictionNotes)
+
+  override def takeSetbacks(): Seq[Setback] = started.flatMap(_.takeSetbacks())
+
+  override def partsAdopted: Int = 0
+
+  override def close(keepData: Boolean): Seq[StageReport] = stages.release(keepData)
+
+  override def deleteData(): Unit = stages.deleteData()
+}
+
+private object PrepareRun {
+
+  /** No plan has its fingerprint, so the next `prepare` always checks the runs again. */
+  private val NoOutput =
+    new Output("prepared", java.util.List.of(), new StructType().json, null, null, false)
+
+  /** A node makes a partition's runs when a task first asks for a row of it. This stage asks for one. */
+  private def readerOf(kept: Stage): Stage = kept.plan.session.withActive {
+    new Stage(SizeExec(0, StageScan(kept)), Some(SinglePartition), None, kept.salt)
+  }
+}
