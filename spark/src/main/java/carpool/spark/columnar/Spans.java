@@ -63,7 +63,7 @@ public final class Spans {
   }
 
   /** The same for spans of two buffers. */
-  static boolean same(byte[] bytes, long first, byte[] others, long second) {
+  public static boolean same(byte[] bytes, long first, byte[] others, long second) {
     int length = length(first);
     if (length != length(second)) {
       return false;

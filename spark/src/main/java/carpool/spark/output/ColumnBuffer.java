@@ -1,6 +1,7 @@
 package carpool.spark.output;
 
 import carpool.spark.columnar.Spans;
+import carpool.spark.sort.Text;
 import java.util.Arrays;
 import org.apache.parquet.column.ColumnDescriptor;
 import org.apache.parquet.column.ColumnWriter;
@@ -137,6 +138,58 @@ final class ColumnBuffer implements ColumnWriter {
     addFlat(1, span);
   }
 
+  /**
+   * Like {@link #addFlat} for a range of a page's column.
+   *
+   * @param nulls may be null if there are none
+   */
+  void addFlat(long[] source, byte[] nulls, int from, int to) {
+    int count = to - from;
+    while (entryCount + count > values.length) {
+      grow();
+    }
+    if (nulls == null) {
+      Arrays.fill(definitionLevels, entryCount, entryCount + count, (byte) 1);
+      System.arraycopy(source, from, values, valueCount, count);
+      valueCount += count;
+    } else {
+      int next = valueCount;
+      for (int i = 0; i < count; i++) {
+        int level = 1 - nulls[from + i];
+        definitionLevels[entryCount + i] = (byte) level;
+        values[next] = source[from + i];
+        next += level;
+      }
+      valueCount = next;
+    }
+    entryCount += count;
+  }
+
+  void addFlatDoubles(long[] source, byte[] nulls, int from, int to) {
+    int first = valueCount;
+    addFlat(source, nulls, from, to);
+    for (int i = first; i < valueCount; i++) {
+      values[i] = Double.doubleToLongBits(Double.longBitsToDouble(values[i]));
+    }
+  }
+
+  void addFlatStrings(Text text, long[] spans, byte[] nulls, int from, int to) {
+    int first = valueCount;
+    addFlat(spans, nulls, from, to);
+    long[] added = values;
+    long totalBytes = 0;
+    for (int i = first; i < valueCount; i++) {
+      totalBytes += Spans.length(added[i]);
+    }
+    int at = Spans.offset(reserve(Math.toIntExact(totalBytes)));
+    for (int i = first, end = valueCount; i < end; i++) {
+      int length = Spans.length(added[i]);
+      text.appendTo(added[i], bytes, at);
+      added[i] = Spans.span(at, length);
+      at += length;
+    }
+  }
+
   @Override
   public long getBufferedSizeInMemory() {
     return (long) entryCount * ENTRY_BYTES + byteCount;
@@ -167,7 +220,7 @@ final class ColumnBuffer implements ColumnWriter {
   }
 
   private void grow() {
-    values = Arrays.copyOf(values, 2 * entryCount);
+    values = Arrays.copyOf(values, 2 * values.length);
     repetitionLevels = Arrays.copyOf(repetitionLevels, values.length);
     definitionLevels = Arrays.copyOf(definitionLevels, values.length);
   }

@@ -1,6 +1,7 @@
 package carpool.spark.output;
 
 import carpool.spark.output.EncodingTrials.Choice;
+import carpool.spark.output.EncodingTrials.CompressedPage;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
@@ -49,7 +50,7 @@ final class ColumnPages implements AutoCloseable {
     long start = out.position();
     bytesSavedByZstd = 0;
     if (dictionary.isPresent()) {
-      writeDictionaryPage(dictionary.get().entries());
+      writeDictionaryPage(dictionary.get());
       metadata
           .setDictionary_page_offset(start)
           .setEncodings(List.of(Encoding.PLAIN, Encoding.RLE, encoding));
@@ -76,13 +77,12 @@ final class ColumnPages implements AutoCloseable {
         : Type.valueOf(values.typeName().name());
   }
 
-  private void writeDictionaryPage(Values entries) throws IOException {
-    page.clear();
-    encoder.values(Encoding.PLAIN, entries);
-    DictionaryPageHeader header = new DictionaryPageHeader(entries.count(), Encoding.PLAIN);
+  private void writeDictionaryPage(Dictionary dictionary) throws IOException {
+    CompressedPage entries = trials.pageOf(dictionary);
+    var header = new DictionaryPageHeader(dictionary.entries().count(), Encoding.PLAIN);
     writePage(
-        new PageHeader().setType(PageType.DICTIONARY_PAGE).setDictionary_page_header(header),
-        entries);
+        new PageHeader(PageType.DICTIONARY_PAGE, entries.uncompressedBytes(), entries.bytes().length).setDictionary_page_header(header),
+        entries.bytes());
   }
 
   private void writeDataPages(ColumnBuffer column, Choice choice) throws IOException {
@@ -98,7 +98,8 @@ final class ColumnPages implements AutoCloseable {
       choice.encode(values, encoder);
       DataPageHeader header =
           new DataPageHeader(to - from, choice.encoding(), Encoding.RLE, Encoding.RLE);
-      writePage(new PageHeader().setType(PageType.DATA_PAGE).setData_page_header(header), values);
+      int size = compressor.compress(page, values.typeName());
+ writePage(new PageHeader(PageType.DATA_PAGE, page.size(), size).setData_page_header(header), compressor.bytes());
     }
   }
 
@@ -112,6 +113,9 @@ final class ColumnPages implements AutoCloseable {
   }
 
   private static int countValues(ColumnBuffer column, int from, int to) {
+    if (column.values().count() == column.entryCount()) {
+ return to - from;
+}
     byte[] levels = column.definitionLevels();
     int defined = column.descriptor().getMaxDefinitionLevel();
     int count = 0;
@@ -121,11 +125,9 @@ final class ColumnPages implements AutoCloseable {
     return count;
   }
 
-  private void writePage(PageHeader header, Values values) throws IOException {
-    int size = compressor.compress(page, values.typeName());
-    Util.writePageHeader(
-        header.setUncompressed_page_size(page.size()).setCompressed_page_size(size), out);
-    out.write(compressor.bytes(), 0, size);
-    bytesSavedByZstd += page.size() - size;
+  private void writePage(PageHeader header, byte[] compressed) throws IOException {
+    Util.writePageHeader(header, out);
+    out.write(compressed, 0, header.getCompressed_page_size());
+    bytesSavedByZstd += header.getUncompressed_page_size() - header.getCompressed_page_size();
   }
 }

@@ -1,6 +1,6 @@
 package carpool.spark.output;
 
-import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import org.apache.parquet.format.Encoding;
@@ -24,6 +24,8 @@ final class EncodingTrials {
     }
   }
 
+  record CompressedPage(byte[] bytes, int uncompressedBytes) {}
+
   private static final int SAMPLE_VALUES = 2048;
 
   /** Fewer values are written plain: trials would cost more than they could save. */
@@ -35,33 +37,47 @@ final class EncodingTrials {
   private final PageBuffer page = new PageBuffer();
   private final PageEncoder encoder = new PageEncoder(page);
   private final PageCompressor compressor;
+  private final DictionaryBuilder dictionaries = new DictionaryBuilder();
+
+  /** Null until it is needed. */
+  private CompressedPage dictionaryPage;
 
   EncodingTrials(PageCompressor compressor) {
     this.compressor = compressor;
   }
 
+  /** The choice lasts until the next. */
   Choice choose(Values values) {
     Choice best = Choice.of(Encoding.PLAIN);
     if (values.count() < MIN_VALUES || values.typeName() == PrimitiveTypeName.BOOLEAN) {
       return best;
     }
-    List<Choice> rivals = new ArrayList<>();
-    deltaEncodings(values).forEach(encoding -> rivals.add(Choice.of(encoding)));
-    long dictionaryBytes = 0;
-    Optional<Dictionary> dictionary = Dictionary.of(values);
-    if (dictionary.isPresent()) {
-      dictionary.get().atEachWidth().forEach(variant -> rivals.add(Choice.of(variant)));
-      dictionaryBytes = DICTIONARY_OVERHEAD_BYTES + bytes(best, dictionary.get().entries());
-    }
     long bestBytes = estimate(best, values);
-    for (Choice rival : rivals) {
-      long bytes = estimate(rival, values) + (rival.dictionary.isPresent() ? dictionaryBytes : 0);
+    for (Encoding encoding : deltaEncodings(values)) {
+      long bytes = estimate(Choice.of(encoding), values);
       if (bytes < bestBytes) {
-        best = rival;
+        best = Choice.of(encoding);
         bestBytes = bytes;
       }
     }
+    dictionaryPage = null;
+    for (Dictionary rival : dictionaries.of(values).map(Dictionary::atEachWidth).orElse(List.of())) {
+      long bytes = DICTIONARY_OVERHEAD_BYTES + estimate(Choice.of(rival), values);
+      if (bytes < bestBytes && bytes + pageOf(rival).bytes.length < bestBytes) {
+        best = Choice.of(rival);
+        bestBytes = bytes + pageOf(rival).bytes.length;
+      }
+    }
     return best;
+  }
+
+  /** The page of entries of the last column's dictionary, which is compressed only once. */
+  CompressedPage pageOf(Dictionary dictionary) {
+    if (dictionaryPage == null) {
+      int size = (int) bytes(Choice.of(Encoding.PLAIN), dictionary.entries());
+      dictionaryPage = new CompressedPage(Arrays.copyOf(compressor.bytes(), size), page.size());
+    }
+    return dictionaryPage;
   }
 
   /** BYTE_STREAM_SPLIT would suit doubles, but Spark's vectorised reader does not know it. */

@@ -1,6 +1,9 @@
 package carpool.spark.output;
 
 import carpool.spark.columnar.Spans;
+import carpool.spark.sort.Page;
+import java.util.Arrays;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -104,6 +107,34 @@ final class FlatFields {
       }
     }
     return bytes;
+  }
+
+  /** Sets the number of bytes that each of the page's rows adds to the row group. */
+  void measure(Page page, long[] rowBytes) {
+    Arrays.fill(rowBytes, 0, page.size(), entryBytesPerRow);
+    for (Field field : strings) {
+      long[] spans = page.valuesOf(field.ordinal);
+      for (int row = 0; row < page.size(); row++) {
+        rowBytes[row] += Spans.length(spans[row]);
+      }
+    }
+  }
+
+  /** Copies the page's rows from {@code from} up to {@code to}. */
+  void copy(Page page, int from, int to) {
+    for (Field[] integers : List.of(booleans, ints, longs)) {
+      for (Field field : integers) {
+        field.column.addFlat(page.valuesOf(field.ordinal), page.nullsOf(field.ordinal), from, to);
+      }
+    }
+    for (Field field : doubles) {
+      int i = field.ordinal;
+      field.column.addFlatDoubles(page.valuesOf(i), page.nullsOf(i), from, to);
+    }
+    for (Field field : strings) {
+      int i = field.ordinal;
+      field.column.addFlatStrings(page.text(i), page.valuesOf(i), page.nullsOf(i), from, to);
+    }
   }
 
   private static Field[] fieldsOf(Kind kind, StructType schema, IntFunction<ColumnBuffer> columns) {

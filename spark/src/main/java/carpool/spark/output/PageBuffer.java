@@ -1,5 +1,6 @@
 package carpool.spark.output;
 
+import carpool.spark.columnar.ShortCopies;
 import carpool.spark.columnar.Spans;
 import java.util.Arrays;
 import org.apache.spark.unsafe.Platform;
@@ -52,7 +53,7 @@ final class PageBuffer {
   void span(byte[] source, long span) {
     int length = Spans.length(span);
     reserve(length);
-    System.arraycopy(source, Spans.offset(span), bytes, size, length);
+    ShortCopies.append(source, Spans.offset(span), bytes, size, length);
     size += length;
   }
 

@@ -33,13 +33,17 @@ final class PageEncoder {
     if (maxLevel == 0) {
       return;
     }
-    long[] wide = numbers(to - from);
-    for (int i = from; i < to; i++) {
-      wide[i - from] = levels[i];
-    }
     int start = page.size();
     page.fixed(0, Integer.BYTES);
-    hybrid(wide, to - from, bits(maxLevel));
+    if (to - from >= MIN_RUN && Arrays.equals(levels, from, to - 1, levels, from + 1, to)) {
+      run(levels[from], to - from, bits(maxLevel));
+    } else {
+      long[] wide = numbers(to - from);
+      for (int i = from; i < to; i++) {
+        wide[i - from] = levels[i];
+      }
+      hybrid(wide, to - from, bits(maxLevel));
+    }
     page.patchInt(start, page.size() - start - Integer.BYTES);
   }
 
@@ -102,8 +106,7 @@ final class PageEncoder {
       }
       if (end - start >= MIN_RUN) {
         packedGroups(values, unwritten, start, bits);
-        page.varint((long) (end - start) << 1);
-        page.fixed(values[start], (bits + 7) / Byte.SIZE);
+run(values[start], end - start, bits);
         unwritten = end;
         start = end;
       } else {
@@ -112,6 +115,11 @@ final class PageEncoder {
       }
     }
     packedGroups(values, unwritten, count, bits);
+  }
+
+  private void run(long value, int length, int bits) {
+    page.varint((long) length << 1);
+    page.fixed(value, (bits + 7) / Byte.SIZE);
   }
 
   private void packedGroups(long[] values, int from, int to, int bits) {

@@ -6,10 +6,13 @@ import java.io.OutputStream;
 
 /** A buffered stream that knows how much it has been given. */
 final class PositionedOutput extends BufferedOutputStream {
+  /** Most pages are far smaller, and each write to a file has a fixed cost. */
+  private static final int BUFFER_BYTES = 256 << 10;
+
   private long position;
 
   PositionedOutput(OutputStream out) {
-    super(out);
+    super(out, BUFFER_BYTES);
   }
 
   long position() {

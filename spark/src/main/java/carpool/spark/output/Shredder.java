@@ -1,5 +1,6 @@
 package carpool.spark.output;
 
+import carpool.spark.sort.PageRow;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -41,6 +42,7 @@ final class Shredder {
   private final ColumnBuffer.Gauge gauge = new ColumnBuffer.Gauge();
   private final Map<List<String>, ColumnBuffer> columnsByPath = new HashMap<>();
   private final FlatFields flatFields;
+  private final PageRange pagedRows;
 
   /** A view of the current row's fields that are not flat. */
   private final ProjectingInternalRow otherFields;
@@ -56,6 +58,7 @@ final class Shredder {
     columns = parquetSchema().getColumns().stream().map(c -> new ColumnBuffer(c, gauge)).toList();
     columns.forEach(column -> columnsByPath.put(List.of(column.descriptor().getPath()), column));
     flatFields = new FlatFields(schema, i -> columnsByPath.get(List.of(schema.apply(i).name())));
+    pagedRows = new PageRange(flatFields);
     otherFields = withoutFlatFields(schema);
     consumer = otherFields.numFields() == 0 ? null : prepareWriteSupport(otherFields.schema());
   }
@@ -112,7 +115,12 @@ final class Shredder {
       // The consumer holds back the nulls of missing groups, which would escape the gauge.
       consumer.flush();
     }
-    gauge.bytes += flatFields.copy(row instanceof UnsafeRow unsafe ? unsafe : toUnsafe(row));
+    if (row instanceof PageRow paged) {
+      gauge.bytes += pagedRows.add(paged);
+    } else {
+      pagedRows.drain();
+      gauge.bytes += flatFields.copy(row instanceof UnsafeRow unsafe ? unsafe : toUnsafe(row));
+    }
   }
 
   /** Spark's operators give unsafe rows, so the projection is compiled only if it is needed. */
@@ -128,6 +136,7 @@ final class Shredder {
   }
 
   List<ColumnBuffer> columns() {
+    pagedRows.drain();
     return columns;
   }
 

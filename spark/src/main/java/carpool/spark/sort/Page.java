@@ -31,6 +31,20 @@ public final class Page {
     return size;
   }
 
+  /** By row: a number, or a span of {@link #text}, or 0 for a null. Only to be read. */
+  public long[] valuesOf(int column) {
+    return values[column];
+  }
+
+  /** By row: 1 for a null. It may be null if there is none. Only to be read. */
+  public byte[] nullsOf(int column) {
+    return nulls[column];
+  }
+
+  public Text text(int column) {
+    return texts[column];
+  }
+
   /** The column's null flags, which are made if it has none yet. */
   byte[] nullsToWrite(int column) {
     if (nulls[column] == null) {

@@ -41,10 +41,12 @@ public final class PageBuffer {
   private Text[] texts;
   private Page last;
   private int lastCapacity;
+  private int firstPageRows = MIN_PAGE_ROWS;
   private int size;
   private long pageBytes;
   private long textBytes;
   private boolean textIsFull;
+  private Runnable onClear = () -> {};
 
   private long[] stagedValues = new long[0];
   private byte[] stagedNulls = new byte[0];
@@ -84,8 +86,13 @@ public final class PageBuffer {
     return number instanceof DecimalType ? 0 : Long.SIZE - Byte.SIZE * number.defaultSize();
   }
 
+  void onClear(Runnable listener) {
+ onClear = listener;
+}
+
   /** Drops the rows. */
   public void clear() {
+ onClear.run();
     pages = new ArrayList<>();
     texts = new Text[types.length];
     Arrays.setAll(texts, column -> isSpan[column] ? new Text() : null);
@@ -109,21 +116,30 @@ public final class PageBuffer {
     return size >= MAX_ROWS || textIsFull;
   }
 
-  public void add(UnsafeRow row) {
+  long textBytes() {
+    return textBytes;
+  }
+
+  /** Returns the page whose last row is the new one. */
+  Page addEmptyRow() {
     if (last == null || last.size == lastCapacity) {
       extend(1);
     } else {
       last.size++;
       size++;
     }
-    Page page = last;
+    return last;
+  }
+
+  public void add(UnsafeRow row) {
+    Page page = addEmptyRow();
     int index = page.size - 1;
     for (int column = 0; column < unusedBits.length; column++) {
       set(page, column, index, row, column);
     }
   }
 
-  private void set(Page page, int column, int index, UnsafeRow row, int field) {
+  void set(Page page, int column, int index, UnsafeRow row, int field) {
     if (row.isNullAt(field)) {
       page.nullsToWrite(column)[index] = 1;
       return;
@@ -140,7 +156,7 @@ public final class PageBuffer {
     }
   }
 
-  private void account(Text text, long bytesBefore) {
+  void account(Text text, long bytesBefore) {
     if (text.bytes() != bytesBefore) {
       textBytes += text.bytes() - bytesBefore;
       textIsFull |= text.isFull();
@@ -246,11 +262,11 @@ public final class PageBuffer {
     }
   }
 
-  /** Adds rows whose values are all 0. The first page starts small, since most sorts are. */
+  /** Adds rows whose values are all 0. The first page starts small, unless the last filling was not. */
   private void extend(int count) {
     for (int left = count; left > 0; ) {
       if (last == null || last.size == Page.MAX_ROWS) {
-        int wanted = pages.isEmpty() ? Math.max(left, MIN_PAGE_ROWS) : Page.MAX_ROWS;
+        int wanted = pages.isEmpty() ? Math.max(left, firstPageRows) : Page.MAX_ROWS;
         lastCapacity = Math.min(wanted, Page.MAX_ROWS);
         last = new Page(texts, lastCapacity);
         pages.add(last);
@@ -284,6 +300,7 @@ public final class PageBuffer {
   /** Hands out the rows in their order of arrival. The result keeps no page that has been read. */
   public PageSource pages() {
     ArrayDeque<Page> unread = new ArrayDeque<>(pages);
+    firstPageRows = size >= Page.MAX_ROWS ? Page.MAX_ROWS : MIN_PAGE_ROWS;
     clear();
     return unread::poll;
   }

@@ -55,6 +55,14 @@ public final class PageRow extends InternalRow {
     return this;
   }
 
+  public Page page() {
+    return page;
+  }
+
+  public int index() {
+    return index;
+  }
+
   @Override
   public int numFields() {
     return schema.size();

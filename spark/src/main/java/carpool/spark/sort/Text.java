@@ -1,5 +1,6 @@
 package carpool.spark.sort;
 
+import carpool.spark.columnar.ShortCopies;
 import carpool.spark.columnar.Spans;
 import java.util.Arrays;
 import org.apache.spark.unsafe.Platform;
@@ -17,9 +18,6 @@ public final class Text {
   private static final int SLAB_BYTES = 1 << OFFSET_BITS;
   private static final int MAX_SLABS = 1 << Integer.SIZE - OFFSET_BITS;
   private static final int MIN_SLAB_BYTES = 256;
-
-  /** Up to this length a loop over words is faster than a call to copy. */
-  private static final int SHORT_BYTES = 48;
 
   private final int slabShift;
   private final int offsetMask;
@@ -51,6 +49,11 @@ public final class Text {
     return (int) (span >>> Integer.SIZE) & offsetMask;
   }
 
+  /** Copies a value to the end of what a buffer holds, as {@link ShortCopies#append} does. */
+  public void appendTo(long span, byte[] target, int at) {
+    ShortCopies.append(slab(span), offset(span), target, at, (int) span);
+  }
+
   /** Whether two values have the same bytes. */
   static boolean isSame(Text text, long span, Text other, long otherSpan) {
     if (text == other && span == otherSpan) {
@@ -80,20 +83,19 @@ public final class Text {
     return lastSlab >= MAX_SLABS / 2;
   }
 
-  /** Copies a value whose source may be read up to the next whole word, and returns its span. */
+  /** Copies a value, and returns its span. */
   long add(Object base, long address, int length) {
     if (length == 0) {
       return 0;
     }
     long span = reserve(length);
     byte[] slab = slabs[lastSlab];
-    long target = Platform.BYTE_ARRAY_OFFSET + (long) offset(span);
-    if (length > SHORT_BYTES) {
-      Platform.copyMemory(base, address, slab, target, length);
+    if (base instanceof byte[] source) {
+      int from = (int) (address - Platform.BYTE_ARRAY_OFFSET);
+      ShortCopies.append(source, from, slab, offset(span), length);
     } else {
-      for (int i = 0; i < length; i += Long.BYTES) {
-        Platform.putLong(slab, target + i, Platform.getLong(base, address + i));
-      }
+      long target = Platform.BYTE_ARRAY_OFFSET + (long) offset(span);
+      Platform.copyMemory(base, address, slab, target, length);
     }
     return span;
   }

@@ -13,6 +13,7 @@ import carpool.spark.plan.rules.{
   GroupSizeLimits,
   HiddenRandomness,
   KnownDeterministic,
+  PagedRows,
   RedundantSteps,
   SortInputs,
   TodaysDate,
@@ -43,6 +44,9 @@ trait Binder {
 
   /** The blocks of a stage that has one partition. */
   def fetch(stage: Stage): Array[Byte]
+
+  /** Whether a last stage's rows all go to a [[PartFormat]], and so need not be unsafe rows. */
+  def writesFiles: Boolean = false
 }
 
 /**
@@ -209,7 +213,9 @@ class Stage(
     val transitions = ApplyColumnarRulesAndInsertTransitions(Nil, outputsColumnar = false)
     val withRows =
       if (partitioning.isEmpty) transitions(faster) else ColumnarMaps(faster, transitions(_))
-    val compiled = CollapseCodegenStages()(withRows)
+    val joined = PagedRows.intoJoins(withRows)
+    val isToFile = partitioning.isEmpty && binder.writesFiles
+    val compiled = CollapseCodegenStages()(if (isToFile) PagedRows.intoFile(joined) else joined)
     // Metrics are created lazily and need the session, which a task does not have. Some operators,
     // such as that of MERGE, first use theirs in a task.
     compiled.foreach(_.metrics)

@@ -42,11 +42,14 @@ final class SortSteps(order: Seq[SortOrder], input: StructType, sortedKeys: Int)
     new ColumnOrder(schema, keys.asJava)
   }
 
+  def computesKeys: Boolean = computedKeys.nonEmpty
+
   /** For rows that are pushed. */
-  def sink(): Sink = new Sink(
-    new StableSorter(TaskContext.get(), columnOrder, new PageBuffer(schema)),
-    if (computedKeys.isEmpty) null else widening()
-  )
+  def sink(): Sink = {
+    val buffer = new PageBuffer(schema)
+    val sorter = new StableSorter(TaskContext.get(), columnOrder, buffer)
+    new Sink(sorter, buffer, if (computesKeys) widening() else null)
+  }
 
   private def widening() = UnsafeProjection.create(inputColumns ++ computedKeys)
 
@@ -113,7 +116,15 @@ object SortSteps {
   private val StepBytes = 512 << 10
 
   /** @param widen adds the computed keys to a row; null if there are none */
-  final class Sink private[SortSteps] (val sorter: StableSorter, widen: UnsafeProjection) {
+  final class Sink private[SortSteps] (
+      val sorter: StableSorter,
+      buffer: PageBuffer,
+      widen: UnsafeProjection
+  ) {
+
+    /** Can take the rows if no key is computed. Tell the sorter after each. */
+    val writer = new PageWriter(buffer)
+
     def add(row: UnsafeRow): Unit = sorter.add(if (widen == null) row else widen(row))
   }
 

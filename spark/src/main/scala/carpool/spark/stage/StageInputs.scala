@@ -85,6 +85,7 @@ private[spark] final class StageInputs(
     override def partition(from: Stage, partition: Int) =
       sourcesByStage(from)(partition)
     override def fetch(from: Stage) = fetched(from)
+    override def writesFiles = true
   })
 
   private val shuffles = earlier.values.map(from => from.id -> from).toMap

@@ -3,7 +3,9 @@ package carpool.spark.task
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.catalyst.expressions._
-import org.apache.spark.sql.execution.{BinaryExecNode, SparkPlan}
+import org.apache.spark.sql.catalyst.expressions.codegen.{CodegenContext, ExprCode}
+import org.apache.spark.sql.execution.{BinaryExecNode, CodegenSupport, SparkPlan}
+import org.apache.spark.sql.execution.joins.ShuffledJoin
 
 /**
  * Joins a chunk's rows with their replies, by the rows' numbers. A row comes out once for each of its
@@ -25,6 +27,7 @@ final case class AttachExec(
     left: SparkPlan,
     right: SparkPlan
 ) extends BinaryExecNode
+    with CodegenSupport
     with MakesChoices {
   override def requiredChildOrdering: Seq[Seq[SortOrder]] =
     Seq(Nil, Seq(SortOrder(right.output(ReplyExec.NumberColumn), Ascending)))
@@ -34,15 +37,84 @@ final case class AttachExec(
     Seq(Choice("replies", requested.map(_.name).mkString("request for ", ", ", ""), values))
   }
 
+  private def both = left.output ++ right.output
+
+  private def boundOutput = BindReferences.bindReferences[Expression](output, both)
+
+  private def boundHash = BindReferences
+    .bindReference(ReplyExec.hashOf(right.output(ReplyExec.NumberColumn), requested), both)
+
   override protected def doExecute(): RDD[InternalRow] = {
-    val both = left.output ++ right.output
-    val hash = ReplyExec.hashOf(right.output(ReplyExec.NumberColumn), requested)
-    val (boundOutput, boundHash) =
-      (BindReferences.bindReferences(output, both), BindReferences.bindReference(hash, both))
-    val wantsEveryRow = keepsRows
-    left.execute().zipPartitions(right.execute()) { (rows, replies) =>
-      new AttachExec.Attached(rows, replies, boundOutput, boundHash, wantsEveryRow)
+    val (columns, hash, wantsEveryRow) = (boundOutput, boundHash, keepsRows)
+    left.execute().zipPartitions(right.execute()) { (rows, sorted) =>
+      val replies = new AttachExec.Replies(sorted, wantsEveryRow)
+      val (project, hashOf) = (UnsafeProjection.create(columns), UnsafeProjection.create(Seq(hash)))
+      val joined = new JoinedRow
+      new Iterator[InternalRow] {
+        override def hasNext: Boolean = {
+          while (!replies.hasNext && rows.hasNext) {
+            joined.withLeft(rows.next())
+            replies.startRow()
+          }
+          if (!replies.hasNext) replies.finish()
+          replies.hasNext
+        }
+
+        override def next(): InternalRow = {
+          joined.withRight(if (hasNext) replies.next() else Iterator.empty.next())
+          replies.addRequest(hashOf(joined).getLong(0))
+          project(joined)
+        }
+      }
     }
+  }
+
+  /** Generated code has two inputs at most. The replies are one, if they are compiled apart. */
+  override def supportCodegen: Boolean = !right.isInstanceOf[CodegenSupport] &&
+    !left.exists(it => it.isInstanceOf[AttachExec] || it.isInstanceOf[ShuffledJoin])
+
+  override def inputRDDs(): Seq[RDD[InternalRow]] =
+    left.asInstanceOf[CodegenSupport].inputRDDs() :+ right.execute()
+
+  override def needCopyResult: Boolean =
+    !keepsRows || left.asInstanceOf[CodegenSupport].needCopyResult
+
+  override def usedInputs: AttributeSet = left.outputSet
+
+  override protected def canCheckLimitNotReached: Boolean = true
+
+  /** The name of the generated field that has the replies. */
+  private var replies: String = _
+
+  override protected def doProduce(ctx: CodegenContext): String = {
+    val kind = classOf[AttachExec.Replies].getName
+    replies =
+      ctx.addMutableState(kind, "replies", it => s"$it = new $kind(inputs[1], $keepsRows);", true)
+    s"""${left.asInstanceOf[CodegenSupport].produce(ctx, this)}
+       |$shouldStopCheckCode
+       |if ($limitNotReachedCond true) $replies.finish();""".stripMargin
+  }
+
+  override def doConsume(ctx: CodegenContext, input: Seq[ExprCode], row: ExprCode): String = {
+    val reply = ctx.freshName("reply")
+    val ofRow = evaluateVariables(input)
+    ctx.currentVars = null
+    ctx.INPUT_ROW = reply
+    val replied =
+      BindReferences.bindReferences[Expression](right.output, right.output).map(_.genCode(ctx))
+    val ofReply = evaluateVariables(replied)
+    ctx.currentVars = input ++ replied
+    ctx.INPUT_ROW = null
+    val (hash, columns) = (boundHash.genCode(ctx), boundOutput.map(_.genCode(ctx)))
+    s"""$ofRow
+       |$replies.startRow();
+       |while ($replies.hasNext()) {
+       |  InternalRow $reply = $replies.next();
+       |  $ofReply
+       |  ${hash.code}
+       |  $replies.addRequest(${hash.value});
+       |  ${consume(ctx, columns)}
+       |}""".stripMargin
   }
 
   override protected def withNewChildrenInternal(rows: SparkPlan, replies: SparkPlan): SparkPlan =
@@ -55,43 +127,48 @@ object AttachExec {
   final class MismatchException(what: String)
       extends IllegalStateException(s"a reply does not match the rows of its chunk: $what")
 
-  private final class Attached(
-      rows: Iterator[InternalRow],
-      replies: Iterator[InternalRow],
-      output: Seq[Expression],
-      hash: Expression,
-      wantsEveryRow: Boolean
-  ) extends Iterator[InternalRow] {
-    private val project = UnsafeProjection.create(output)
-    private val hashOf = UnsafeProjection.create(Seq(hash))
-    private val joined = new JoinedRow
-    private var rowsRead = 0L
-    private var repliesRead = 0L
-    private var unmatched = 0L
+  /**
+   * Gives the replies to one row of a chunk after another, and verifies them. It is public because
+   * generated code calls it.
+   */
+  final class Replies(sorted: Iterator[InternalRow], wantsEveryRow: Boolean) {
+    private var rowsRead, repliesRead, unmatched = 0L
 
-    override def hasNext: Boolean = replies.hasNext || {
-      if (unmatched != 0) throw new MismatchException("its request had other values")
-      // The rows may have had replies attached before, which are verified only at their end.
-      rowsRead += rows.foldLeft(0L)((count, _) => count + 1)
-      if (wantsEveryRow && repliesRead != rowsRead)
-        throw new MismatchException("a row has no reply, or two")
-      false
+    /** The reply that was read last, and the number of its row until it is taken. */
+    private var ahead: InternalRow = _
+    private var number = 0L
+    private var isTaken = true
+
+    def startRow(): Unit = rowsRead += 1
+
+    /** Whether the current row has another reply. The one before is then no longer valid. */
+    def hasNext: Boolean = {
+      if (isTaken && sorted.hasNext) {
+        ahead = sorted.next()
+        number = ahead.getLong(ReplyExec.NumberColumn)
+        isTaken = false
+        if (number < 0) throw new MismatchException(s"there is no row $number")
+      }
+      !isTaken && number == rowsRead - 1
     }
 
-    override def next(): InternalRow = {
-      val reply = replies.next()
-      val number = reply.getLong(ReplyExec.NumberColumn)
-      while (rowsRead <= number) {
-        if (!rows.hasNext) throw new MismatchException(s"there is no row $number")
-        joined.withLeft(rows.next())
-        rowsRead += 1
-      }
-      joined.withRight(reply)
+    def next(): InternalRow = {
+      isTaken = true
       repliesRead += 1
-      unmatched += hashOf(joined).getLong(0)
-      if (!reply.isNullAt(ReplyExec.ChecksumColumn))
-        unmatched -= reply.getLong(ReplyExec.ChecksumColumn)
-      project(joined)
+      if (!ahead.isNullAt(ReplyExec.ChecksumColumn))
+        unmatched -= ahead.getLong(ReplyExec.ChecksumColumn)
+      ahead
+    }
+
+    /** Call it for each reply, with the hash of what its row would have requested. */
+    def addRequest(hash: Long): Unit = unmatched += hash
+
+    /** Call it after the last row's replies. */
+    def finish(): Unit = {
+      if (hasNext || !isTaken) throw new MismatchException(s"there is no row $number")
+      if (unmatched != 0) throw new MismatchException("its request had other values")
+      if (wantsEveryRow && repliesRead != rowsRead)
+        throw new MismatchException("a row has no reply, or two")
     }
   }
 }

@@ -8,6 +8,7 @@ import scala.util.Random
 
 import carpool.spark.columnar.RandomRows
 import carpool.spark.columnar.RandomRows.{Flat, Writable}
+import carpool.spark.sort.{PageRows, SortSteps}
 import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.catalyst.expressions.UnsafeProjection
 import org.apache.spark.sql.catalyst.util.GenericArrayData
@@ -24,20 +25,25 @@ import org.junit.jupiter.api.Test
 class ParquetBytesTest {
   private type File = (StructType, Seq[InternalRow])
 
-  /** Writes the files from generic rows, and again from one reused unsafe row, as a task does. */
+  /** Writes the files from generic rows, from one reused unsafe row, and from pages. */
   private def assertDigest(expected: String, files: Seq[File]): Unit =
-    for (isUnsafe <- Seq(false, true)) {
+    for (form <- Seq("generic", "unsafe", "paged")) {
       val sha = MessageDigest.getInstance("SHA-256")
       for ((schema, rows) <- files) {
-        val source =
-          if (isUnsafe) rows.iterator.map(UnsafeProjection.create(schema)) else rows.iterator
+        val source = form match {
+          case "generic" => rows.iterator
+          case "unsafe" => rows.iterator.map(UnsafeProjection.create(schema))
+          case _ =>
+            val paged = new PageRows(schema, new SortSteps(Nil, schema, 0).ofRows(rows.iterator))
+            Iterator.continually(paged.next()).takeWhile(_ != null)
+        }
         ParquetPart.write(
           source,
           schema,
           new DigestOutputStream(OutputStream.nullOutputStream, sha)
         )
       }
-      assertEquals(expected, HexFormat.of.formatHex(sha.digest).take(16), s"unsafe rows: $isUnsafe")
+      assertEquals(expected, HexFormat.of.formatHex(sha.digest).take(16), s"$form rows")
     }
 
   /** Draws columns from few and from many of the values, with and without nulls and repeats. */

@@ -1,6 +1,6 @@
 package carpool.spark.plan.rules
 
-import carpool.spark.sort.{PageRow, PageRows, PageSource, SortSteps}
+import carpool.spark.sort.{PageCode, PageRow, PageRows, PageSource, SortSteps}
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.catalyst.expressions._
@@ -116,8 +116,11 @@ case class StableSortExec(sortOrder: Seq[SortOrder], child: SparkPlan)
   }
 
   override def doConsume(ctx: CodegenContext, input: Seq[ExprCode], row: ExprCode): String =
-    s"""${row.code}
-       |$sink.add((UnsafeRow) ${row.value});""".stripMargin
+    if (steps.computesKeys) s"${row.code}\n$sink.add((UnsafeRow) ${row.value});"
+    else
+      s"""${evaluateVariables(input)}
+         |${PageCode.addRow(ctx, s"$sink.writer()", output, input)}
+         |$sink.sorter().added();""".stripMargin
 
   override protected def withNewChildInternal(newChild: SparkPlan): StableSortExec =
     copy(child = newChild)

@@ -1,0 +1,127 @@
+package carpool.spark.plan.rules
+
+import carpool.spark.sort._
+import carpool.spark.task.AttachExec
+import org.apache.spark.rdd.RDD
+import org.apache.spark.sql.catalyst.InternalRow
+import org.apache.spark.sql.catalyst.expressions.{Attribute, AttributeSet, SortOrder}
+import org.apache.spark.sql.catalyst.expressions.codegen.{CodegenContext, ExprCode}
+import org.apache.spark.sql.catalyst.plans.{InnerLike, LeftOuter, RightOuter}
+import org.apache.spark.sql.catalyst.plans.physical.Partitioning
+import org.apache.spark.sql.execution._
+import org.apache.spark.sql.execution.joins.SortMergeJoinExec
+import org.apache.spark.sql.types.StructType
+
+/**
+ * Ends generated code with pages in place of unsafe rows, wherever the reader takes any kind of row.
+ * No row changes, so this need not come before a fingerprint. See journal/paged-rows.md.
+ */
+object PagedRows {
+
+  /** For the operators that only read the fields of a sorted side's rows. */
+  def intoJoins(plan: SparkPlan): SparkPlan = plan.transformUp {
+    case join: SortMergeJoinExec =>
+      (join.joinType, join.left, join.right) match {
+        case (_: InnerLike | LeftOuter, sort: StableSortExec, _) => join.copy(left = paged(sort))
+        case (RightOuter, _, sort: StableSortExec) => join.copy(right = paged(sort))
+        case _ => join
+      }
+    case attach: AttachExec => attach.copy(right = paged(attach.right))
+  }
+
+  /** For a plan whose rows are all written to a file. It may compute a page of rows ahead. */
+  def intoFile(plan: SparkPlan): SparkPlan = plan match {
+    case generated: CodegenSupport if generated.supportCodegen => paged(plan)
+    case _ => plan
+  }
+
+  private def paged(plan: SparkPlan) = PageRowsExec(ToPagesExec(plan))
+}
+
+/**
+ * In generated code, gives one [[PageRow]] for each page of its child's rows, which only a
+ * [[PageRowsExec]] can read. Where no code is generated, it gives the child's own rows.
+ */
+final case class ToPagesExec(child: SparkPlan) extends UnaryExecNode with CodegenSupport {
+  override def output: Seq[Attribute] = child.output
+  override def outputOrdering: Seq[SortOrder] = child.outputOrdering
+  override def outputPartitioning: Partitioning = child.outputPartitioning
+
+  override protected def doExecute(): RDD[InternalRow] = child.execute()
+
+  override def inputRDDs(): Seq[RDD[InternalRow]] = child.asInstanceOf[CodegenSupport].inputRDDs()
+
+  override def usedInputs: AttributeSet = AttributeSet.empty
+
+  /** The name of the generated field that takes the child's rows. */
+  private var writer: String = _
+
+  private def emit(ctx: CodegenContext, page: String) =
+    s"append(new ${classOf[PageRow].getName}(${ctx.addReferenceObj("schema", schema)}).at($page, 0));"
+
+  override protected def doProduce(ctx: CodegenContext): String = {
+    val pageClass = classOf[Page].getName
+    val fields = ctx.addReferenceObj("schema", schema)
+    val (page, hasEnded) = (ctx.freshName("page"), ctx.addMutableState("boolean", "hasEnded"))
+    val nextPage = child match {
+      case sort: StableSortExec =>
+        val pages = ctx.addMutableState(classOf[PageSource].getName, "pages")
+        s"""if ($pages == null) $pages = ${sort.producePages(ctx)};
+           |$pageClass $page = $pages.next();
+           |$hasEnded = $page == null;""".stripMargin
+      case _ =>
+        val writerClass = classOf[PageWriter].getName
+        val create = s"new $writerClass(new ${classOf[PageBuffer].getName}($fields))"
+        writer = ctx.addMutableState(writerClass, "writer", it => s"$it = $create;", true)
+        s"""${child.asInstanceOf[CodegenSupport].produce(ctx, this)}
+           |if (shouldStop()) return;
+           |$pageClass $page = $writer.takePage();
+           |$hasEnded = true;""".stripMargin
+    }
+    s"""if ($hasEnded) return;
+       |$nextPage
+       |if ($page != null) ${emit(ctx, page)}""".stripMargin
+  }
+
+  override def doConsume(ctx: CodegenContext, input: Seq[ExprCode], row: ExprCode): String =
+    s"""${evaluateVariables(input)}
+       |${PageCode.addRow(ctx, writer, output, input)}
+       |if ($writer.isPageFull()) ${emit(ctx, s"$writer.takePage()")}""".stripMargin
+
+  override protected def withNewChildInternal(newChild: SparkPlan): SparkPlan = copy(newChild)
+}
+
+/** Gives each row of a [[ToPagesExec]]. Unlike Spark's operators, it does not give unsafe rows. */
+final case class PageRowsExec(child: SparkPlan) extends UnaryExecNode {
+  override def output: Seq[Attribute] = child.output
+  override def outputOrdering: Seq[SortOrder] = child.outputOrdering
+  override def outputPartitioning: Partitioning = child.outputPartitioning
+
+  override protected def doExecute(): RDD[InternalRow] = {
+    val fields = schema
+    child.execute().mapPartitions(new RowsOfPages(fields, _))
+  }
+
+  override protected def withNewChildInternal(newChild: SparkPlan): SparkPlan = copy(newChild)
+}
+
+private final class RowsOfPages(schema: StructType, input: Iterator[InternalRow])
+    extends Iterator[InternalRow] {
+  private val row = new PageRow(schema)
+  private var index, end = 0
+
+  override def hasNext: Boolean = index < end || input.hasNext
+
+  override def next(): InternalRow =
+    if (index < end) {
+      index += 1
+      row.at(index - 1)
+    } else
+      input.next() match {
+        case first: PageRow =>
+          index = 1
+          end = first.page.size
+          row.at(first.page, 0)
+        case plain => plain
+      }
+}
