@@ -4,6 +4,7 @@ import carpool.metadata.jobs.JobRecord;
 import carpool.metadata.jobs.JobRecord.State;
 import carpool.metadata.jobs.Night;
 import carpool.metadata.metrics.CostMetrics;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -15,6 +16,9 @@ import java.util.Objects;
  * @param precedents by job, for those that have one
  */
 record NightRecords(Night night, List<JobRecord> jobs, Map<String, LastRun> precedents) {
+  /** A program may have thousands. {@code carpool report --stages} lists them all. */
+  private static final int MAX_STAGES_SHOWN = 12;
+
   static long endedMillis(Night night, JobRecord finished) {
     return night.submittedAtMillis() + Math.round(finished.seconds() * 1000);
   }
@@ -88,7 +92,16 @@ record NightRecords(Night night, List<JobRecord> jobs, Map<String, LastRun> prec
         figures.shuffleBytes(),
         figures.computedShuffleBytes(),
         figures.uncodedShuffleBytes(),
-        figures.outputCopyBytes());
+        figures.outputCopyBytes(), stagesOf(job), job.state() == State.COMPLETE && job.output() != null && job.output().choices() != null ? job.output().choices().explainHotKeys() : List.of());
+  }
+
+  private static List<Snapshot.Stage> stagesOf(JobRecord job) {
+    return job.stages().stream()
+        .filter(stage -> stage.size() != null && stage.size().longestTaskSeconds() > 0)
+        .map(stage -> new Snapshot.Stage(stage.description(), stage.size().longestTaskSeconds(), stage.size().medianTaskSeconds()))
+        .sorted(Comparator.comparingDouble(Snapshot.Stage::longestTaskSeconds).reversed())
+        .limit(MAX_STAGES_SHOWN)
+        .toList();
   }
 
   private String awaited(JobProgress course) {

@@ -30,6 +30,8 @@ public record Snapshot(
    * @param endedMillis null until it is finished
    * @param progress from 0 to 1, or null for an unfinished program that has no earlier run to go by
    * @param remark why it failed, how far it is, or what it waits for
+   * @param stages those whose tasks have been timed, with the longest task first
+   * @param hotKeys a sentence for each join or window that had hot keys, once the job is complete
    */
   public record Job(
       String name,
@@ -42,7 +44,10 @@ public record Snapshot(
       long measuredBytes,
       long computedBytes,
       long uncodedBytes,
-      long copyBytes) {}
+      long copyBytes, List<Stage> stages, List<String> hotKeys) {}
+
+  /** The processor time of a stage's tasks. */
+  public record Stage(String description, double longestTaskSeconds, double medianTaskSeconds) {}
 
   /** The bytes of all nodes in each of some consecutive steps of time. */
   public record Link(long firstMillis, long stepMillis, List<LinkUse> steps) {}

@@ -82,10 +82,13 @@ function headings(axis) {
   );
 }
 
+const taskTime = (seconds) => (seconds < 10 ? `${seconds.toFixed(1)} s` : duration(1000 * seconds));
+const taskTimes = (stage) => `longest task ${taskTime(stage.longest_task_seconds)}, median ${taskTime(stage.median_task_seconds)}`;
+
 /** The words after a job's bar. */
 function caption(job) {
   if (job.state === "running" && job.progress != null) return `${Math.floor(100 * job.progress)}%`;
-  if (job.state === "complete") return "";
+  if (job.state === "complete") return job.hot_keys.length ? "hot keys" : "";
   return job.ended_millis ? job.state : job.remark;
 }
 
@@ -122,6 +125,8 @@ function jobRows({ night, jobs, pods, taken_millis: now }, axis) {
       job.started_millis && `From ${clock(job.started_millis, true)}, for ${duration((job.ended_millis ?? now) - job.started_millis)}`,
       job.copy_bytes && `Its output's second copy cost ${bytes(job.copy_bytes)}`,
       job.remark,
+      job.hot_keys.map((sentence) => `It ${sentence}`),
+      job.stages.map((stage) => `${stage.description}: ${taskTimes(stage)}`),
     );
     return h(`div.row.job.${job.state}`, { tip },
       h("div.name", h("span", job.name), pod && h("small", pod)),

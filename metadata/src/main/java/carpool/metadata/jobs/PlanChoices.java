@@ -67,9 +67,18 @@ public record PlanChoices(
 
   /** A sentence for each choice but the range bounds, which every sort has. */
   public List<String> explain() {
+    return explain(others.keySet().stream());
+  }
+
+  /** A sentence for each join or window that had hot keys, split or not. */
+  public List<String> explainHotKeys() {
+    return explain(Stream.of("splitWindows", "unsplit"));
+  }
+
+  private List<String> explain(Stream<String> otherKinds) {
     return Stream.concat(
             skewSplits.stream().map(choice -> choice.explain("skewSplits")),
-            others.keySet().stream()
+            otherKinds
                 .flatMap(kind -> ofKind(kind).stream().map(choice -> choice.explain(kind))))
         .toList();
   }

@@ -3,6 +3,7 @@ package carpool.spark.adaptive
 import scala.collection.mutable
 
 import carpool.spark.adaptive.WindowNeeds.{frameOf, functionOf, isWhole}
+import carpool.spark.sort.ColumnKind
 import carpool.spark.window.CompiledWindowExec
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.expressions.aggregate._
@@ -26,6 +27,15 @@ private final class RangeTotals(order: Seq[SortOrder], isHot: Expression) {
   /** Window functions that have a range's totals at its last row. */
   def totals: Seq[Alias] = totalColumns.values.toSeq
 
+  /** The same columns as aggregates, if none of them depends on the order of a range's rows. */
+  def totalsInAnyOrder: Option[Seq[Alias]] = {
+    val all = totalColumns.toSeq.collect {
+      case ((function: AggregateFunction, _), column) if ignoresOrder(function) =>
+        Alias(CheckedSums.inAnyOrder(function), column.name)(column.exprId)
+    }
+    Option.when(all.size == totalColumns.size)(all)
+  }
+
   /** Window functions over a key's totals, in the order of its ranges. */
   def combined: Seq[Alias] = combinedColumns.values.toSeq
 
@@ -37,9 +47,12 @@ private final class RangeTotals(order: Seq[SortOrder], isHot: Expression) {
     case _: CumeDist =>
       Divide(toDouble(plus(before(Rows), local(Rows, frameOf(call)))), toDouble(size))
     case NTile(buckets) => Cast(bucket(position(RowNumber()) - 1L, toLong(buckets)), IntegerType)
-    case function if isWhole(call) => whole(function)
-    case function => running(function, local(function, frameOf(call)))
+    case sum: Sum if CheckedSums.isOne(sum) => CheckedSums.fromParts(sum, aggregate(_, call))
+    case function => aggregate(function, call)
   }
+
+  private def aggregate(function: Expression, call: WindowExpression): Expression =
+    if (isWhole(call)) whole(function) else running(function, local(function, frameOf(call)))
 
   private def size: Expression = whole(Rows)
 
@@ -126,6 +139,14 @@ private object RangeTotals {
     }
     val spec = WindowSpecDefinition(Nil, if (frame.frameType == RangeFrame) order else Nil, frame)
     Alias(WindowExpression(call, spec), function.prettyName)()
+  }
+
+  /** Of equal doubles or collated strings, `min` keeps the first. Decimals can overflow half way. */
+  private def ignoresOrder(function: AggregateFunction) = (function, function.dataType) match {
+    case (_: Count | _: Sum, LongType) => true
+    case (_: Sum, decimal: DecimalType) => decimal.precision < DecimalType.MAX_PRECISION
+    case (_: Min | _: Max, kind) => ColumnKind.of(kind) == ColumnKind.INTEGER
+    case _ => false
   }
 
   private implicit final class Arithmetic(private val value: Expression) extends AnyVal {

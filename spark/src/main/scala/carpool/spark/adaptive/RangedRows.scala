@@ -3,14 +3,16 @@ package carpool.spark.adaptive
 import carpool.spark.adaptive.RangeTotals.{over, Rows, RunningRows, Whole}
 import carpool.spark.window.{EdgeRowsExec, RouteToRangesExec, WindowRanges}
 import org.apache.spark.sql.catalyst.expressions._
+import org.apache.spark.sql.catalyst.expressions.aggregate.AggregateExpression
 import org.apache.spark.sql.catalyst.optimizer.BuildRight
 import org.apache.spark.sql.catalyst.plans.LeftOuter
 import org.apache.spark.sql.catalyst.plans.physical._
 import org.apache.spark.sql.catalyst.trees.TreeNodeTag
 import org.apache.spark.sql.execution._
+import org.apache.spark.sql.execution.aggregate.AggUtils
 import org.apache.spark.sql.execution.exchange.{EnsureRequirements, ShuffleExchangeExec}
 import org.apache.spark.sql.execution.joins.BroadcastHashJoinExec
-import org.apache.spark.sql.execution.window.WindowExec
+import org.apache.spark.sql.execution.window.{WindowExec, WindowExecBase}
 import org.apache.spark.sql.types.{BooleanType, IntegerType}
 
 /**
@@ -35,7 +37,7 @@ private final class RangedRows(
   private val hotRows = FilterExec(And(isHot, Not(isCopy)), shuffled)
 
   /** The window that these ranges were made for. */
-  def plan(window: WindowExec, needs: WindowNeeds): SparkPlan = {
+  def plan(window: WindowExecBase, needs: WindowNeeds): SparkPlan = {
     val near = needs.bounded.map(Alias(_, "near")())
     val rows =
       if (near.isEmpty) shuffled
@@ -59,7 +61,7 @@ private final class RangedRows(
   }
 
   private def finish(
-      window: WindowExec,
+      window: WindowExecBase,
       needs: WindowNeeds,
       rows: SparkPlan,
       rowsToTotal: SparkPlan,
@@ -91,16 +93,32 @@ private final class RangedRows(
 
   /** A row for each range that has any: its number, and the combined totals. */
   private def totalsOf(terms: RangeTotals, order: Seq[SortOrder], rows: SparkPlan): SparkPlan = {
-    val (position, size) = (over(Rows, RunningRows), over(Rows, Whole))
-    val totals = terms.totals
-    val lastRows = FilterExec(
-      EqualTo(position.toAttribute, size.toAttribute),
-      byRange(totals :+ position :+ size, order, rows)
+    val named = keys.map(Alias(_, "key")())
+    val ofEachRange = terms.totalsInAnyOrder match {
+      case Some(totals) => aggregated(range +: named, totals, rows)
+      case None =>
+        val (position, size) = (over(Rows, RunningRows), over(Rows, Whole))
+        val lastRows = FilterExec(
+          EqualTo(position.toAttribute, size.toAttribute),
+          byRange(terms.totals :+ position :+ size, order, rows)
+        )
+        ProjectExec(range +: named :++ terms.totals.map(_.toAttribute), lastRows)
+    }
+    val combined = WindowExec(
+      terms.combined,
+      named.map(_.toAttribute),
+      Seq(SortOrder(range, Ascending)),
+      ShuffleExchangeExec(SinglePartition, ofEachRange)
     )
-    val kept = keys.flatMap(_.references).distinct ++ totals.map(_.toAttribute) :+ range
-    val gathered = ShuffleExchangeExec(SinglePartition, ProjectExec(kept, lastRows))
-    val combined = WindowExec(terms.combined, keys, Seq(SortOrder(range, Ascending)), gathered)
     ProjectExec(Alias(range, "range")() +: terms.combined.map(_.toAttribute), combined)
+  }
+
+  private def aggregated(by: Seq[NamedExpression], totals: Seq[Alias], rows: SparkPlan) = {
+    val calls = totals.flatMap(_.collect { case call: AggregateExpression => call })
+    val results = totals.map(_.transformDown { case call: AggregateExpression => call.resultAttribute }.asInstanceOf[Alias])
+    val inputs = (by ++ calls).flatMap(_.collect { case column: Attribute => column })
+    val narrowed = ProjectExec(inputs.distinctBy(_.exprId), rows)
+    AggUtils.planAggregateWithoutDistinct(by, calls, by.map(_.toAttribute) ++ results, narrowed).head
   }
 
   private def withEdgeRows(needs: WindowNeeds): SparkPlan =

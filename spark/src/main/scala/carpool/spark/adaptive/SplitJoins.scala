@@ -23,7 +23,8 @@ private object SplitJoins extends AdaptiveRule {
           val place = PlanFacts.describe(join)
           if (whole.nonEmpty) {
             val why = s"$place, which keeps unmatched rows and tests more than equal keys"
-            context.record(Choice(Choice.Unsplit, why, whole.map(describe(_, 1))))
+            val rows = whole.map(_.rows).max.round
+ context.record(Choice(Choice.Unsplit, why, whole.map(describe(_, 1)), rows))
           }
           if (hot.isEmpty) join
           else {

@@ -9,7 +9,7 @@ import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.plans.physical.SinglePartition
 import org.apache.spark.sql.execution.exchange.ShuffleExchangeExec
 import org.apache.spark.sql.execution.{ProjectExec, SparkPlan}
-import org.apache.spark.sql.execution.window.WindowExec
+import org.apache.spark.sql.execution.window.{WindowExec, WindowExecBase}
 import org.apache.spark.sql.types.{BinaryType, DoubleType, StringType}
 
 /**
@@ -38,13 +38,21 @@ private object SplitWindows extends AdaptiveRule {
           case Some((ranged, withRange)) => Made(ranged.planLater(window, needs, withRange))
           case None => splitIfHot(window, needs, rows, context)
         }
+      case _ => leaveWhole(operator, context)
+    }
+
+  /** Gives the operator itself. If that is a window with hot keys, it records why they stay whole. */
+  def leaveWhole(operator: SparkPlan, context: AdaptiveContext): Decision[SparkPlan] =
+    (operator, operator.children.map(context.shuffledRows)) match {
+      case (window: WindowExecBase, Seq(Some(rows))) =>
+        splitIfHot(window, new WindowNeeds(window, keepsLayout = true), rows, context)
       case _ => Made(operator)
     }
 
-  private def keysOf(window: WindowExec) = window.partitionSpec.filterNot(_.foldable)
+  private def keysOf(window: WindowExecBase) = window.partitionSpec.filterNot(_.foldable)
 
   private def splitIfHot(
-      window: WindowExec,
+      window: WindowExecBase,
       needs: WindowNeeds,
       rows: SparkPlan,
       context: AdaptiveContext
@@ -59,10 +67,18 @@ private object SplitWindows extends AdaptiveRule {
       else if (keys.isEmpty) Made(Double.PositiveInfinity)
       else new HotKeys(rows, keys, partitions, context).bound.map(_.rowsOfAKey)
     mostOfAKey.flatMap { most =>
-      if (most <= minRows || !isShuffledOnce(rows, context)) Made(window)
+      // Without a sample, a key is known to be hot only if it is the only one.
+      def unsampled: SparkPlan = {
+        val why = s"${placeOf(keys)}, whose rows cannot be sampled, since they might differ if they were computed again"
+        val count = PlanFacts.maxRows(rows).round
+        if (keys.isEmpty) context.record(Choice(Choice.Unsplit, why, Seq(s"up to $count rows"), count))
+        window
+      }
+      if (most <= minRows) Made(window)
+      else if (!isShuffledOnce(rows, context)) Made(unsampled)
       else
         cutsOf(window, needs, rows, partitions, minRows, context).map {
-          _.fold[SparkPlan](window)(split(window, needs, rows, _, context))
+          _.fold(unsampled)(split(window, needs, rows, _, context))
         }
     }
   }
@@ -76,7 +92,7 @@ private object SplitWindows extends AdaptiveRule {
 
   /** None if the rows must not be computed twice. */
   private def cutsOf(
-      window: WindowExec,
+      window: WindowExecBase,
       needs: WindowNeeds,
       rows: SparkPlan,
       partitions: Int,
@@ -107,26 +123,28 @@ private object SplitWindows extends AdaptiveRule {
     case _ => value
   }
 
+  private def placeOf(keys: Seq[Expression]) =
+    if (keys.isEmpty) "the window with no PARTITION BY"
+    else
+      keys
+        .map(_.transform { case column: Attribute => column.withQualifier(Nil) }.sql)
+        .mkString("the window by ", ", ", "")
+
   private def split(
-      window: WindowExec,
+      window: WindowExecBase,
       needs: WindowNeeds,
       rows: SparkPlan,
       cuts: WindowCuts,
       context: AdaptiveContext
   ): SparkPlan = {
     val keys = keysOf(window)
-    val place =
-      if (keys.isEmpty) "the window with no PARTITION BY"
-      else
-        keys
-          .map(_.transform { case column: Attribute => column.withQualifier(Nil) }.sql)
-          .mkString("the window by ", ", ", "")
+    val place = placeOf(keys)
     def describe(key: WindowCuts.HotKey) =
       s"${if (keys.isEmpty) "" else s"${key.shown}: "}about ${key.rows.round} rows"
     val (cut, whole) = cuts.hot.partition(_.ranges.count > 1)
     if (whole.nonEmpty) {
       val why = needs.obstacle.getOrElse("has frames or peers that span nearly all of a key's rows")
-      context.record(Choice(Choice.Unsplit, s"$place, which $why", whole.map(describe)))
+      context.record(Choice(Choice.Unsplit, s"$place, which $why", whole.map(describe), whole.head.rows.round))
     }
     if (cut.isEmpty) window
     else {

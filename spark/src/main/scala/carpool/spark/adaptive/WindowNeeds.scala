@@ -7,11 +7,15 @@ import scala.util.Try
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.expressions.aggregate._
 import org.apache.spark.sql.catalyst.util.{DateTimeUtils, UnsafeRowUtils}
-import org.apache.spark.sql.execution.window.WindowExec
+import org.apache.spark.sql.execution.window.{WindowExec, WindowExecBase}
 import org.apache.spark.sql.types._
 
-/** Says what a window's functions need from the other ranges of a key that is cut into ranges. */
-private final class WindowNeeds(window: WindowExec) {
+/**
+ * Says what a window's functions need from the other ranges of a key that is cut into ranges.
+ *
+ * @param keepsLayout whether something relies on the partitions or the order of the window's rows
+ */
+private final class WindowNeeds(window: WindowExecBase, keepsLayout: Boolean = false) {
   import WindowNeeds._
 
   val calls: Seq[WindowExpression] =
@@ -44,7 +48,9 @@ private final class WindowNeeds(window: WindowExec) {
 
   /** Why no split would give exactly the same rows. */
   val obstacle: Option[String] =
-    if (!window.expressions.forall(_.deterministic)) Some("is not deterministic")
+    if (!window.isInstanceOf[WindowExec]) Some("calls a Python function")
+    else if (keepsLayout) Some("leaves its rows in an order or in partitions that a later step relies on")
+    else if (!window.expressions.forall(_.deterministic)) Some("is not deterministic")
     else if (!window.partitionSpec.map(_.dataType).forall(isEqualByBytes))
       Some("has a key that is collated or nested")
     else if (rowsBefore + rowsAfter > MaxEdgeRows)

@@ -8,7 +8,6 @@ import scala.util.control.NonFatal
 
 import carpool.spark.kept.Keepable
 import carpool.spark.plan.Choices
-import carpool.spark.task.Choice
 import carpool.coding.Family
 import carpool.metadata.Pool
 import carpool.metadata.common.UserError
@@ -36,8 +35,9 @@ import carpool.spark.stage.{
  * pod that stores most tables; the others have the same mix of nodes.
  *
  * @param forced the user's r, or 0
+ * @param secondsLeft until the night's deadline, if it has one
  */
-private final class Forecaster(pool: Pool, poolDir: Path, process: OneProcess, forced: Int) {
+private final class Forecaster(pool: Pool, poolDir: Path, process: OneProcess, forced: Int, secondsLeft: Option[Long]) {
   private val stored = pool.catalog.tables.asScala.toSeq
   private val pod =
     pool.spec.pods.asScala.maxBy(pod => stored.count(_.inPod(pool.spec, pod).isPresent))
@@ -84,13 +84,7 @@ private final class Forecaster(pool: Pool, poolDir: Path, process: OneProcess, f
   }
 
   private def hotKeysOf(plan: JobPlan): Seq[String] =
-    Choices.fromRows(estimator.foresee(plan.stages)).map { choice =>
-      val keys = s"${choice.place} (${choice.values.take(Forecaster.MaxKeysShown).mkString("; ")})"
-      if (choice.kind != Choice.Unsplit) s"It would split the hot keys of $keys."
-      else
-        s"Warning: it could not split the hot keys of $keys. A task gets through about a million " +
-          "rows a second, so the job cannot end sooner, however many nodes it has."
-    }
+    Choices.fromRows(estimator.foresee(plan.stages)).map(HotKeyNotes.of(_, secondsLeft))
 
   /** As a driver would choose them. Of a later stage, whose input is not known yet, none merge. */
   private def sharesOf(stage: Stage): Shares = {
@@ -180,8 +174,4 @@ private final class Forecaster(pool: Pool, poolDir: Path, process: OneProcess, f
   /** Of rows that are made, and are wanted, on each node in proportion to its cores. */
   private def movedShare(rules: CodingRules) =
     1 - rules.keyShares.values.asScala.map(share => share * share).sum
-}
-
-private object Forecaster {
-  private val MaxKeysShown = 5
 }

@@ -9,8 +9,9 @@ import org.apache.spark.sql.execution.SparkPlan
  * @param kind its key in the recorded plan, such as `skewSplits`
  * @param place tells a reader where it was made. It is not compared.
  * @param values must be the same in any JVM, so they cannot hold the ids of expressions
+ * @param unsplitRows of the largest key that is left to one task. It is not recorded.
  */
-final case class Choice(kind: String, place: String, values: Seq[String])
+final case class Choice(kind: String, place: String, values: Seq[String], unsplitRows: Long = 0)
 
 object Choice {
   val RangeBounds = "rangeBounds"

@@ -1,11 +1,16 @@
 package carpool.spark.window
 
+import scala.reflect.ClassTag
+
+import carpool.spark.sort.{Batches, SortSteps}
+import org.apache.spark.TaskContext
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.expressions.BindReferences.bindReferences
 import org.apache.spark.sql.catalyst.plans.physical._
 import org.apache.spark.sql.execution.{BinaryExecNode, SparkPlan}
+import org.apache.spark.sql.vectorized.ColumnarBatch
 
 /**
  * Adds to each of a partition's [[WindowRanges]] copies of the rows that come just before and after
@@ -31,14 +36,28 @@ final case class EdgeRowsExec(
   override def requiredChildDistribution: Seq[Distribution] =
     Seq(UnspecifiedDistribution, BroadcastDistribution(IdentityBroadcastMode))
 
-  override protected def doExecute(): RDD[InternalRow] = {
-    val (rows, broadcast) = (left.execute(), right.executeBroadcast[Array[InternalRow]]())
+  /** So that the sort above it can still copy the shuffle's columns whole. */
+  override def supportsColumnar: Boolean = left.supportsColumnar
+
+  override protected def doExecute(): RDD[InternalRow] = around(left.execute())(identity)
+
+  override protected def doExecuteColumnar(): RDD[ColumnarBatch] = {
+    val fields = schema
+    around(left.executeColumnar()) { rows =>
+      val batches = Batches.fromPages(fields, new SortSteps(Nil, fields, 0).ofRows(rows))
+      TaskContext.get().addTaskCompletionListener[Unit](_ => batches.close())
+      batches
+    }
+  }
+
+  private def around[T: ClassTag](rows: RDD[T])(convert: Iterator[InternalRow] => Iterator[T]) = {
+    val broadcast = right.executeBroadcast[Array[InternalRow]]()
     require(rows.getNumPartitions == ranges.partitions, "a range's number names its partition")
     val by = WindowKeys.of(bindReferences(keys, output), bindReferences(order, output))
     val (plan, columns, counts) = (ranges, output, (before, after))
     rows.mapPartitionsWithIndex { (partition, own) =>
       val edges = new EdgeRows(broadcast.value, plan, by, columns, partition)
-      edges.before(counts._1) ++ own ++ edges.after(counts._2)
+      convert(edges.before(counts._1)) ++ own ++ convert(edges.after(counts._2))
     }
   }
 

@@ -137,6 +137,26 @@ class SplitWindowsTest {
     assert(jobs.run(sql, wrapping).sorted == jobs.run(sql, wrapping ++ SplitNone).sorted)
   }
 
+  /** The running sum swings between the least and the greatest BIGINT, over 50 rows each way. */
+  @Test def aSumDoesNotFailBecauseOneRangesOwnSumOverflows(): Unit = {
+    val step = Long.MaxValue / 25
+    jobs.load(
+      "swings",
+      s"SELECT id, if((id + 25) % 100 < 50, -$step, $step) x FROM range(600) ORDER BY x, id"
+    )
+    val frames = Seq("", "ROWS BETWEEN UNBOUNDED PRECEDING AND UNBOUNDED FOLLOWING")
+    for (frame <- frames; other <- Seq("count(*)", "first(x)"); partitions <- 3 to 4) {
+      val over = s"OVER (ORDER BY id $frame)"
+      val sql = s"SELECT id, sum(x) $over, $other $over FROM swings"
+      assert(isSplit(jobs.checked(sql, SplitAll, partitions)), sql)
+    }
+  }
+
+  @Test def aWindowWhoseOrderIsReliedOnSaysSo(): Unit = {
+    val result = jobs.checked("SELECT id, sum(l) OVER (ORDER BY id) FROM t ORDER BY id")
+    assertThat(result.choices(Choice.Unsplit).map(_.place).mkString).contains("later step relies on")
+  }
+
   @Test def evenKeysAndSmallTablesAreLeftAlone(): Unit = {
     assert(!isSplit(jobs.checked("SELECT rank() OVER (PARTITION BY id % 50 ORDER BY id) FROM t")))
     assert(jobs.checked("SELECT rank() OVER (ORDER BY id) FROM large", Map.empty).probes.isEmpty)

@@ -6,6 +6,7 @@ import carpool.cli.command.PoolCommand;
 import carpool.cli.host.LocalPool;
 import carpool.cli.job.Shipping;
 import carpool.cli.night.JobOrder;
+import carpool.cli.night.NightOrder;
 import carpool.cli.night.Programs;
 import carpool.cli.report.Explanation;
 import carpool.metadata.Pool;
@@ -77,7 +78,9 @@ public final class ExplainCommand extends PoolCommand {
   public int run(LocalPool local) throws IOException, InterruptedException {
     try (Pool pool = connect(local);
         var shipping = new Shipping(pool)) {
-      List<Job> jobs = jobs(pool, shipping);
+      List<Path> files = paths.stream().filter(path -> submitted(pool, path).isEmpty()).toList();
+      NightOrder night = choice.read(files, Programs.PLAIN, settings.metastore(main.pool()));
+      List<Job> jobs = jobs(pool, night, shipping);
       List<Job> planned =
           jobs.stream()
               .filter(this::isRunHere)
@@ -87,7 +90,7 @@ public final class ExplainCommand extends PoolCommand {
       Optional<Forecast.Answer> answer =
           planned.isEmpty()
               ? Optional.of(new Forecast.Answer(List.of()))
-              : ask(local, new Forecast.Request(planned, coding.r()));
+              : ask(local, new Forecast.Request(planned, coding.r(), night.deadlineMillis()));
       if (answer.isEmpty()) {
         return ExitCode.SOFTWARE;
       }
@@ -104,15 +107,12 @@ public final class ExplainCommand extends PoolCommand {
     return job.kind().equals(Job.SQL) || runCode && !job.isProgram();
   }
 
-  private List<Job> jobs(Pool pool, Shipping shipping) throws IOException {
+  private List<Job> jobs(Pool pool, NightOrder night, Shipping shipping) throws IOException {
     List<JobOrder> orders = new ArrayList<>();
-    List<Path> files = new ArrayList<>();
     for (Path path : paths) {
-      submitted(pool, path)
-          .ifPresentOrElse(job -> orders.add(new JobOrder(job, List.of())), () -> files.add(path));
+      submitted(pool, path).ifPresent(job -> orders.add(new JobOrder(job, List.of())));
     }
-    for (JobOrder order :
-        choice.read(files, Programs.PLAIN, settings.metastore(main.pool())).jobs()) {
+    for (JobOrder order : night.jobs()) {
       // A night file may name any file of its reviewer's, which must not reach the pool's nodes.
       List<StoredFile> stored =
           isRunHere(order.job()) ? shipping.ship(order.files()) : Shipping.describe(order.files());

@@ -2,6 +2,7 @@ package carpool.spark.plan.rules
 
 import carpool.spark.columnar.BatchRow
 import carpool.spark.task.{BlockScanExec, ColumnarMapExec, NumberedBatchesExec}
+import carpool.spark.window.RouteToRangesExec
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.optimizer.{BuildLeft, BuildRight}
 import org.apache.spark.sql.execution._
@@ -34,7 +35,7 @@ object ColumnarMaps {
 
   /** The child of an operator that finishes with each row of it before it asks for the next. */
   private def streamed(plan: SparkPlan): Option[SparkPlan] = plan match {
-    case _: FilterExec | _: ProjectExec => plan.children.headOption
+    case _: FilterExec | _: ProjectExec | _: RouteToRangesExec => plan.children.headOption
     case join: BroadcastHashJoinExec =>
       join.buildSide match {
         case BuildLeft => Some(join.right)
