@@ -215,6 +215,18 @@ public final class EncodedPages implements AutoCloseable {
     }
   }
 
+  /** None of them may be used afterwards. */
+  public void closeReaders() {
+    try {
+      for (Reader reader : readers) {
+        reader.close();
+      }
+      readers.clear();
+    } catch (IOException e) {
+      throw new UncheckedIOException("Cannot close the spill " + path, e);
+    }
+  }
+
   /** Drops the blocks, wherever they are, and closes the readers. */
   @Override
   public void close() {
@@ -227,10 +239,7 @@ public final class EncodedPages implements AutoCloseable {
       if (path != null) {
         Files.deleteIfExists(path);
       }
-      for (Reader reader : readers) {
-        reader.close();
-      }
-      readers.clear();
+      closeReaders();
     } catch (IOException e) {
       throw new UncheckedIOException("Cannot delete the spill " + path, e);
     }

@@ -91,6 +91,31 @@ public final class PartitionRows extends MemoryConsumer {
 
   /** Moves on to the next partition, or returns false if there is none. */
   public boolean next() {
+    return next(maxRows);
+  }
+
+  /** Passes over the next partition without holding its rows. */
+  void skip() {
+    next(0);
+  }
+
+  /** Points {@code row} at the next partition's first row, or returns false if there is none. */
+  boolean peek(PageRow row) {
+    if (latest != null) {
+      row.at(latest.page, starts[nextStart]);
+    }
+    return latest != null;
+  }
+
+  /** Lets all cursors return to the partition's first row. */
+  void rewind() {
+    if (file != null) {
+      file.closeReaders();
+      cursors.forEach(Cursor::closeFile);
+    }
+  }
+
+  private boolean next(long rowsToKeep) {
     if (pages.size() != 1 || used > 0 || latest == null) {
       drop();
       if (latest == null) {
@@ -103,21 +128,21 @@ public final class PartitionRows extends MemoryConsumer {
     firstIndex = latest.start + starts[nextStart++];
     long end = latest.start + starts[nextStart];
     if (end == latest.end()) {
-      end = readToTheNextKey();
+      end = readToTheNextKey(rowsToKeep);
     }
-    endIndex = end - firstIndex > maxRows ? firstIndex + maxRows : end;
+    endIndex = end - firstIndex > rowsToKeep ? firstIndex + rowsToKeep : end;
     return true;
   }
 
   /** Adds the pages that the partition goes on in. Returns the index at which it ends. */
-  private long readToTheNextKey() {
+  private long readToTheNextKey(long rowsToKeep) {
     isLoading = true;
     pageBytes = 0;
     long end;
     do {
       end = latest.end();
       readPage(end);
-      if (latest != null && starts[0] > 0 && latest.start - firstIndex < maxRows) {
+      if (latest != null && starts[0] > 0 && latest.start - firstIndex < rowsToKeep) {
         add(latest);
       }
     } while (latest != null && starts[0] == latest.page.size());

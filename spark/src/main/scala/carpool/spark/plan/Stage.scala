@@ -20,7 +20,7 @@ import carpool.spark.plan.rules.{
   UtcArithmetic
 }
 import carpool.spark.task._
-import carpool.spark.window.CompiledWindows
+import carpool.spark.window.{CompiledMergeJoins, CompiledWindows}
 import org.apache.spark.broadcast.Broadcast
 import org.apache.spark.carpool.Internals
 import org.apache.spark.rdd.RDD
@@ -213,7 +213,7 @@ class Stage(
     val transitions = ApplyColumnarRulesAndInsertTransitions(Nil, outputsColumnar = false)
     val withRows =
       if (partitioning.isEmpty) transitions(faster) else ColumnarMaps(faster, transitions(_))
-    val joined = PagedRows.intoJoins(withRows)
+    val joined = CompiledMergeJoins(PagedRows.ofReplies(withRows))
     val isToFile = partitioning.isEmpty && binder.writesFiles
     val compiled = CollapseCodegenStages()(if (isToFile) PagedRows.intoFile(joined) else joined)
     // Metrics are created lazily and need the session, which a task does not have. Some operators,

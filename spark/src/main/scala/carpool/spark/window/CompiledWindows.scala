@@ -58,7 +58,7 @@ object CompiledWindows {
         .map(key => s"it has a key of type ${key.dataType.sql}")
 
   /** Partitions are told apart by their keys' bits. */
-  private def equalAsBytes(dataType: DataType): Boolean = dataType match {
+  private[window] def equalAsBytes(dataType: DataType): Boolean = dataType match {
     case BooleanType | ByteType | ShortType | IntegerType | LongType | _: DecimalType => true
     case DateType | TimestampType | TimestampNTZType => true
     case _: StringType => UnsafeRowUtils.isBinaryStable(dataType)

@@ -1,11 +1,12 @@
 package carpool.spark.window
 
+import carpool.spark.task.StreamsRows
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.expressions.BindReferences.bindReferences
 import org.apache.spark.sql.catalyst.expressions.codegen._
-import org.apache.spark.sql.execution.{CodegenSupport, SparkPlan, UnaryExecNode}
+import org.apache.spark.sql.execution.{CodegenSupport, SparkPlan}
 import org.apache.spark.sql.types.{BooleanType, IntegerType}
 
 /**
@@ -21,7 +22,7 @@ final case class RouteToRangesExec(
     range: Attribute,
     isCopy: Attribute,
     child: SparkPlan
-) extends UnaryExecNode
+) extends StreamsRows
     with CodegenSupport {
   override def output: Seq[Attribute] = child.output :+ range :+ isCopy
 

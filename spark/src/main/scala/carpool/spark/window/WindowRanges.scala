@@ -2,6 +2,7 @@ package carpool.spark.window
 
 import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.catalyst.expressions._
+import org.apache.spark.sql.catalyst.expressions.codegen.CodeGenerator
 
 /**
  * How a window's hot keys are cut into ranges of its `ORDER BY`. See journal/hot-windows.md.
@@ -64,16 +65,29 @@ object WindowKeys {
  * @param input of `inputs`. Peers are dealt out by it, so the ranges keep their order of arrival.
  */
 final class RangeRouter(ranges: WindowRanges, by: WindowKeys, input: Int, inputs: Int) {
-  private final class Cuts(plan: KeyRanges) {
+  private final class Cuts(plan: KeyRanges, val nextInSlot: Cuts) {
+    val key: UnsafeRow = RangeRouter.row(plan.key, by.keys.size)
     val first: Int = plan.first
     lazy val (cuts, starts, ends) = (rows(plan.cuts), rows(plan.starts), rows(plan.ends))
+
+    /** Each cut's first value as an ascending number, or null if they are not all integers. */
+    lazy val numbers: Array[Long] = if (cuts.forall(hasNumber)) cuts.map(numberOf) else null
 
     private def rows(all: Seq[Array[Byte]]) = all.map(RangeRouter.row(_, by.order.size)).toArray
   }
 
   private val ordering = by.ordering
-  private val hot = new java.util.HashMap[UnsafeRow, Cuts]
-  ranges.hot.foreach(plan => hot.put(RangeRouter.row(plan.key, by.keys.size), new Cuts(plan)))
+  private val javaType = CodeGenerator.javaType(by.order.head.dataType)
+  private val (isLong, isInt) = (javaType == "long", javaType == "int")
+  private val flip = if (by.order.head.isAscending) 0L else -1L
+
+  /** By the hash of the key, which also chooses the partition of any other key. */
+  private val hot = new Array[Cuts](Integer.highestOneBit(ranges.hot.size + 16) * 8)
+  for (plan <- ranges.hot) {
+    val slot = RangeRouter.row(plan.key, by.keys.size).hashCode & hot.length - 1
+    hot(slot) = new Cuts(plan, hot(slot))
+  }
+
   private var current: Cuts = _
 
   /** The range that the last row belongs to. */
@@ -84,9 +98,12 @@ final class RangeRouter(ranges: WindowRanges, by: WindowKeys, input: Int, inputs
 
   /** Takes the next row's key. If that is hot, it returns true, and [[place]] must be called. */
   def isHot(key: UnsafeRow): Boolean = {
-    current = hot.get(key)
+    val hash = key.hashCode
+    var found = hot(hash & hot.length - 1)
+    while (found != null && !found.key.equals(key)) found = found.nextInSlot
+    current = found
     if (current == null) {
-      own = Math.floorMod(key.hashCode, ranges.partitions)
+      own = Math.floorMod(hash, ranges.partitions)
       first = own
       last = own
     }
@@ -95,16 +112,39 @@ final class RangeRouter(ranges: WindowRanges, by: WindowKeys, input: Int, inputs
 
   /** @param value the row's `ORDER BY` values */
   def place(value: InternalRow): Unit = {
-    val cuts = current.cuts
-    var range = countBefore(cuts, value, orEqual = false)
-    if (ranges.splitsPeers && range < cuts.length && ordering.equiv(cuts(range), value)) {
-      val choices = countBefore(cuts, value, orEqual = true) - range + 1
-      range += (choices.toLong * input / inputs).toInt
-    }
-    own = current.first + range
+    val quick = if (hasNumber(value) && current.numbers != null) byNumber(numberOf(value)) else -1
+    own = current.first + (if (quick >= 0) quick else byComparing(value))
     val isCopied = current.starts.length > 0
     first = if (isCopied) current.first + countBefore(current.ends, value, orEqual = false) else own
     last = if (isCopied) current.first + countBefore(current.starts, value, orEqual = true) else own
+  }
+
+  private def hasNumber(value: InternalRow): Boolean = (isLong || isInt) && !value.isNullAt(0)
+
+  private def numberOf(value: InternalRow): Long =
+    (if (isLong) value.getLong(0) else value.getInt(0).toLong) ^ flip
+
+  /** A binary search with no branch to mispredict. Gives -1 if a cut has the same number. */
+  private def byNumber(number: Long): Int = {
+    val cuts = current.numbers
+    var before = 0
+    var left = cuts.length
+    while (left > 0) {
+      val half = left + 1 >>> 1
+      val cut = cuts(before + half - 1)
+      // The sign of half their difference, which cannot overflow.
+      val isBefore = ((cut ^ number) >> 1) - (~cut & number) >> 63
+      before += half & isBefore.toInt
+      left -= half
+    }
+    if (before < cuts.length && cuts(before) == number) -1 else before
+  }
+
+  private def byComparing(value: InternalRow): Int = {
+    val cuts = current.cuts
+    val range = countBefore(cuts, value, orEqual = false)
+    if (!ranges.splitsPeers || range == cuts.length || !ordering.equiv(cuts(range), value)) range
+    else range + ((countBefore(cuts, value, orEqual = true) - range + 1L) * input / inputs).toInt
   }
 
   private def countBefore(bounds: Array[UnsafeRow], value: InternalRow, orEqual: Boolean): Int = {

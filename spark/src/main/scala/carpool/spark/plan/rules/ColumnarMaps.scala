@@ -1,8 +1,7 @@
 package carpool.spark.plan.rules
 
 import carpool.spark.columnar.BatchRow
-import carpool.spark.task.{BlockScanExec, ColumnarMapExec, NumberedBatchesExec}
-import carpool.spark.window.RouteToRangesExec
+import carpool.spark.task.{BlockScanExec, ColumnarMapExec, NumberedBatchesExec, StreamsRows}
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.optimizer.{BuildLeft, BuildRight}
 import org.apache.spark.sql.execution._
@@ -35,7 +34,7 @@ object ColumnarMaps {
 
   /** The child of an operator that finishes with each row of it before it asks for the next. */
   private def streamed(plan: SparkPlan): Option[SparkPlan] = plan match {
-    case _: FilterExec | _: ProjectExec | _: RouteToRangesExec => plan.children.headOption
+    case _: FilterExec | _: ProjectExec | _: StreamsRows => plan.children.headOption
     case join: BroadcastHashJoinExec =>
       join.buildSide match {
         case BuildLeft => Some(join.right)

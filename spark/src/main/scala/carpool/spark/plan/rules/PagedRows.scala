@@ -6,10 +6,8 @@ import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.catalyst.expressions.{Attribute, AttributeSet, SortOrder}
 import org.apache.spark.sql.catalyst.expressions.codegen.{CodegenContext, ExprCode}
-import org.apache.spark.sql.catalyst.plans.{InnerLike, LeftOuter, RightOuter}
 import org.apache.spark.sql.catalyst.plans.physical.Partitioning
 import org.apache.spark.sql.execution._
-import org.apache.spark.sql.execution.joins.SortMergeJoinExec
 import org.apache.spark.sql.types.StructType
 
 /**
@@ -18,24 +16,17 @@ import org.apache.spark.sql.types.StructType
  */
 object PagedRows {
 
-  /** For the operators that only read the fields of a sorted side's rows. */
-  def intoJoins(plan: SparkPlan): SparkPlan = plan.transformUp {
-    case join: SortMergeJoinExec =>
-      (join.joinType, join.left, join.right) match {
-        case (_: InnerLike | LeftOuter, sort: StableSortExec, _) => join.copy(left = paged(sort))
-        case (RightOuter, _, sort: StableSortExec) => join.copy(right = paged(sort))
-        case _ => join
-      }
-    case attach: AttachExec => attach.copy(right = paged(attach.right))
+  def ofReplies(plan: SparkPlan): SparkPlan = plan.transformUp { case attach: AttachExec =>
+    attach.copy(right = of(attach.right))
   }
 
   /** For a plan whose rows are all written to a file. It may compute a page of rows ahead. */
   def intoFile(plan: SparkPlan): SparkPlan = plan match {
-    case generated: CodegenSupport if generated.supportCodegen => paged(plan)
+    case generated: CodegenSupport if generated.supportCodegen => of(plan)
     case _ => plan
   }
 
-  private def paged(plan: SparkPlan) = PageRowsExec(ToPagesExec(plan))
+  def of(plan: SparkPlan): PageRowsExec = PageRowsExec(ToPagesExec(plan))
 }
 
 /**
@@ -100,6 +91,18 @@ final case class PageRowsExec(child: SparkPlan) extends UnaryExecNode {
   override protected def doExecute(): RDD[InternalRow] = {
     val fields = schema
     child.execute().mapPartitions(new RowsOfPages(fields, _))
+  }
+
+  /** For each partition, one element: the same rows as pages. */
+  def pages(): RDD[PageSource] = {
+    val paging = new SortSteps(Nil, schema, 0)
+    child.execute().mapPartitions { input =>
+      val rows = input.buffered
+      Iterator.fill[PageSource](1) {
+        if (!rows.headOption.exists(_.isInstanceOf[PageRow])) paging.ofRows(rows)
+        else () => if (rows.hasNext) rows.next().asInstanceOf[PageRow].page else null
+      }
+    }
   }
 
   override protected def withNewChildInternal(newChild: SparkPlan): SparkPlan = copy(newChild)
