@@ -92,13 +92,22 @@ record NightRecords(Night night, List<JobRecord> jobs, Map<String, LastRun> prec
         figures.shuffleBytes(),
         figures.computedShuffleBytes(),
         figures.uncodedShuffleBytes(),
-        figures.outputCopyBytes(), stagesOf(job), job.state() == State.COMPLETE && job.output() != null && job.output().choices() != null ? job.output().choices().explainHotKeys() : List.of());
+        figures.outputCopyBytes(),
+        stagesOf(job),
+        job.state() == State.COMPLETE && job.output() != null && job.output().choices() != null
+            ? job.output().choices().explainHotKeys()
+            : List.of());
   }
 
   private static List<Snapshot.Stage> stagesOf(JobRecord job) {
     return job.stages().stream()
         .filter(stage -> stage.size() != null && stage.size().longestTaskSeconds() > 0)
-        .map(stage -> new Snapshot.Stage(stage.description(), stage.size().longestTaskSeconds(), stage.size().medianTaskSeconds()))
+        .map(
+            stage ->
+                new Snapshot.Stage(
+                    stage.description(),
+                    stage.size().longestTaskSeconds(),
+                    stage.size().medianTaskSeconds()))
         .sorted(Comparator.comparingDouble(Snapshot.Stage::longestTaskSeconds).reversed())
         .limit(MAX_STAGES_SHOWN)
         .toList();

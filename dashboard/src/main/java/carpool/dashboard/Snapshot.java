@@ -44,7 +44,9 @@ public record Snapshot(
       long measuredBytes,
       long computedBytes,
       long uncodedBytes,
-      long copyBytes, List<Stage> stages, List<String> hotKeys) {}
+      long copyBytes,
+      List<Stage> stages,
+      List<String> hotKeys) {}
 
   /** The processor time of a stage's tasks. */
   public record Stage(String description, double longestTaskSeconds, double medianTaskSeconds) {}

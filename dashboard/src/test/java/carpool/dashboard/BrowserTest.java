@@ -30,7 +30,9 @@ class BrowserTest {
             "<h1>On time; 1&nbsp;failed, 1&nbsp;cancelled</h1>",
             "599 of 600",
             "<b>mid99</b> in pod 19 is down")
-        .contains("scans to files: longest task 1 min 35 s, median 2.5 s", "It split the hot keys of the join on hub")
+        .contains(
+            "scans to files: longest task 1 min 35 s, median 2.5 s",
+            "It split the hot keys of the join on hub")
         .contains("failed: &lt;/script&gt;&lt;img")
         .doesNotContain("NaN", "undefined", "null", "href=");
     assertThat(count(shown, "class=\"node ")).isEqualTo(600);

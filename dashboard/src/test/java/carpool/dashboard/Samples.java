@@ -74,7 +74,9 @@ final class Samples {
         uncoded / 4,
         uncoded / 5,
         uncoded,
-        uncoded / 20, List.of(new Snapshot.Stage("scans to files", 95, 2.5)), hasEnded ? List.of("split the hot keys of the join on hub") : List.of());
+        uncoded / 20,
+        List.of(new Snapshot.Stage("scans to files", 95, 2.5)),
+        hasEnded ? List.of("split the hot keys of the join on hub") : List.of());
   }
 
   private static Snapshot.Node node(int id, Random random) {

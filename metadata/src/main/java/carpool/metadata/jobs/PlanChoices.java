@@ -78,8 +78,7 @@ public record PlanChoices(
   private List<String> explain(Stream<String> otherKinds) {
     return Stream.concat(
             skewSplits.stream().map(choice -> choice.explain("skewSplits")),
-            otherKinds
-                .flatMap(kind -> ofKind(kind).stream().map(choice -> choice.explain(kind))))
+            otherKinds.flatMap(kind -> ofKind(kind).stream().map(choice -> choice.explain(kind))))
         .toList();
   }
 

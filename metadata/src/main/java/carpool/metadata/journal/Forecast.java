@@ -22,7 +22,9 @@ public record Forecast(
     this(job, error, shuffles, List.of(), List.of(), List.of());
   }
 
-  /** What {@code carpool explain} asks. A {@code coding} of 0 is auto, and a deadline of 0 is none. */
+  /**
+   * What {@code carpool explain} asks. A {@code coding} of 0 is auto, and a deadline of 0 is none.
+   */
   public record Request(List<Job> jobs, int coding, long deadlineMillis) {}
 
   /** In the order of the request's jobs. */

@@ -81,7 +81,9 @@ final class ColumnPages implements AutoCloseable {
     CompressedPage entries = trials.pageOf(dictionary);
     var header = new DictionaryPageHeader(dictionary.entries().count(), Encoding.PLAIN);
     writePage(
-        new PageHeader(PageType.DICTIONARY_PAGE, entries.uncompressedBytes(), entries.bytes().length).setDictionary_page_header(header),
+        new PageHeader(
+                PageType.DICTIONARY_PAGE, entries.uncompressedBytes(), entries.bytes().length)
+            .setDictionary_page_header(header),
         entries.bytes());
   }
 
@@ -99,7 +101,9 @@ final class ColumnPages implements AutoCloseable {
       DataPageHeader header =
           new DataPageHeader(to - from, choice.encoding(), Encoding.RLE, Encoding.RLE);
       int size = compressor.compress(page, values.typeName());
- writePage(new PageHeader(PageType.DATA_PAGE, page.size(), size).setData_page_header(header), compressor.bytes());
+      writePage(
+          new PageHeader(PageType.DATA_PAGE, page.size(), size).setData_page_header(header),
+          compressor.bytes());
     }
   }
 
@@ -114,8 +118,8 @@ final class ColumnPages implements AutoCloseable {
 
   private static int countValues(ColumnBuffer column, int from, int to) {
     if (column.values().count() == column.entryCount()) {
- return to - from;
-}
+      return to - from;
+    }
     byte[] levels = column.definitionLevels();
     int defined = column.descriptor().getMaxDefinitionLevel();
     int count = 0;

@@ -12,7 +12,10 @@ import java.util.List;
 record Dictionary(Values entries, int[] ids, int idBits) {
   /** With ids that are as narrow as can be. */
   Dictionary(Values entries, int[] ids) {
-    this(entries, ids, Math.max(1, Integer.SIZE - Integer.numberOfLeadingZeros(entries.count() - 1)));
+    this(
+        entries,
+        ids,
+        Math.max(1, Integer.SIZE - Integer.numberOfLeadingZeros(entries.count() - 1)));
   }
 
   /**

@@ -61,7 +61,8 @@ final class EncodingTrials {
       }
     }
     dictionaryPage = null;
-    for (Dictionary rival : dictionaries.of(values).map(Dictionary::atEachWidth).orElse(List.of())) {
+    for (Dictionary rival :
+        dictionaries.of(values).map(Dictionary::atEachWidth).orElse(List.of())) {
       long bytes = DICTIONARY_OVERHEAD_BYTES + estimate(Choice.of(rival), values);
       if (bytes < bestBytes && bytes + pageOf(rival).bytes.length < bestBytes) {
         best = Choice.of(rival);

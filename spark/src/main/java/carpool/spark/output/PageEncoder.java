@@ -106,7 +106,7 @@ final class PageEncoder {
       }
       if (end - start >= MIN_RUN) {
         packedGroups(values, unwritten, start, bits);
-run(values[start], end - start, bits);
+        run(values[start], end - start, bits);
         unwritten = end;
         start = end;
       } else {

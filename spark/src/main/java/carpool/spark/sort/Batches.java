@@ -119,9 +119,9 @@ public final class Batches extends AbstractIterator<ColumnarBatch> implements Au
   /** Copies the values end to end, and changes the spans to those of the result. */
   private static byte[] inOneBuffer(Text text, long[] spans, int count) {
     long totalBytes = 0;
- for (int i = 0; i < count; i++) {
- totalBytes += Spans.length(spans[i]);
-}
+    for (int i = 0; i < count; i++) {
+      totalBytes += Spans.length(spans[i]);
+    }
     byte[] buffer = new byte[Math.toIntExact(totalBytes + Spans.SLACK)];
     for (int i = 0, at = 0; i < count; i++) {
       int length = Spans.length(spans[i]);

@@ -87,12 +87,12 @@ public final class PageBuffer {
   }
 
   void onClear(Runnable listener) {
- onClear = listener;
-}
+    onClear = listener;
+  }
 
   /** Drops the rows. */
   public void clear() {
- onClear.run();
+    onClear.run();
     pages = new ArrayList<>();
     texts = new Text[types.length];
     Arrays.setAll(texts, column -> isSpan[column] ? new Text() : null);
@@ -262,7 +262,9 @@ public final class PageBuffer {
     }
   }
 
-  /** Adds rows whose values are all 0. The first page starts small, unless the last filling was not. */
+  /**
+   * Adds rows whose values are all 0. The first page starts small, unless the last filling was not.
+   */
   private void extend(int count) {
     for (int left = count; left > 0; ) {
       if (last == null || last.size == Page.MAX_ROWS) {

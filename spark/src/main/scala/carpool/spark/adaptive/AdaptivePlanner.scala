@@ -87,7 +87,8 @@ object AdaptivePlanner {
         }
         Decision.all(operator.children.map(adapt(_, childrenKeepLayout))).flatMap { children =>
           val current: Decision[SparkPlan] = Made(withChildren(operator, children))
-          if (keepsLayout || isReliedOn(operator)) current.flatMap(SplitWindows.leaveWhole(_, context))
+          if (keepsLayout || isReliedOn(operator))
+            current.flatMap(SplitWindows.leaveWhole(_, context))
           else Rules.foldLeft(current)((plan, rule) => plan.flatMap(rule(_, context)))
         }
       }

@@ -115,10 +115,14 @@ private final class RangedRows(
 
   private def aggregated(by: Seq[NamedExpression], totals: Seq[Alias], rows: SparkPlan) = {
     val calls = totals.flatMap(_.collect { case call: AggregateExpression => call })
-    val results = totals.map(_.transformDown { case call: AggregateExpression => call.resultAttribute }.asInstanceOf[Alias])
+    val results = totals.map(_.transformDown { case call: AggregateExpression =>
+      call.resultAttribute
+    }.asInstanceOf[Alias])
     val inputs = (by ++ calls).flatMap(_.collect { case column: Attribute => column })
     val narrowed = ProjectExec(inputs.distinctBy(_.exprId), rows)
-    AggUtils.planAggregateWithoutDistinct(by, calls, by.map(_.toAttribute) ++ results, narrowed).head
+    AggUtils
+      .planAggregateWithoutDistinct(by, calls, by.map(_.toAttribute) ++ results, narrowed)
+      .head
   }
 
   private def withEdgeRows(needs: WindowNeeds): SparkPlan =

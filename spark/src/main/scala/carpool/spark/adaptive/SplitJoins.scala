@@ -24,7 +24,7 @@ private object SplitJoins extends AdaptiveRule {
           if (whole.nonEmpty) {
             val why = s"$place, which keeps unmatched rows and tests more than equal keys"
             val rows = whole.map(_.rows).max.round
- context.record(Choice(Choice.Unsplit, why, whole.map(describe(_, 1)), rows))
+            context.record(Choice(Choice.Unsplit, why, whole.map(describe(_, 1)), rows))
           }
           if (hot.isEmpty) join
           else {

@@ -69,9 +69,11 @@ private object SplitWindows extends AdaptiveRule {
     mostOfAKey.flatMap { most =>
       // Without a sample, a key is known to be hot only if it is the only one.
       def unsampled: SparkPlan = {
-        val why = s"${placeOf(keys)}, whose rows cannot be sampled, since they might differ if they were computed again"
+        val why =
+          s"${placeOf(keys)}, whose rows cannot be sampled, since they might differ if they were computed again"
         val count = PlanFacts.maxRows(rows).round
-        if (keys.isEmpty) context.record(Choice(Choice.Unsplit, why, Seq(s"up to $count rows"), count))
+        if (keys.isEmpty)
+          context.record(Choice(Choice.Unsplit, why, Seq(s"up to $count rows"), count))
         window
       }
       if (most <= minRows) Made(window)
@@ -144,7 +146,9 @@ private object SplitWindows extends AdaptiveRule {
     val (cut, whole) = cuts.hot.partition(_.ranges.count > 1)
     if (whole.nonEmpty) {
       val why = needs.obstacle.getOrElse("has frames or peers that span nearly all of a key's rows")
-      context.record(Choice(Choice.Unsplit, s"$place, which $why", whole.map(describe), whole.head.rows.round))
+      context.record(
+        Choice(Choice.Unsplit, s"$place, which $why", whole.map(describe), whole.head.rows.round)
+      )
     }
     if (cut.isEmpty) window
     else {

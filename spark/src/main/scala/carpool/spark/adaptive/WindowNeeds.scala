@@ -49,7 +49,8 @@ private final class WindowNeeds(window: WindowExecBase, keepsLayout: Boolean = f
   /** Why no split would give exactly the same rows. */
   val obstacle: Option[String] =
     if (!window.isInstanceOf[WindowExec]) Some("calls a Python function")
-    else if (keepsLayout) Some("leaves its rows in an order or in partitions that a later step relies on")
+    else if (keepsLayout)
+      Some("leaves its rows in an order or in partitions that a later step relies on")
     else if (!window.expressions.forall(_.deterministic)) Some("is not deterministic")
     else if (!window.partitionSpec.map(_.dataType).forall(isEqualByBytes))
       Some("has a key that is collated or nested")

@@ -17,8 +17,11 @@ object ExplainMain {
     val request = Json.fromBytes(Files.readAllBytes(Path.of(args(1))), classOf[Forecast.Request])
     Using.resource(Pool.connect(Path.of(args(0)))) { pool =>
       Using.resource(new OneProcess(pool)) { process =>
-        val secondsLeft = Option.when(request.deadlineMillis > 0)((request.deadlineMillis - System.currentTimeMillis) / 1000)
-        val forecaster = new Forecaster(pool, Path.of(args(0)), process, request.coding, secondsLeft)
+        val secondsLeft = Option.when(request.deadlineMillis > 0)(
+          (request.deadlineMillis - System.currentTimeMillis) / 1000
+        )
+        val forecaster =
+          new Forecaster(pool, Path.of(args(0)), process, request.coding, secondsLeft)
         val answer = new Forecast.Answer(request.jobs.asScala.map(forecaster.of).asJava)
         Files.write(Path.of(args(2)), Json.toBytes(answer))
       }

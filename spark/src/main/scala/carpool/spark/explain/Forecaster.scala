@@ -37,7 +37,13 @@ import carpool.spark.stage.{
  * @param forced the user's r, or 0
  * @param secondsLeft until the night's deadline, if it has one
  */
-private final class Forecaster(pool: Pool, poolDir: Path, process: OneProcess, forced: Int, secondsLeft: Option[Long]) {
+private final class Forecaster(
+    pool: Pool,
+    poolDir: Path,
+    process: OneProcess,
+    forced: Int,
+    secondsLeft: Option[Long]
+) {
   private val stored = pool.catalog.tables.asScala.toSeq
   private val pod =
     pool.spec.pods.asScala.maxBy(pod => stored.count(_.inPod(pool.spec, pod).isPresent))

@@ -154,7 +154,8 @@ class SplitWindowsTest {
 
   @Test def aWindowWhoseOrderIsReliedOnSaysSo(): Unit = {
     val result = jobs.checked("SELECT id, sum(l) OVER (ORDER BY id) FROM t ORDER BY id")
-    assertThat(result.choices(Choice.Unsplit).map(_.place).mkString).contains("later step relies on")
+    assertThat(result.choices(Choice.Unsplit).map(_.place).mkString)
+      .contains("later step relies on")
   }
 
   @Test def evenKeysAndSmallTablesAreLeftAlone(): Unit = {

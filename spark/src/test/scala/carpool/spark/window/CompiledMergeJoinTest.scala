@@ -58,7 +58,8 @@ class CompiledMergeJoinTest {
       val test = oneOf("", "", s"AND t.i < $other.l", s"AND t.s || $other.s LIKE '%ab%'")
       s"${keys.map(key => s"t.$key = $other.$key").mkString("ON ", " AND ", "")} $test"
     }
-    val third = oneOf("", "", s"${oneOf(Kinds: _*)} JOIN (SELECT * FROM u WHERE id < 20) v ${join("v")}")
+    val third =
+      oneOf("", "", s"${oneOf(Kinds: _*)} JOIN (SELECT * FROM u WHERE id < 20) v ${join("v")}")
     s"SELECT * FROM ${side("t")} ${oneOf(Kinds: _*)} JOIN ${side("u")} ${join("u")} $third"
   }
 
