@@ -22,7 +22,7 @@ We took the third. `adaptive.SplitWindows` decides, and `RangedRows` builds the 
 
 | Function | What it gets | How |
 |---|---|---|
-| Ranks; running and whole `count`, `sum`, `min`, `max`, `first`, `last` | The other ranges' totals | A stage sorts the hot rows and keeps each range's last running value. One task combines those, and they are broadcast and joined |
+| Ranks; running and whole `count`, `sum`, `min`, `max`, `first`, `last` | The other ranges' totals | A stage aggregates the hot rows by range. If order matters, it sorts them and keeps each range's last running value. One task combines those, and they are broadcast and joined |
 | `lag`, `lead`, `ROWS` frames | Edge rows | A stage keeps each range's first and last rows. They are broadcast, and `EdgeRowsExec` adds them as copies. An empty or short range is passed over |
 | `RANGE` frames with offsets | All rows within reach | These can be millions, so the map sends copies. Ranges are made wider until a row has at most four copies on average |
 
@@ -31,7 +31,9 @@ We took the third. `adaptive.SplitWindows` decides, and `RangedRows` builds the 
 - A later window over whole partitions of the same keys, as in jobs 28 and 36, uses the same ranges, and needs no second shuffle.
 - Positions are added as BIGINTs. `row_number`, `rank` and `dense_rank` fail beyond an INT, and the other ranking functions do not.
 
-One difference remains. With ANSI on, a sum of BIGINTs fails if one range's own sum overflows, although the running sum might not have. It never gives another number.
+With ANSI on, one range's own sum of BIGINTs can overflow although no running sum does, and at first that failed the job. Decimals would have room, but Spark adds wide ones as `BigDecimal`s.
+A sum of doubles beside it could tell whether the result has wrapped, but not provably. So `CheckedSums` adds with wrapping, and also adds the values without their lowest eight bits. The two agree to within the number of rows unless the result has wrapped.
+A range's own sum of decimals can still overflow 38 digits where the running sum would not. That fails the job, and never gives another number.
 
 ## The least size
 
@@ -67,7 +69,9 @@ So a hot key costs 1.6 to 2.2 times the path of even keys, where it cost 12 to 1
 - That case could be split too, if the dropped sort were put back.
 - `avg` of decimals, `nth_value` and frames that end at the partition's end could be combined exactly, and are not.
 - `lag ... IGNORE NULLS` can reach any distance. `last(...) IGNORE NULLS` over the earlier rows is split.
-- Pandas window functions are not looked at.
+- Pandas window functions are never split.
+- Edge rows are still found by a sort, which is a tenth of a `lag` job. A heap would do.
+- A window whose rows are in its partitions already, as after `DISTRIBUTE BY`, is not sampled, and so gives no warning.
 
 ## Which windows are split
 
@@ -81,5 +85,5 @@ So a hot key costs 1.6 to 2.2 times the path of even keys, where it cost 12 to 1
 Any other function keeps the key in one task. The report says why, and `carpool explain` warns of it beforehand. The usual one is a running or whole-partition `sum` or `avg` of doubles, which ranges would round differently: sum a `DECIMAL`, and divide by a `count`.
 Collated and nested keys stay whole too, and so do the rows that tie in `ORDER BY`, if there is a rank or a `RANGE` frame.
 
-A window is not looked at where [a join would not be](../docs/sql.md#a-join-with-a-hot-key), or if it has no `PARTITION BY` and the query then sorts by the window's own order.
+A window also stays whole, and says so, if it calls a Python function or if a later step relies on its order, as an `ORDER BY` does that repeats the window's own.
 A split window shares no shuffle with other jobs, and its rows come out in another order. What follows it on the same key is shuffled again, except for a window over whole partitions.

@@ -8,6 +8,7 @@ import org.apache.spark.unsafe.Platform;
  */
 public final class ShortCopies {
   private static final int BLOCK_BYTES = 4 * Long.BYTES;
+  private static final long BYTES = Platform.BYTE_ARRAY_OFFSET;
 
   private ShortCopies() {}
 
@@ -17,15 +18,24 @@ public final class ShortCopies {
     if ((from | to | room | BLOCK_BYTES - length) < 0) {
       System.arraycopy(source, from, target, to, length);
     } else {
-      copyTwoWords(source, from, target, to);
-      copyTwoWords(source, from + 2 * Long.BYTES, target, to + 2 * Long.BYTES);
+copyBlock(source, BYTES + from, target, BYTES + to);
     }
   }
 
-  private static void copyTwoWords(byte[] source, long from, byte[] target, long to) {
-    long start = Platform.BYTE_ARRAY_OFFSET;
-    long second = start + Long.BYTES;
-    Platform.putLong(target, start + to, Platform.getLong(source, start + from));
-    Platform.putLong(target, second + to, Platform.getLong(source, second + from));
+  /** The same from the bytes of an array of longs, which is where Spark keeps a join's table. */
+  public static void append(long[] source, long from, byte[] target, int to, int length) {
+    long address = Platform.LONG_ARRAY_OFFSET + from;
+    long room = (long) source.length * Long.BYTES - BLOCK_BYTES - from | target.length - BLOCK_BYTES - to;
+    if ((from | to | room | BLOCK_BYTES - length) < 0) {
+      Platform.copyMemory(source, address, target, BYTES + to, length);
+    } else {
+      copyBlock(source, address, target, BYTES + to);
+    }
+  }
+
+  private static void copyBlock(Object source, long from, byte[] target, long to) {
+    for (int at = 0; at < BLOCK_BYTES; at += Long.BYTES) {
+      Platform.putLong(target, to + at, Platform.getLong(source, from + at));
+    }
   }
 }

@@ -94,8 +94,12 @@ public final class PageBuffer {
   public void clear() {
     onClear.run();
     pages = new ArrayList<>();
+    // A buffer that had less than a page may be short of memory, and starts small again.
+    boolean wasLarge = size >= Page.MAX_ROWS;
+    firstPageRows = wasLarge ? Page.MAX_ROWS : MIN_PAGE_ROWS;
+    Text[] earlier = wasLarge ? texts : new Text[types.length];
     texts = new Text[types.length];
-    Arrays.setAll(texts, column -> isSpan[column] ? new Text() : null);
+    Arrays.setAll(texts, column -> isSpan[column] ? new Text(earlier[column]) : null);
     last = null;
     lastCapacity = size = 0;
     pageBytes = textBytes = 0;
@@ -302,7 +306,6 @@ public final class PageBuffer {
   /** Hands out the rows in their order of arrival. The result keeps no page that has been read. */
   public PageSource pages() {
     ArrayDeque<Page> unread = new ArrayDeque<>(pages);
-    firstPageRows = size >= Page.MAX_ROWS ? Page.MAX_ROWS : MIN_PAGE_ROWS;
     clear();
     return unread::poll;
   }

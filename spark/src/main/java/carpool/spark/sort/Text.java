@@ -18,16 +18,25 @@ public final class Text {
   private static final int SLAB_BYTES = 1 << OFFSET_BITS;
   private static final int MAX_SLABS = 1 << Integer.SIZE - OFFSET_BITS;
   private static final int MIN_SLAB_BYTES = 256;
+  private static final int MAX_FIRST_SLAB_BYTES = 128 << 10;
 
   private final int slabShift;
   private final int offsetMask;
   private byte[][] slabs;
+  private int firstSlabBytes = MIN_SLAB_BYTES;
   private int lastSlab;
   private int usedOfLast;
   private long bytes;
 
-  Text() {
+  /**
+   * @param earlier the same column's text for the rows before, or null. This one starts with room for as much.
+   */
+  Text(Text earlier) {
     this(new byte[Spans.SLACK], OFFSET_BITS);
+    if (earlier != null && earlier.hasOneSlab()) {
+      int expectedBytes = earlier.usedOfLast + earlier.usedOfLast / 8;
+      firstSlabBytes = Math.max(MIN_SLAB_BYTES, Math.min(MAX_FIRST_SLAB_BYTES, expectedBytes));
+    }
   }
 
   private Text(byte[] slab, int offsetBits) {
@@ -93,6 +102,8 @@ public final class Text {
     if (base instanceof byte[] source) {
       int from = (int) (address - Platform.BYTE_ARRAY_OFFSET);
       ShortCopies.append(source, from, slab, offset(span), length);
+    } else if (base instanceof long[] words) {
+      ShortCopies.append(words, address - Platform.LONG_ARRAY_OFFSET, slab, offset(span), length);
     } else {
       long target = Platform.BYTE_ARRAY_OFFSET + (long) offset(span);
       Platform.copyMemory(base, address, slab, target, length);
@@ -150,7 +161,7 @@ public final class Text {
   private void makeRoom(int length) {
     long neededBytes = (long) usedOfLast + length;
     if (lastSlab == 0 && neededBytes <= SLAB_BYTES) {
-      bytes = Math.min(SLAB_BYTES, Math.max(MIN_SLAB_BYTES, Math.max(neededBytes, 2 * bytes)));
+      bytes = Math.min(SLAB_BYTES, Math.max(firstSlabBytes, Math.max(neededBytes, 2 * bytes)));
       slabs[0] = Arrays.copyOf(slabs[0], (int) bytes + Spans.SLACK);
       return;
     }

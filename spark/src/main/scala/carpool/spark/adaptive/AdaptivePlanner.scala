@@ -53,9 +53,10 @@ object AdaptivePlanner {
         }
       inSession {
         for {
-          even <- UnevenSharing(new AdaptiveContext(draft, scaleOf))
+          fitting <- MultiplyingJoins(new AdaptiveContext(draft, scaleOf))
+          even <- UnevenSharing(new AdaptiveContext(fitting, scaleOf))
           context = new AdaptiveContext(even, scaleOf)
-          pruned <- PruneByRows(draft.executed, context)
+          pruned <- PruneByRows(even.executed, context)
           plan <- new Walk(context).adapt(pruned, keepsLayout)
         } yield {
           val isSame = (even eq draft) && (plan eq draft.executed) && context.choices.isEmpty

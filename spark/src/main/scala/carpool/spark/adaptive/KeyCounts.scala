@@ -15,14 +15,15 @@ final case class FrequentKey(hash: Int, rows: Double, shown: String)
  * What a sample says of the keys of some rows.
  *
  * @param frequent by their [[SpreadExec.hashOf]]. All the keys that have a null count as one.
+ * @param rowsPerKey how many rows share the key of the average row that has no null in it
  */
-final case class KeyCounts(rows: Double, frequent: Map[Int, FrequentKey]) {
+final case class KeyCounts(rows: Double, frequent: Map[Int, FrequentKey], rowsPerKey: Double = 1) {
   def rowsOf(hash: Int): Double = frequent.get(hash).fold(0.0)(_.rows)
 
   def maxRowsOfAKey: Double = frequent.values.map(_.rows).maxOption.getOrElse(0)
 
   def withoutNulls: KeyCounts =
-    KeyCounts(rows - rowsOf(SpreadExec.NullHash), frequent - SpreadExec.NullHash)
+    copy(rows - rowsOf(SpreadExec.NullHash), frequent - SpreadExec.NullHash)
 }
 
 object KeyCounts {
@@ -86,6 +87,13 @@ object KeyCounts {
         val shown = if (hash == SpreadExec.NullHash) "NULL" else hits.head.getUTF8String(1).toString
         hash -> FrequentKey(hash, rowsOf(hits), shown)
     }
-    KeyCounts(rowsOf(samples), frequent)
+    // By their text too, since a large sample has equal hashes by chance.
+    val keyed = samples.filter(_.getInt(0) != SpreadExec.NullHash)
+    val byKey = keyed.groupBy(it => it.getInt(0) -> it.getUTF8String(1)).values
+    val pairs = byKey.iterator.map { hits =>
+      math.pow(rowsOf(hits), 2) - hits.map(it => math.pow(weight * it.getDouble(2), 2)).sum
+    }
+    val others = if (keyed.length - byKey.size < MinHits) 0 else pairs.sum / rowsOf(keyed)
+    KeyCounts(rowsOf(samples), frequent, 1 + others)
   }
 }

@@ -1,15 +1,18 @@
 package carpool.spark.adaptive
 
 import carpool.spark.adaptive.Decision.Made
+import carpool.spark.common.Settings
 import carpool.spark.task.{Choice, SizeExec}
+import org.apache.spark.network.util.JavaUtils
 import org.apache.spark.sql.catalyst.optimizer.{BuildLeft, BuildRight, JoinSelectionHelper}
 import org.apache.spark.sql.catalyst.plans._
 import org.apache.spark.sql.catalyst.plans.logical.{Join, JoinHint}
 import org.apache.spark.sql.catalyst.util.UnsafeRowUtils
-import org.apache.spark.sql.execution.{LocalTableScanExec, SparkPlan}
+import org.apache.spark.sql.execution._
 import org.apache.spark.sql.execution.exchange.{BroadcastExchangeExec, Exchange}
-import org.apache.spark.sql.execution.joins.{BroadcastHashJoinExec, ShuffledJoin}
+import org.apache.spark.sql.execution.joins.{BaseJoinExec, BroadcastHashJoinExec, ShuffledJoin}
 import org.apache.spark.sql.catalyst.plans.physical.BroadcastDistribution
+import org.apache.spark.sql.internal.SQLConf
 
 /**
  * Shuffles first the side of a join that filters or aggregates may have made small, and measures it.
@@ -21,13 +24,17 @@ private object SmallSides extends AdaptiveRule with JoinSelectionHelper {
   /** Every node gets a copy of a broadcast. */
   private val MinRatioOfBytes = 16
 
+  private val DefaultThreshold =
+    JavaUtils.byteStringAsBytes(Settings.Sql(SQLConf.AUTO_BROADCASTJOIN_THRESHOLD.key))
+
+  /** Stock Spark's threshold. Carpool's is lower only because a table's shuffle can be coded. */
+  private val MaxBytesAfterAJoin = 10L << 20
+
   override def apply(operator: SparkPlan, context: AdaptiveContext): Decision[SparkPlan] =
     operator match {
       case join: ShuffledJoin if mayBeBroadcast(join) && context.scaleOf.isEmpty =>
         smallerSide(join, context).fold[Decision[SparkPlan]](Made(join)) { case (side, large) =>
-          val largeBytes = PlanFacts.maxRows(large) * (8 + large.schema.defaultSize)
-          val maxBytes =
-            join.conf.autoBroadcastJoinThreshold.min((largeBytes / MinRatioOfBytes).toLong)
+          val maxBytes = maxBytesBeside(large, join)
           val shuffled = AdaptivePlanner.unsorted(join.children(side))
           context.rowsOf(SizeExec(maxBytes, context.draft.cut(shuffled))).flatMap { sizes =>
             val bytes = sizes.map(_.getLong(0)).sum
@@ -47,6 +54,23 @@ private object SmallSides extends AdaptiveRule with JoinSelectionHelper {
           }
         }
       case _ => Made(operator)
+    }
+
+  private def maxBytesBeside(large: SparkPlan, join: ShuffledJoin): Long = {
+    val largeBytes = PlanFacts.maxRows(large) * (8 + large.schema.defaultSize)
+    val threshold = join.conf.autoBroadcastJoinThreshold
+    val usual = threshold.min((largeBytes / MinRatioOfBytes).toLong)
+    // There are no more nodes than partitions.
+    val copies = join.outputPartitioning.numPartitions.max(MinRatioOfBytes)
+    if (threshold != DefaultThreshold || !isResultOfJoins(large)) usual
+    else usual.max(MaxBytesAfterAJoin.min((largeBytes / copies).toLong))
+  }
+
+  /** Such rows can be neither coded nor shared. Other operators would make their number a wild guess. */
+  private def isResultOfJoins(rows: SparkPlan): Boolean =
+    rows.exists(_.isInstanceOf[ShuffledJoin]) && !rows.exists {
+      case _: BaseJoinExec | _: ProjectExec | _: FilterExec | _: SortExec | _: Exchange => false
+      case other => other.children.nonEmpty
     }
 
   private def mayBeBroadcast(join: ShuffledJoin): Boolean =

@@ -37,6 +37,10 @@ final class Draft private[plan] (
     cutter(prepared).cut(prepared)
   }
 
+  /** None if it has no replies. */
+  def withoutReplies: Option[Draft] =
+    Replies.originalOf(executed).map(new Draft(_, salt, shortcuts, known))
+
   /** A stage that brings the rows of a plan that has been [[cut]] to one partition. */
   def gather(rows: SparkPlan): Stage = cutter(rows).gather(rows)
 

@@ -3,6 +3,7 @@ package carpool.spark.plan
 import scala.annotation.tailrec
 
 import carpool.spark.task.AttachExec
+import org.apache.spark.sql.catalyst.trees.TreeNodeTag
 import org.apache.spark.sql.execution.{FilterExec, SparkPlan}
 import org.apache.spark.sql.execution.exchange.ShuffleExchangeExec
 import org.apache.spark.sql.execution.joins.BaseJoinExec
@@ -31,7 +32,7 @@ private[plan] object Replies {
   def apply(plan: SparkPlan): SparkPlan =
     JobSettings.repliesFromRows(plan.session) match {
       case Some(minRows) if mayChange(plan) && (minRows == 0 || !isBetterShared(plan)) =>
-        new Search(plan, minRows).improve(plan, MaxReplies)
+        remembering(plan)(new Search(plan, minRows).improve(plan, MaxReplies))
       case _ => plan
     }
 
@@ -56,6 +57,19 @@ private[plan] object Replies {
         case FilterExec(_, rows) => rows.exists(_.isInstanceOf[WindowExecBase])
         case _ => false
       }
+
+  /** An operator's tags may be sent to the executors with it. */
+  private final class Unsent(@transient val plan: SparkPlan) extends Serializable
+
+  private val Original = TreeNodeTag[Unsent]("the plan without replies")
+
+  /** What [[apply]] made this plan from, unless it left that as it was. */
+  def originalOf(plan: SparkPlan): Option[SparkPlan] = plan.getTagValue(Original).map(_.plan)
+
+  private def remembering(original: SparkPlan)(changed: SparkPlan): SparkPlan = {
+    if (changed ne original) changed.setTagValue(Original, new Unsent(original))
+    changed
+  }
 
   private final case class Candidate(plan: SparkPlan, replies: Int)
 

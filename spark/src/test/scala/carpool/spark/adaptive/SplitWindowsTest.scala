@@ -145,7 +145,7 @@ class SplitWindowsTest {
       s"SELECT id, if((id + 25) % 100 < 50, -$step, $step) x FROM range(600) ORDER BY x, id"
     )
     val frames = Seq("", "ROWS BETWEEN UNBOUNDED PRECEDING AND UNBOUNDED FOLLOWING")
-    for (frame <- frames; other <- Seq("count(*)", "first(x)"); partitions <- 3 to 4) {
+    for (frame <- frames; other <- Seq("count(*)", "min(string(x))"); partitions <- 3 to 4) {
       val over = s"OVER (ORDER BY id $frame)"
       val sql = s"SELECT id, sum(x) $over, $other $over FROM swings"
       assert(isSplit(jobs.checked(sql, SplitAll, partitions)), sql)
