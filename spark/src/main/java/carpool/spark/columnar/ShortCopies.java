@@ -18,14 +18,15 @@ public final class ShortCopies {
     if ((from | to | room | BLOCK_BYTES - length) < 0) {
       System.arraycopy(source, from, target, to, length);
     } else {
-copyBlock(source, BYTES + from, target, BYTES + to);
+      copyBlock(source, BYTES + from, target, BYTES + to);
     }
   }
 
   /** The same from the bytes of an array of longs, which is where Spark keeps a join's table. */
   public static void append(long[] source, long from, byte[] target, int to, int length) {
     long address = Platform.LONG_ARRAY_OFFSET + from;
-    long room = (long) source.length * Long.BYTES - BLOCK_BYTES - from | target.length - BLOCK_BYTES - to;
+    long room =
+        (long) source.length * Long.BYTES - BLOCK_BYTES - from | target.length - BLOCK_BYTES - to;
     if ((from | to | room | BLOCK_BYTES - length) < 0) {
       Platform.copyMemory(source, address, target, BYTES + to, length);
     } else {

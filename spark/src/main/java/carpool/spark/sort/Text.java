@@ -29,7 +29,8 @@ public final class Text {
   private long bytes;
 
   /**
-   * @param earlier the same column's text for the rows before, or null. This one starts with room for as much.
+   * @param earlier the same column's text for the rows before, or null. This one starts with room
+   *     for as much.
    */
   Text(Text earlier) {
     this(new byte[Spans.SLACK], OFFSET_BITS);

@@ -47,7 +47,9 @@ private object MultiplyingJoins {
     if (origins.size < keys.size) Made(1)
     else {
       val partitions = side.outputPartitioning.numPartitions
-      KeyCounts.ofTable(origins.head._1.snapshot, origins.map(_._2), partitions, context).map(_.rowsPerKey)
+      KeyCounts
+        .ofTable(origins.head._1.snapshot, origins.map(_._2), partitions, context)
+        .map(_.rowsPerKey)
     }
   }
 }

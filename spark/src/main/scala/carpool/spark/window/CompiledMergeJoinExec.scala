@@ -26,6 +26,9 @@ final case class CompiledMergeJoinExec(
 ) extends ShuffledJoin
     with JoinCodegenSupport {
 
+  /** It begins the names in generated code, so it cannot have Spark's "(skew=true)". */
+  override def nodeName: String = "CompiledMergeJoin"
+
   /** The streamed side's, and then the buffered side's; or the other way round. */
   private def bySide[T](ofLeft: T, ofRight: T) =
     if (joinType == RightOuter) (ofRight, ofLeft) else (ofLeft, ofRight)

@@ -25,7 +25,10 @@ import org.apache.spark.sql.catalyst.expressions.UnsafeProjection
 private[spark] final class LocalJobs(folder: Path) extends AutoCloseable {
   import LocalJobs._
 
-  private val spark = new LocalSpark(Settings.Sql.toSeq: _*)
+  /** Generated code that does not compile would otherwise only make a job slow. */
+  private val spark = new LocalSpark(
+    Settings.Sql.toSeq :+ ("spark.sql.codegen.fallback" -> "false"): _*
+  )
   private val tables = mutable.Map.empty[String, Table]
   private val blobs = mutable.Map.empty[Digest, Array[Byte]]
 

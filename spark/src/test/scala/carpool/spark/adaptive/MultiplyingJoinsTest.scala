@@ -11,7 +11,10 @@ import org.junit.jupiter.api.Test
 import org.junit.jupiter.api.io.TempDir
 
 class MultiplyingJoinsTest {
-  private val settings = LocalJobs.NoBroadcasts + (JobSettings.RepliesKey -> "1")
+
+  /** With the default limit for hot keys, a sample would have no row of such small tables. */
+  private val settings =
+    LocalJobs.NoBroadcasts + (JobSettings.RepliesKey -> "1") + (JobSettings.MinRowsToSplitKey -> "1000")
 
   private def hasReply(last: Stage) = last.lineage.exists(ToHolders.of(_).nonEmpty)
 
@@ -28,7 +31,9 @@ class MultiplyingJoinsTest {
       }
     }
 
-  @Test def aSideOverTheDefaultThresholdIsBroadcastOnlyToTheResultOfAJoin(@TempDir folder: Path): Unit =
+  @Test def aSideOverTheDefaultThresholdIsBroadcastOnlyToTheResultOfAJoin(
+      @TempDir folder: Path
+  ): Unit =
     Using.resource(new LocalJobs(folder)) { jobs =>
       val columns = (1 to 10).map(i => s"id + $i c$i").mkString(", ")
       val wide = s"(SELECT id, id % 1000 k, $columns FROM range(600000))"
