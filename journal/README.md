@@ -46,6 +46,7 @@ mostly taken once, on a busy machine; [BENCHMARKS.md](../BENCHMARKS.md) has the 
 - [Sorted runs: an owner sorts a shuffle once, for all its readers](sorted-runs.md)
 - [A stable sort](stable-sort.md)
 - [The sort keeps rows in columns](columnar-sort.md)
+- [Reducers pass rows on in pages](paged-rows.md)
 - [A window operator in generated code](window-operator.md)
 - [The memory of broadcast joins](broadcast-tables.md)
 - [Writing the output files](output-files.md)

@@ -48,7 +48,7 @@ So five columns need about 30 ns a row, and the first line is four times that, w
 
 ## Not done
 
-- Merge joins still get unsafe rows, since Spark's operator buffers those. They are now written from pages in order, without cache misses.
+- Merge joins and the Parquet writer still got unsafe rows. [They read pages now](paged-rows.md).
 - Spills are encoded row by row.
 - A string key is read for each row, although a block's dictionary could be ranked once. That is the largest part of the second line's sort.
 - The gain of `StringViews` was not measured by itself here. The prototype's, with faster dates, was 13 s of the night's 487.

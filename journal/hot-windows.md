@@ -59,6 +59,20 @@ So a hot key costs 1.6 to 2.2 times the path of even keys, where it cost 12 to 1
 - The map's columns all go through rows. `ColumnarMaps` could pass over `RouteToRangesExec`, as it does a broadcast join. `EdgeRowsExec` makes rows too.
 - The hot rows are sorted twice. Totals other than `first`, `last` and `dense_rank` need no sort, and edge rows need only a heap.
 
+### After those three
+
+`ColumnarMaps` now passes over the router, `EdgeRowsExec` passes batches on, and totals that ignore order are hash aggregates. The same two jobs, with their Parquet files, ran on two nodes in one process. These are CPU seconds of all tasks, for two warm runs of each build.
+
+| | Even keys | A hot key | Ratio |
+|---|--:|--:|--:|
+| Running sum and `row_number`, before | 6.7, 7.4 | 8.9, 9.7 | 1.3, 1.3 |
+| After | 6.9, 5.7 | 7.9, 8.4 | 1.1, 1.5 |
+| `lag`, before | 5.7, 5.6 | 9.2, 9.2 | 1.6, 1.6 |
+| After | 5.4, 6.0 | 6.6, 7.8 | 1.2, 1.3 |
+
+Batches took the last stage of `lag` from 4.6 s to 2.8, with [pages](paged-rows.md) as a part of that. The totals' stage fell only from 0.8 s to 0.6. The columnar map gained nothing on three columns of numbers, which was a wrong guess:
+the hot map still took 3.2 s against 1.5. What was left was the router, which hashed each key twice and searched the cuts with Spark's comparator. It now hashes once, and searches integer cuts without a branch.
+
 ## What went wrong
 
 - The first `EdgeRowsExec` gave only the last range of each partition its edge rows. A `for` over a Scala `Range` is strict, and all its elements were one reused row. The differential test showed it at once.

@@ -36,7 +36,32 @@ No file's bytes changed.
 
 ## Measured
 
-MEASURED
+The night's jobs over 3M rows, one at a time on two nodes in one process, with maps included. These are the CPU seconds of all tasks in two warm runs of each build, on a host loaded to several times its cores.
+The builds ran side by side. "After" still has Spark's merge join, with pages only on its streamed side.
+
+| Job | Before | After |
+|---|--:|--:|
+| 23: a reply, then Parquet | 5.4, 5.6 | 2.9, 3.4 |
+| 24: a sort, then Parquet | 4.8, 5.6 | 3.1, 3.6 |
+| 25: a merge join and two broadcast joins | 7.1, 7.9 | 5.5, 6.9 |
+| 26: a window over numbers | 2.1, 2.0 | 1.8, 2.1 |
+| 01: a window with a small output | 1.1, 1.0 | 1.0, 1.1 |
+
+So the gain is for strings and large outputs. A profile of all three runs of seven jobs shows what each change gave, in the tasks that write files:
+
+| CPU seconds | Before | After |
+|---|--:|--:|
+| Generated code, its reads of pages and columns, and filling pages | 16.8 | 8.5 |
+| Copying to Parquet's columns, with all of `ShortCopies` | 5.5 | 2.5 |
+| Dictionaries and bounds | 3.9 | 3.5 |
+| Encodings | 3.0 | 1.8 |
+| zstd | 8.9 | 8.1 |
+| All | 46 | 31 |
+
+The merge join by itself took TPC-DS q72 from 57 and 56 s to 53 and 50, in [a plan that was mostly other work](plans-from-the-rows.md#joins-that-multiply-rows).
+
+**The roofline.** Those tasks gave outputs of about 32M rows of a dozen columns, so a row costs about 1,000 ns, of which zstd is 250. Its 170 bytes are moved about six times, which is 100 ns at 10 GB/s.
+With the files' bytes fixed, the floor is therefore near 350 ns. The dictionaries gained less than was hoped: their cost is hashing and comparing each string, and not the table's cache misses.
 
 ## Not done
 

@@ -35,6 +35,23 @@ Spark's 103 TPC-DS queries ran once through these rules and the reference, on sc
 
 They were not timed. A query with many shuffled joins waits for one or two small stages before each, and the worst asked for 111, counting repeats. Asking for all the tables' samples at the start is the next thing to try.
 
+## Joins that multiply rows
+
+TPC-DS q72 took 2.3 times as long as on stock Spark. The first guess was Spark's merge join, which tests about 650 pairs for each row of `catalog_sales`. That was the least of three causes.
+These are CPU seconds of all tasks at scale 1, on two nodes in one process, for two runs each. The output's bytes were the same in all.
+
+| | CPU seconds |
+|---|--:|
+| As it was, with a reply to that join | 65, 64 |
+| Without replies | 57, 56 |
+| And with [the merge join over pages](paged-rows.md) | 53, 50 |
+| And with the next join's filtered side broadcast | 10, 8 |
+
+- **Replies** assume about one match for each row. `MultiplyingJoins` counts the equal pairs in the other table's sample, which the search for hot keys takes anyway, and plans without replies from 32 rows a key.
+  The limit is high so that ten scans of a shipment still get a reply. A filtered side is not judged, since its table says little of it.
+- **The threshold of 2 MB** for a broadcast is meant for a table's shuffle, which is coded and shared. A join's result is neither, and here it was shuffled and sorted again before the joins that drop nearly all of it.
+  Beside such rows a side may now have stock Spark's 10 MB, if a copy for each partition is still less than their estimated size. A job that sets another threshold keeps it.
+
 ## Old recorded plans
 
 These rules give some jobs other bytes. Raising the engine's format would have made every earlier plan unusable, so a plan has a `revision` instead, and the reference applies only that revision's rules.

@@ -15,7 +15,7 @@ final case class FrequentKey(hash: Int, rows: Double, shown: String)
  * What a sample says of the keys of some rows.
  *
  * @param frequent by their [[SpreadExec.hashOf]]. All the keys that have a null count as one.
- * @param rowsPerKey how many rows share the key of the average row that has no null in it
+ * @param rowsPerKey at least how many rows of a table share the key of the average row that has no null in it
  */
 final case class KeyCounts(rows: Double, frequent: Map[Int, FrequentKey], rowsPerKey: Double = 1) {
   def rowsOf(hash: Int): Double = frequent.get(hash).fold(0.0)(_.rows)
@@ -65,7 +65,8 @@ object KeyCounts {
         val standsFor = AttributeReference("weight", DoubleType, nullable = false)()
         val sample = KeySampleExec(size, standsFor, thinned)
         val scale = context.scaleOf.fold(1.0)(_(context.draft.gather(sample)))
-        context.rowsOf(sample).map(it => Some(count(it, weight * scale)))
+        val partRead = chunksOf(thinned).toDouble / chunksOf(cut)
+        context.rowsOf(sample).map(it => Some(count(it, weight * scale, partRead)))
     }
   }
 
@@ -80,7 +81,11 @@ object KeyCounts {
     sample(ChunkScan(table, read, read.map(all)), columns.map(all), partitions, context).map(_.get)
   }
 
-  private def count(samples: Array[InternalRow], weight: Double): KeyCounts = {
+  private def chunksOf(plan: SparkPlan): Int =
+    plan.collect { case scan: ChunkScan => scan.snapshot.chunks.size }.sum.max(1)
+
+  /** @param partRead of the chunks. The others may have no rows of the keys that were seen. */
+  private def count(samples: Array[InternalRow], weight: Double, partRead: Double): KeyCounts = {
     def rowsOf(some: Array[InternalRow]) = weight * some.iterator.map(_.getDouble(2)).sum
     val frequent = samples.groupBy(_.getInt(0)).collect {
       case (hash, hits) if hits.length >= MinHits || rowsOf(hits) == hits.length =>
@@ -94,6 +99,6 @@ object KeyCounts {
       math.pow(rowsOf(hits), 2) - hits.map(it => math.pow(weight * it.getDouble(2), 2)).sum
     }
     val others = if (keyed.length - byKey.size < MinHits) 0 else pairs.sum / rowsOf(keyed)
-    KeyCounts(rowsOf(samples), frequent, 1 + others)
+    KeyCounts(rowsOf(samples), frequent, 1 + others * partRead)
   }
 }

@@ -18,17 +18,19 @@ private object MultiplyingJoins {
 
   def apply(context: AdaptiveContext): Decision[Draft] = {
     val draft = context.draft
-    draft.withoutReplies.fold[Decision[Draft]](Made(draft)) { plain =>
-      val numbers = draft.executed.collect { case request: RowNumbersExec => request.number }
-      def isRequest(side: SparkPlan) = numbers.exists(side.outputSet.contains)
-      val joins = draft.executed.collect {
-        case join: ShuffledJoin if LeftExistence.unapply(join.joinType).isEmpty => join
-      }
-      val matches = joins.distinct.collect {
-        case join if isRequest(join.left) => rowsPerKey(join.right, join.rightKeys, context)
-        case join if isRequest(join.right) => rowsPerKey(join.left, join.leftKeys, context)
-      }
-      Decision.all(matches).map(all => if (all.exists(_ > MaxMatches)) plain else draft)
+    // Scaling up a few chunks would overstate the keys whose rows lie together.
+    draft.withoutReplies.filter(_ => context.scaleOf.isEmpty).fold[Decision[Draft]](Made(draft)) {
+      plain =>
+        val numbers = draft.executed.collect { case request: RowNumbersExec => request.number }
+        def isRequest(side: SparkPlan) = numbers.exists(side.outputSet.contains)
+        val joins = draft.executed.collect {
+          case join: ShuffledJoin if LeftExistence.unapply(join.joinType).isEmpty => join
+        }
+        val matches = joins.distinct.collect {
+          case join if isRequest(join.left) => rowsPerKey(join.right, join.rightKeys, context)
+          case join if isRequest(join.right) => rowsPerKey(join.left, join.leftKeys, context)
+        }
+        Decision.all(matches).map(all => if (all.exists(_ > MaxMatches)) plain else draft)
     }
   }
 
