@@ -87,6 +87,13 @@ So nothing new must be proved: the job is a consumer of the scan like any other.
 **A node added.** An append recorded the pod's cores, and jobs are partitioned by them. It now keeps the earlier figure until the pod has shrunk or has grown by over a quarter. The price is that a lone stage can leave a fifth of the cores without a reducer.
 
 **The other partner.** On mirrored pairs at r = 2 one partner receives a stage, and which one follows the stage's place in the night. A reducer now goes to the node that keeps its runs even if tonight's rows went elsewhere, and fetches only those.
+That was not enough: the new rows then crossed the link again, uncoded, and the next night sent 0.72 of the first's bytes. So the stage is also given to the partners that keep its runs.
+
+| Shuffled kB at r = 2, for ten days and then one more (`KeptRunLayoutsTest`) | First night | Next night |
+|---|--:|--:|
+| Three mirrored pairs | 653 | 88, or 473 with the wrong partners |
+| Four nodes without multicast | 1,920 | 208 |
+| Two pods of three nodes | 638 | 136 |
 
 **A dropped table.** The first 32 bits of a family's id are a hash of its table's name, which leaves 96 for the rest. Every ten seconds the driver tells the nodes which tables exist. Sending the drop itself would miss a node that is away.
 

@@ -158,7 +158,7 @@ private[spark] final class StageRun(
         id,
         shares.count,
         coding.r,
-        stageOptions.linkPriority,
+        kept.foldRight(stageOptions.linkPriority)(_.linkPriority(_)),
         // Shares differ in size by design, since each is cut for its owner.
         stageOptions.seatsBySize && !shares.isMerged && to.isUsual && to.isFree,
         layouts,
