@@ -52,6 +52,27 @@ final class BatchSelection {
     return computedBytes + spanBytes[source.rowInBatch()];
   }
 
+  /** By row of the source's batch, the bytes that its copied fields' spans cover. */
+  long[] spanBytes() {
+    if (!isBorrowing) {
+      borrow();
+    }
+    return spanBytes;
+  }
+
+  /** Adds consecutive rows of the batch, after {@link #spanBytes}. No field may be computed. */
+  void addRange(int index, int from, int to) {
+    if (hasComputed) {
+      throw new IllegalStateException("rows with computed fields come one at a time");
+    }
+    drainCopied();
+    firstRow = index;
+    count = to - from;
+    for (int i = 0; i < count; i++) {
+      rows[i] = from + i;
+    }
+  }
+
   /** It may be called again if it has failed. */
   void drain() {
     computed.drain();

@@ -45,8 +45,10 @@ final class BlockSizeSampler {
   }
 
   BlockSizeSample measure(BlockWriter writer) {
-    return count == 0
-        ? BlockSizeSample.NONE
-        : new BlockSizeSample(writtenBytes, writer.write(rows, 0, count).size());
+    if (count == 0) {
+      return BlockSizeSample.NONE;
+    }
+    Output block = writer.writeAllFields(writer.begin(0, count, new Output()), rows);
+    return new BlockSizeSample(writtenBytes, block.size());
   }
 }

@@ -2,21 +2,39 @@ package carpool.spark.columnar;
 
 import java.util.List;
 
-/** Writes one block at a time, from buffered columns. Not thread-safe. */
+/** Writes blocks from buffered columns. Not thread-safe. */
 final class BlockWriter implements AutoCloseable {
+  /** A block that has its header, and takes its fields in order. */
+  static final class Draft {
+    final int from;
+    final int count;
+    final Output block;
+
+    /** A small block has one section for all its fields. Null for a larger one. */
+    private final Output onlySection;
+
+    private Draft(int version, int from, int count, Output block) {
+      this.from = from;
+      this.count = count;
+      this.block = block;
+      onlySection = count > BlockFormat.SMALL_ROWS ? null : new Output();
+      block.clear();
+      block.u8(version);
+      block.varint(count);
+    }
+  }
+
   private final Codecs codecs = new Codecs();
   private final ColumnEncoder[] columns;
   private final Output section = new Output();
-  private final Output block = new Output();
 
   BlockWriter(List<Shape> shapes) {
     columns = shapes.stream().map(s -> new ColumnEncoder(s, codecs)).toArray(ColumnEncoder[]::new);
   }
 
-  /** A block of {@code count} rows, starting at row {@code from}. It lasts until the next call. */
-  Output write(ColumnBuffer rows, int from, int count) {
-    begin(BlockFormat.VERSION, count);
-    return finish(rows, from, count);
+  /** Begins a block of {@code count} rows, starting at row {@code from}, in {@code block}. */
+  Draft begin(int from, int count, Output block) {
+    return new Draft(BlockFormat.VERSION, from, count, block);
   }
 
   /**
@@ -24,35 +42,35 @@ final class BlockWriter implements AutoCloseable {
    *
    * @param slots the slot of each of the block's rows, from index 0. Its contents are lost.
    */
-  Output writeShared(ColumnBuffer rows, int from, int count, long[] slots) {
+  Draft beginShared(int from, int count, long[] slots, Output block) {
     int present = BlockFormat.presentSlots(slots, count);
-    begin(BlockFormat.SHARED_VERSION, count);
+    Draft draft = new Draft(BlockFormat.SHARED_VERSION, from, count, block);
     block.varint(present);
     if (Integer.bitCount(present) > 1) {
       for (int i = 0; i < count; i++) {
         slots[i] = BlockFormat.rankOfSlot(present, (int) slots[i]);
       }
+      section.clear();
       codecs.integers.write(slots, count, section);
       section.drainSectionTo(block);
     }
-    return finish(rows, from, count);
+    return draft;
   }
 
-  private void begin(int version, int count) {
-    block.clear();
+  void writeField(Draft draft, ColumnBuffer rows, int field) {
     section.clear();
-    block.u8(version);
-    block.varint(count);
+    Output target = draft.onlySection == null ? section : draft.onlySection;
+    columns[field].write(rows, field, draft.from, draft.count, target);
+    if (target == section || field == columns.length - 1) {
+      target.drainSectionTo(draft.block);
+    }
   }
 
-  private Output finish(ColumnBuffer rows, int from, int count) {
+  Output writeAllFields(Draft draft, ColumnBuffer rows) {
     for (int field = 0; field < columns.length; field++) {
-      columns[field].write(rows, field, from, count, section);
-      if (count > BlockFormat.SMALL_ROWS || field == columns.length - 1) {
-        section.drainSectionTo(block);
-      }
+      writeField(draft, rows, field);
     }
-    return block;
+    return draft.block;
   }
 
   /** Frees native memory. */

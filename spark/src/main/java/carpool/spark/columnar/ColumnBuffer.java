@@ -171,18 +171,16 @@ final class ColumnBuffer {
     return bytes;
   }
 
-  /** Moves each of the first {@code count} rows to its place. No more rows may follow. */
-  void moveRows(int[] places, int count) {
+  /** Moves one field of the first {@code count} rows to their places. No more rows may follow. */
+  void moveRows(int field, int[] places, int count) {
     int spare = fields();
-    for (int field = 0; field < spare; field++) {
-      int from = starts[field];
-      scatter(values, from, starts[spare], places, count);
-      if (hasNulls[field]) {
-        scatter(nulls, from, starts[spare], places, count);
-      }
-      starts[field] = starts[spare];
-      starts[spare] = from;
+    int from = starts[field];
+    scatter(values, from, starts[spare], places, count);
+    if (hasNulls[field]) {
+      scatter(nulls, from, starts[spare], places, count);
     }
+    starts[field] = starts[spare];
+    starts[spare] = from;
   }
 
   private static void scatter(long[] array, int from, int to, int[] places, int count) {

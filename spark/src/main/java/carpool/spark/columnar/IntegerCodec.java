@@ -29,7 +29,7 @@ final class IntegerCodec {
   private static final int SAMPLES = 128;
 
   private final ByteCodec runs;
-  private byte[] plane = new byte[0];
+  private final BytePlanes planes = new BytePlanes();
 
   IntegerCodec(ByteCodec runs) {
     this.runs = runs;
@@ -68,9 +68,7 @@ final class IntegerCodec {
     if (isPackedWhole(count, bits)) {
       pack(values, count, bits, out);
     } else {
-      for (int shift = 0; shift < bits; shift += Byte.SIZE) {
-        writePlane(values, count, shift, out);
-      }
+      writePlanes(values, count, bits, out);
     }
   }
 
@@ -214,29 +212,37 @@ final class IntegerCodec {
     }
   }
 
-  private void writePlane(long[] values, int count, int shift, Output out) {
-    byte[] target = plane = Buffers.atLeast(plane, count);
-    int any = 0;
-    for (int i = 0; i < count; i++) {
-      int part = (int) (values[i] >>> shift);
-      target[i] = (byte) part;
-      any |= part;
+  private void writePlanes(long[] values, int count, int bits, Output out) {
+    for (int shift = 0; shift < bits; shift += Integer.SIZE) {
+      int any = planes.split(values, count, shift);
+      for (int i = 0; i < planesFor(bits - shift); i++) {
+        runs.writePlane(planes.plane(i), count, 0, any >>> i * Byte.SIZE & 0xff, out);
+      }
     }
-    runs.writePlane(target, count, 0, any & 0xff, out);
   }
 
   private void readPlanes(Input in, long[] values, int count, int bits) {
-    plane = Buffers.atLeast(plane, count);
-    Arrays.fill(values, 0, count, 0);
-    for (int shift = 0; shift < bits; shift += Byte.SIZE) {
-      runs.read(in, plane, count);
-      merge(plane, values, count, shift);
+    planes.reserve(count);
+    for (int shift = 0; shift < bits; shift += Integer.SIZE) {
+      int used = planesFor(bits - shift);
+      for (int i = 0; i < used; i++) {
+        runs.read(in, planes.plane(i), count);
+      }
+      if (bits <= Byte.SIZE) {
+        widen(planes.plane(0), values, count);
+      } else {
+        planes.merge(used, values, count, shift);
+      }
     }
   }
 
-  private static void merge(byte[] plane, long[] values, int count, int shift) {
+  private static int planesFor(int bitsLeft) {
+    return Math.min(BytePlanes.COUNT, (bitsLeft + 7) >>> 3);
+  }
+
+  private static void widen(byte[] plane, long[] values, int count) {
     for (int i = 0; i < count; i++) {
-      values[i] |= (plane[i] & 0xffL) << shift;
+      values[i] = plane[i] & 0xffL;
     }
   }
 

@@ -2,9 +2,12 @@ package carpool.spark.columnar;
 
 import carpool.spark.columnar.codebook.Codebook;
 import java.lang.ref.SoftReference;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.stream.IntStream;
 import org.apache.spark.sql.catalyst.InternalRow;
 import org.apache.spark.sql.catalyst.expressions.UnsafeProjection;
@@ -36,6 +39,9 @@ public final class PartitionedEncoder implements AutoCloseable {
 
   private record Spare(ColumnBuffer columns, RowOrder order) {}
 
+  /** The rows of one block, by their places after the sort. */
+  private record Cut(int share, int from, int count) {}
+
   /** So many rows of one partition encode well alone, in blocks that other reducers can skip. */
   public static final int OWN_BLOCK_ROWS = 4096;
 
@@ -46,12 +52,16 @@ public final class PartitionedEncoder implements AutoCloseable {
   private final int maxBufferedRows;
   private final List<Shape> shapes;
   private BlockWriter writer;
+  private Output reusedBlock = new Output();
   private final int fixedRowBytes;
   private final int fields;
   private long[] slots = new long[0];
   private BlockSizeSampler sampler;
   private CodebookBlockWriter codebookWriter;
   private UnsafeProjection toUnsafe;
+
+  /** Null if each row comes with its partition. */
+  private ColumnRouter router;
 
   // Rows reach the columns through one of the last two, each of which may hold some back.
   private ColumnBuffer columns;
@@ -108,17 +118,78 @@ public final class PartitionedEncoder implements AutoCloseable {
   /** Copies the row, and flushes if enough rows or bytes have gathered. */
   public void add(int partition, InternalRow row) {
     Objects.checkIndex(partition, partitions);
+    if (router != null) {
+      throw new IllegalStateException("this encoder's router chooses the partitions");
+    }
+    buffer(row);
+    order.append(partition);
+    flushIfFull();
+  }
+
+  /** Has the router choose the partition of every row that is added from now on. */
+  public void routeBy(ColumnRouter router) {
+    flush();
+    this.router = router;
+  }
+
+  /** As {@link #add(int, InternalRow)}, after {@link #routeBy}. */
+  public void addUnrouted(InternalRow row) {
+    Objects.requireNonNull(router);
+    buffer(row);
+    order.appendUnrouted(1);
+    flushIfFull();
+  }
+
+  /** The same for the row that the view stands for, and all later rows of its batch. */
+  public void addRestOfBatch(BatchRow view) {
+    Objects.requireNonNull(router);
+    requireFit(view);
+    for (int row = view.rowInBatch(); row < view.batchRows(); ) {
+      if (view.isDecoded()) {
+        BatchSelection selection = selectionOf(view);
+        int room = Math.min(view.batchRows() - row, maxBufferedRows - order.count());
+        int end = countUntilFull(selection.spanBytes(), row, row + room);
+        selection.addRange(order.count(), row, end);
+        order.appendUnrouted(end - row);
+        row = end;
+        flushIfFull();
+      } else {
+        view.moveTo(row++, null);
+        addUnrouted(view);
+      }
+    }
+  }
+
+  /** Returns the row after the last one that it has counted. */
+  private int countUntilFull(long[] spanBytes, int from, int to) {
+    int row = from;
+    while (row < to && contentBytes < MAX_BUFFERED_BYTES) {
+      count(spanBytes[row++]);
+    }
+    return row;
+  }
+
+  private void requireFit(InternalRow row) {
     if (row.numFields() != fields) {
       throw new IllegalArgumentException(
           "a row of " + row.numFields() + " fields does not fit " + schema.simpleString());
     }
-    long spanBytes =
+  }
+
+  private void buffer(InternalRow row) {
+    requireFit(row);
+    count(
         row instanceof BatchRow view && view.isDecoded()
             ? selectionOf(view).add(order.count())
-            : unsafeRows.add(order.count(), row instanceof UnsafeRow given ? given : project(row));
-    order.append(partition);
+            : unsafeRows.add(order.count(), row instanceof UnsafeRow given ? given : project(row)));
+  }
+
+  private void count(long spanBytes) {
     hugeRowsBytes += spanBytes >= HUGE_ROW_BYTES ? spanBytes : 0;
     contentBytes += fixedRowBytes + spanBytes + ROW_OVERHEAD_BYTES;
+  }
+
+  private void flushIfFull() {
     if (contentBytes >= MAX_BUFFERED_BYTES || order.count() >= maxBufferedRows) {
       flush();
     }
@@ -162,23 +233,55 @@ public final class PartitionedEncoder implements AutoCloseable {
   }
 
   private void writeBlocks(int count) {
-    int[] ends = {count};
-    if (partitions > 1) {
-      int[] counts = order.countByPartition(partitions);
-      ends = order.sortByGroup(groups(counts), counts);
-      columns.moveRows(order.places(), count);
-    }
+    List<Cut> cuts = cutIntoBlocks(count);
     if (sampler != null) {
       sampler.expect(count);
     }
-    int from = 0;
-    for (int partition = 0; partition < partitions; partition++) {
+    // Long values fit no cache anyway, and holding all their blocks at once would take much memory.
+    boolean hasShortValues = contentBytes <= 2L * count * (fixedRowBytes + ROW_OVERHEAD_BYTES);
+    if (partitions > 1 && codebookWriter == null && hasShortValues) {
+      writeFieldByField(cuts, count);
+      return;
+    }
+    for (int field = 0; partitions > 1 && field < fields; field++) {
+      columns.moveRows(field, order.places(), count);
+    }
+    for (Cut cut : cuts) {
+      send(cut, encodeBlock(cut));
+    }
+  }
+
+  private List<Cut> cutIntoBlocks(int count) {
+    int[] ends = {count};
+    if (partitions > 1) {
+      if (router != null) {
+        order.route(router, columns);
+      }
+      int[] counts = order.countByPartition(partitions);
+      ends = order.sortByGroup(groups(counts), counts, shares.isMerged());
+    }
+    List<Cut> cuts = new ArrayList<>();
+    for (int partition = 0, from = 0; partition < partitions; partition++) {
       while (from < ends[partition]) {
         int blockRows = Math.min(ends[partition] - from, BlockFormat.MAX_ROWS);
-        writeBlock(shares.shareOf(partition), from, blockRows);
+        cuts.add(new Cut(shares.shareOf(partition), from, blockRows));
         from += blockRows;
       }
     }
+    return cuts;
+  }
+
+  /** A field's values and strings stay in the cache from being moved until all are encoded. */
+  private void writeFieldByField(List<Cut> cuts, int count) {
+    Queue<BlockWriter.Draft> drafts = new ArrayDeque<>();
+    cuts.forEach(cut -> drafts.add(begin(cut, new Output())));
+    for (int field = 0; field < fields; field++) {
+      columns.moveRows(field, order.places(), count);
+      for (BlockWriter.Draft draft : drafts) {
+        writer.writeField(draft, columns, field);
+      }
+    }
+    cuts.forEach(cut -> send(cut, drafts.remove().block));
   }
 
   /**
@@ -189,6 +292,7 @@ public final class PartitionedEncoder implements AutoCloseable {
     useBuffers(new Spare(new ColumnBuffer(), new RowOrder()));
     writer.close();
     writer = new BlockWriter(shapes);
+    reusedBlock = new Output();
   }
 
   /** Writes the blocks from now on with a codebook, which was trained on rows of this schema. */
@@ -252,38 +356,38 @@ public final class PartitionedEncoder implements AutoCloseable {
     return groups;
   }
 
-  private void writeBlock(int share, int from, int count) {
-    Output block = encodeBlock(share, from, count);
+  private void send(Cut cut, Output block) {
     if (sampler != null) {
-      sampler.offer(columns, from, count, block.size());
+      sampler.offer(columns, cut.from, cut.count, block.size());
     }
-    sink.write(share, block.bytes(), 0, block.size());
+    sink.write(cut.share, block.bytes(), 0, block.size());
+  }
+
+  private BlockWriter.Draft begin(Cut cut, Output block) {
+    return shares.size(cut.share) > 1
+        ? writer.beginShared(cut.from, cut.count, slotsOf(cut), block)
+        : writer.begin(cut.from, cut.count, block);
+  }
+
+  private long[] slotsOf(Cut cut) {
+    slots = Buffers.atLeast(slots, cut.count);
+    boolean isShared = shares.size(cut.share) > 1;
+    for (int i = 0; i < cut.count; i++) {
+      slots[i] = isShared ? shares.slotOf(order.sortedPartitions()[cut.from + i]) : 0;
+    }
+    return slots;
   }
 
   /** Rows that are unlike the codebook's sample are tried both ways, and the smaller block wins. */
-  private Output encodeBlock(int share, int from, int count) {
-    boolean isShared = shares.size(share) > 1;
-    slots = Buffers.atLeast(slots, count);
-    if (isShared) {
-      int[] partitionOfRow = order.sortedPartitions();
-      for (int i = 0; i < count; i++) {
-        slots[i] = shares.slotOf(partitionOfRow[from + i]);
-      }
-    }
+  private Output encodeBlock(Cut cut) {
     Output withCodebook = null;
     if (codebookWriter != null) {
-      if (!isShared) {
-        Arrays.fill(slots, 0, count, 0);
-      }
-      withCodebook = codebookWriter.write(columns, from, count, slots);
-      if (withCodebook != null && !codebookWriter.isPoor(withCodebook, count)) {
+      withCodebook = codebookWriter.write(columns, cut.from, cut.count, slotsOf(cut));
+      if (withCodebook != null && !codebookWriter.isPoor(withCodebook, cut.count)) {
         return withCodebook;
       }
     }
-    Output ordinary =
-        isShared
-            ? writer.writeShared(columns, from, count, slots)
-            : writer.write(columns, from, count);
+    Output ordinary = writer.writeAllFields(begin(cut, reusedBlock), columns);
     return withCodebook != null && withCodebook.size() < ordinary.size() ? withCodebook : ordinary;
   }
 }

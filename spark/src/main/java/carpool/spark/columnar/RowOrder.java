@@ -34,6 +34,16 @@ final class RowOrder {
     partitionOfRow[count++] = partition;
   }
 
+  /** Counts rows whose partitions {@link #route} will choose. */
+  void appendUnrouted(int rows) {
+    count += rows;
+  }
+
+  void route(ColumnRouter router, ColumnBuffer rows) {
+    partitionOfRow = Buffers.atLeast(partitionOfRow, count);
+    router.route(rows, count, partitionOfRow);
+  }
+
   int[] countByPartition(int partitions) {
     int[] counts = new int[partitions];
     for (int i = 0; i < count; i++) {
@@ -48,8 +58,9 @@ final class RowOrder {
    *
    * @param groups by partition, a number below the number of partitions
    * @param counts by partition, its rows
+   * @param notesPartitions whether {@link #sortedPartitions} will be asked for
    */
-  int[] sortByGroup(int[] groups, int[] counts) {
+  int[] sortByGroup(int[] groups, int[] counts, boolean notesPartitions) {
     int[] next = new int[groups.length];
     for (int partition = 0; partition < groups.length; partition++) {
       next[groups[partition]] += counts[partition];
@@ -60,12 +71,23 @@ final class RowOrder {
       start += rows;
     }
     places = Buffers.atLeast(places, count);
-    sortedPartitions = Buffers.atLeast(sortedPartitions, count);
-    for (int i = 0; i < count; i++) {
-      int place = next[groups[partitionOfRow[i]]]++;
-      places[i] = place;
-      sortedPartitions[place] = partitionOfRow[i];
+    assignPlaces(groups, next);
+    if (notesPartitions) {
+      notePartitions();
     }
     return next;
+  }
+
+  private void assignPlaces(int[] groups, int[] next) {
+    for (int i = 0; i < count; i++) {
+      places[i] = next[groups[partitionOfRow[i]]]++;
+    }
+  }
+
+  private void notePartitions() {
+    sortedPartitions = Buffers.atLeast(sortedPartitions, count);
+    for (int i = 0; i < count; i++) {
+      sortedPartitions[places[i]] = partitionOfRow[i];
+    }
   }
 }

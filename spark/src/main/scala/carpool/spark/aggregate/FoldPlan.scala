@@ -3,7 +3,7 @@ package carpool.spark.aggregate
 import scala.collection.mutable
 import scala.jdk.CollectionConverters._
 
-import carpool.spark.plan.rules.FloatExtreme
+import carpool.spark.plan.rules.{FloatExtreme, UtcArithmetic}
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.expressions.BindReferences.{bindReference, bindReferences}
 import org.apache.spark.sql.catalyst.expressions.aggregate._
@@ -27,7 +27,7 @@ private final class FoldPlan(
   private val found = mutable.ArrayBuffer.empty[Expression]
 
   /** Bound to the input. */
-  val keys: Seq[Expression] = bindReferences(groupingKeys, input)
+  val keys: Seq[Expression] = bindReferences(groupingKeys, input).map(UtcArithmetic.in)
 
   val steps: Seq[Step] = {
     val merged = calls.lazyZip(functions).map { (call, function) =>
@@ -49,7 +49,7 @@ private final class FoldPlan(
   }
 
   /** Bound to the input. */
-  val arguments: Seq[Expression] = found.toVector.map(CompactArithmetic.in)
+  val arguments: Seq[Expression] = found.toVector.map(UtcArithmetic.in).map(CompactArithmetic.in)
 
   /** Whether a group gives its buffers, for another aggregate to merge, and not results. */
   val isPartial: Boolean = calls.exists(call => call.mode == Partial || call.mode == PartialMerge)

@@ -98,7 +98,7 @@ object ColumnarMapExec {
     }
   }
 
-  private final class AllRows(
+  private[task] final class AllRows(
       schema: StructType,
       batchColumns: Array[Int],
       scan: Iterator[ColumnarBatch]
@@ -119,6 +119,13 @@ object ColumnarMapExec {
       if (!hasNext) Iterator.empty.next()
       cursor.row.moveTo(nextRow, null)
       nextRow += 1
+      cursor.row
+    }
+
+    /** The next row, for a caller that takes the rest of its batch too. */
+    def nextBatch(): BatchRow = {
+      next()
+      nextRow = cursor.batchRows
       cursor.row
     }
   }

@@ -1,5 +1,8 @@
 package carpool.spark.task
 
+import scala.jdk.CollectionConverters._
+
+import carpool.spark.columnar.{ColumnRouter, HashRouter, RangeRouter}
 import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.expressions.codegen.GenerateOrdering
@@ -16,11 +19,20 @@ object Router {
   abstract class Route {
     def begin(input: Int): Unit = ()
     def apply(row: InternalRow): Int
+
+    /** A quicker way to the same partitions, if the keys are plain columns. */
+    def byColumns: Option[ColumnRouter] = None
   }
 
   final case class ByExpression(partitions: Int, id: Expression) extends Router {
     override def open(): Route = new Route {
-      private val project = UnsafeProjection.create(Seq(id))
+      override val byColumns: Option[ColumnRouter] = id match {
+        case Pmod(CollationAwareMurmur3Hash(keys, seed), Literal(count: Int, _), _)
+            if count == partitions =>
+          plainFields(keys).map(fields => new HashRouter(fields.toArray, seed, count))
+        case _ => None
+      }
+      private lazy val project = UnsafeProjection.create(Seq(id))
       override def begin(input: Int): Unit = project.initialize(input)
       override def apply(row: InternalRow): Int = project(row).getInt(0)
     }
@@ -33,6 +45,8 @@ object Router {
 
   final case class InTurn(partitions: Int) extends Router {
     override def open(): Route = new Route {
+      override val byColumns: Option[ColumnRouter] =
+        Option.when(partitions == 1)(ColumnRouter.SINGLE)
       private var last = 0
       override def begin(input: Int): Unit = last = input % partitions
       override def apply(row: InternalRow): Int = {
@@ -46,8 +60,21 @@ object Router {
   final case class ByRange(partitions: Int, order: Seq[SortOrder], bounds: Array[InternalRow])
       extends Router {
     override def open(): Route = new Route {
-      private val keyOf = UnsafeProjection.create(order.map(_.child))
-      private val ordering = keyOrdering(order)
+      override lazy val byColumns: Option[ColumnRouter] = plainFields(order.map(_.child)).map {
+        fields =>
+          val keys = order.lazyZip(fields).map { (key, field) =>
+            new RangeRouter.Key(
+              field,
+              key.dataType,
+              key.isAscending,
+              key.nullOrdering == NullsFirst
+            )
+          }
+          val toUnsafe = UnsafeProjection.create(order.map(_.dataType).toArray)
+          new RangeRouter(keys.asJava, bounds.toSeq.map(toUnsafe(_).copy()).asJava)
+      }
+      private lazy val keyOf = UnsafeProjection.create(order.map(_.child))
+      private lazy val ordering = keyOrdering(order)
       override def begin(input: Int): Unit = keyOf.initialize(input)
       override def apply(row: InternalRow): Int = {
         val key = keyOf(row)
@@ -71,6 +98,13 @@ object Router {
       sorted(rowsUpTo.search(rows)(Ordering.Double.TotalOrdering).insertionPoint)
     }
     ByRange(partitions, order, bounds.toArray)
+  }
+
+  private def plainFields(keys: Seq[Expression]): Option[Seq[Int]] = {
+    val fields = keys.collect {
+      case BoundReference(field, dataType, _) if ColumnRouter.canRouteBy(dataType) => field
+    }
+    Option.when(fields.nonEmpty && fields.size == keys.size)(fields)
   }
 
   private def keyOrdering(order: Seq[SortOrder]): Ordering[InternalRow] =

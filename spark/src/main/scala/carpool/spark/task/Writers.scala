@@ -71,12 +71,26 @@ final class RoutedEncoder(
 
   def encode(input: Int, rows: Iterator[InternalRow]): Unit = {
     val route = this.route
+    route.byColumns.foreach(encoder.routeBy)
+    rows match {
+      case _ if route.byColumns.isEmpty => routeEach(input, rows)
+      case batches: ColumnarMapExec.AllRows =>
+        while (batches.hasNext) encoder.addRestOfBatch(batches.nextBatch())
+      case _ => addEach(rows)
+    }
+    encoder.flush()
+  }
+
+  private def addEach(rows: Iterator[InternalRow]): Unit =
+    while (rows.hasNext) encoder.addUnrouted(rows.next())
+
+  private def routeEach(input: Int, rows: Iterator[InternalRow]): Unit = {
+    val route = this.route
     route.begin(input)
     while (rows.hasNext) {
       val row = rows.next()
       encoder.add(route(row), row)
     }
-    encoder.flush()
   }
 
   def startSampling(): Unit = encoder.startSampling()

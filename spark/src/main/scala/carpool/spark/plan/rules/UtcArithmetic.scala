@@ -31,12 +31,15 @@ object UtcArithmetic {
     "DAY" -> MICROS_PER_DAY
   )
 
-  // Aggregates are left out: a copy of an aggregate function names its buffer anew.
+  // Aggregates are left out: a copy of an aggregate function names its buffer anew. Ours call
+  // `in` on their keys and arguments.
   def apply(plan: SparkPlan): SparkPlan = plan.transformUp {
     case operator @ (_: ProjectExec | _: FilterExec | _: ExpandExec | _: StableSortExec |
         _: BaseJoinExec) =>
       operator.transformExpressionsUp(replacements)
   }
+
+  def in(expression: Expression): Expression = expression.transformUp(replacements)
 
   private[plan] val replacements: PartialFunction[Expression, Expression] = {
     case hour @ Hour(time, _) if isUtc(hour, time) =>

@@ -5,6 +5,7 @@ import scala.jdk.CollectionConverters._
 import carpool.shuffle.health.StageFailure
 import carpool.shuffle.health.StageFailure.FailureKind
 import carpool.shuffle.worker.MissingPieceException
+import carpool.spark.columnar.ColumnRouter
 import carpool.spark.common.Failures
 import carpool.spark.program.compat.{LocalProperties, SettingsTurns, SyncOnClose}
 import carpool.spark.scratch.DamagedFileException
@@ -141,6 +142,7 @@ private object ShippedRDD {
       new Router.Route {
         private val route = cargo.unpacker(Map.empty)[Router](packed.get).open()
         override def begin(input: Int): Unit = route.begin(input)
+        override def byColumns: Option[ColumnRouter] = route.byColumns
         override def apply(row: InternalRow): Int = blamingTheJob(cargo.current)(route(row))
       }
   )
