@@ -111,10 +111,11 @@ public final class MapOutputWriter implements Closeable {
   MapReport finish(int input) throws IOException {
     long[] sizes = new long[blocks.size()];
     Digest[] digests = new Digest[blocks.size()];
+    long expectedBytes =
+        spilledBytes + heldBytes + memo.length + 2L * Digest.BYTES * (sizes.length + 1);
     try (OpenFiles spilled = new OpenFiles();
         DataOutputStream out =
-            new DataOutputStream(
-                new BufferedOutputStream(Files.newOutputStream(file), BUFFER_BYTES))) {
+            new DataOutputStream(new AlignedOutput(Files.newOutputStream(file), expectedBytes))) {
       for (int partition = 0; partition < sizes.length; partition++) {
         if (blocks.get(partition).isEmpty()) {
           continue;

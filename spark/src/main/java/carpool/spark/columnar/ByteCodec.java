@@ -55,7 +55,7 @@ final class ByteCodec implements AutoCloseable {
     }
     int bits = Buffers.bits(greatest - least);
     int packedBytes = packedBytes(length, bits);
-    if (sample.isWorthCompressing(plane, length, packedBytes)) {
+    if (sample.isWorthCompressing(plane, length, least, greatest, packedBytes)) {
       if (planeCompressor == null) {
         // Short matches in a plane are chance, and cost more than the literals they replace.
         planeCompressor = newCompressor().setMinMatch(7);

@@ -185,12 +185,15 @@ public final class DecodedColumn extends ColumnVector {
 
   private int readNulls(Input in, int rows) {
     byte[] flags = nulls = Buffers.atLeast(nulls, rows);
-    codecs.runs.read(in, flags, (rows + 7) >>> 3);
+    int size = (rows + 7) >>> 3;
+    codecs.runs.read(in, flags, size);
     int count = 0;
-    for (int i = rows - 1; i >= 0; i--) {
-      int isNull = flags[i >>> 3] >> (i & 7) & 1;
-      flags[i] = (byte) isNull;
-      count += isNull;
+    for (int i = size - 1, used = 0xff >>> (-rows & 7); i >= 0; i--, used = 0xff) {
+      int bits = flags[i] & used;
+      count += Integer.bitCount(bits);
+      // Byte n of the product has bit 7 - n on top.
+      long eight = bits * 0x8040201008040201L >>> 7 & 0x0101010101010101L;
+      Buffers.putWord(flags, i * Long.BYTES, Long.reverseBytes(eight));
     }
     return count;
   }

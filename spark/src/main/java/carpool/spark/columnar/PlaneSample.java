@@ -28,7 +28,8 @@ final class PlaneSample {
 
   private final int[] counts = new int[256];
 
-  boolean isWorthCompressing(byte[] plane, int length, int packedBytes) {
+  /** Every byte of the plane must lie in {@code least..greatest}, as unsigned. */
+  boolean isWorthCompressing(byte[] plane, int length, int least, int greatest, int packedBytes) {
     if (packedBytes <= OVERHEAD_BYTES) {
       return false;
     }
@@ -37,15 +38,12 @@ final class PlaneSample {
     }
     int samples = Math.min(SAMPLES, length - 1);
     int stride = (length - 1) / samples;
-    int changes = 0;
-    Arrays.fill(counts, 0);
-    for (int i = 0, at = 0; i < samples; i++, at += stride) {
-      counts[plane[at] & 0xff]++;
-      changes += plane[at] == plane[at + 1] ? 0 : 1;
-    }
+    Arrays.fill(counts, least, greatest + 1, 0);
+    int changes = count(plane, samples, stride);
     int entropy = N_LOG_N[samples];
     int symbols = 0;
-    for (int count : counts) {
+    for (int symbol = least; symbol <= greatest; symbol++) {
+      int count = counts[symbol];
       entropy -= N_LOG_N[count];
       symbols += -count >>> 31;
     }
@@ -54,5 +52,18 @@ final class PlaneSample {
     long asSymbols = sampleBits * length / samples / Byte.SIZE + symbols / 4;
     long asRuns = 3L * changes * length / samples;
     return Math.min(asSymbols, asRuns) + OVERHEAD_BYTES < packedBytes - packedBytes / 16;
+  }
+
+  /** Counts the sampled bytes, and returns how many of them differ from the next. */
+  private int count(byte[] plane, int samples, int stride) {
+    int[] counts = this.counts;
+    int changes = 0;
+    for (int i = 0, at = 0; i < samples; i++, at += stride) {
+      int pair = Buffers.getInt(plane, at);
+      counts[pair & 0xff]++;
+      // Without a branch, which a plane of few symbols would make unpredictable.
+      changes += -((pair ^ pair >>> Byte.SIZE) & 0xff) >>> 31;
+    }
+    return changes;
   }
 }

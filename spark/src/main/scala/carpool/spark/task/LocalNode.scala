@@ -38,10 +38,19 @@ final class LocalNode private (override val spec: NodeSpec) extends RunHost {
 
   @volatile private var knownFolders = new NodeFolders(spec.dataFolders.asScala.toSeq)
 
-  /** Asks the daemon each time, since only it knows which disks have failed or been added. */
+  @volatile private var foldersExpiryNanos = System.nanoTime()
+
+  /**
+   * Only the daemon knows which disks have failed or been added. It is asked again for each task, so
+   * that a retry avoids a failed disk, and now and then during a long one.
+   */
   private def folders: NodeFolders = {
-    val inUse = await(store.dataFolders(spec.id)).asScala.toSeq
-    if (inUse != knownFolders.all) knownFolders = new NodeFolders(inUse)
+    val nowNanos = System.nanoTime()
+    if (nowNanos - foldersExpiryNanos >= 0) {
+      val inUse = await(store.dataFolders(spec.id)).asScala.toSeq
+      if (inUse != knownFolders.all) knownFolders = new NodeFolders(inUse)
+      foldersExpiryNanos = nowNanos + LocalNode.FoldersLifeNanos
+    }
     knownFolders
   }
 
@@ -75,6 +84,7 @@ final class LocalNode private (override val spec: NodeSpec) extends RunHost {
   /** Runs a task as this node. Threads that it starts inherit that. */
   def work[T](body: => T): T = {
     if (isFull) await(measureDisk())
+    foldersExpiryNanos = System.nanoTime()
     tasks.incrementAndGet()
     try LocalNode.working.withValue(this)(body)
     finally tasks.decrementAndGet()
@@ -167,6 +177,7 @@ final class LocalNode private (override val spec: NodeSpec) extends RunHost {
 
 object LocalNode {
   private val ReadSliceBytes = 1 << 20
+  private val FoldersLifeNanos = MILLISECONDS.toNanos(500)
 
   /** A larger chunk is read twice instead: once to verify it, and then a window at a time. */
   private val MaxBytesInMemory = 64L << 20
