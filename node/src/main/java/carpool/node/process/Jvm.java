@@ -24,7 +24,7 @@ import java.util.stream.Stream;
 /**
  * The command lines of Carpool's processes. An operator's flags, from {@link
  * Variable#CARPOOL_DAEMON_OPTS} and its like, come after ours and so prevail. The measurements
- * behind ours are in journal/jvm-and-warm-up.md.
+ * behind ours are in journal/jvm-and-warm-up.md and journal/map-side-cpu.md.
  */
 public final class Jvm {
   /** Tells a node's own executor where its daemon listens. */
@@ -106,10 +106,14 @@ public final class Jvm {
         "-XX:Tier3InvocationThreshold=1500",
         "-XX:Tier3MinInvocationThreshold=700",
         "-XX:Tier3CompileThreshold=6000",
-        // C2 is worth its time only for what runs for every frame.
+        // C2 is worth its time only for what runs for every frame, and even there it would spend
+        // most of it on copying Netty's deep calls into each other.
         "-XX:Tier4InvocationThreshold=15000",
         "-XX:Tier4MinInvocationThreshold=2000",
         "-XX:Tier4CompileThreshold=40000",
+        "-XX:InlineSmallCode=500",
+        "-XX:FreqInlineSize=100",
+        "-XX:MaxInlineLevel=6",
         "-Dio.netty.allocator.maxOrder=7",
         // Moving an archive to a random address would give each daemon a private copy of it.
         "-XX:+UnlockDiagnosticVMOptions",
@@ -181,6 +185,14 @@ public final class Jvm {
         flags,
         // Sorts and hash maps reach all over the heap. Where Linux declines, the JVM carries on.
         "-XX:+UseTransparentHugePages",
+        // By default a stage's loop is interpreted for its first 60,000 rows.
+        "-XX:Tier3BackEdgeThreshold=4000",
+        // C2 takes as long for a generated method as it saves on some 100,000 rows, and many stages
+        // give an executor fewer. It would begin after 5,000.
+        "-XX:Tier4InvocationThreshold=100000",
+        "-XX:Tier4MinInvocationThreshold=50",
+        "-XX:Tier4CompileThreshold=200000",
+        "-XX:Tier4BackEdgeThreshold=600000",
         "-XX:+UnlockDiagnosticVMOptions",
         "-XX:CompilerDirectivesFile=" + home.resolve("lib/spark/executor.directives"));
     flags.add("-Djava.io.tmpdir=" + files.temp());

@@ -68,7 +68,7 @@ public final class GroupTable {
     hash(batch);
     if (slots.outgrowsCache()) {
       for (int i = 0; i < batch.size(); i++) {
-        batch.groups[i] = slots.entry(slots.first(batch.hashes[i]));
+        batch.groups[i] = slots.likelyEntry(batch.hashes[i]);
       }
       touch(batch.groups, batch.size());
     }

@@ -44,6 +44,15 @@ final class Slots {
     return (int) slots[slot] - 1;
   }
 
+  /**
+   * The entry in the hash's first slot if it has that hash, and otherwise -1. No branch is taken.
+   */
+  int likelyEntry(int hash) {
+    long slot = slots[first(hash)];
+    long difference = slot >>> 32 ^ Integer.toUnsignedLong(hash);
+    return (int) (slot & difference - 1 >> 63) - 1;
+  }
+
   int hashAt(int slot) {
     return (int) (slots[slot] >>> 32);
   }

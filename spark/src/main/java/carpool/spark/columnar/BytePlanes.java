@@ -7,8 +7,8 @@ import java.util.Arrays;
 
 /**
  * Four planes, which hold one half of each of some longs. Eight values are transposed at a time, by
- * swapping pairs of bytes and then single bytes between four words. That takes a fifth of the time
- * of a loop for each plane, which the JIT does not vectorise.
+ * swapping pairs of bytes and then single bytes between four words. The JIT does not vectorise a
+ * loop that narrows longs to bytes.
  */
 final class BytePlanes {
   static final int COUNT = Integer.BYTES;

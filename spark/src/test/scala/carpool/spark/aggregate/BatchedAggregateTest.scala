@@ -91,6 +91,15 @@ class BatchedAggregateTest {
     assert(sums.distinct == Seq(java.lang.Double.doubleToRawLongBits(Double.NaN)))
   }
 
+  @Test def timesInUtcAreTakenApartByArithmetic(): Unit = withSpark() { spark =>
+    val sql = "SELECT few, max(time + INTERVAL '1' HOUR), sum(minute(time)) FROM t GROUP BY 1"
+    val plan = batched(spark, sql)
+    assert(sequencesOf(spark, plan) == sequencesOf(spark, spark.repeatablePlan(sql)))
+    val partial = plan.collectFirst { case exchange: ShuffleExchangeExec => exchange.child }.get
+    val (_, code, _) = debug.codegenStringSeq(spark.executable(partial)).head
+    assertThat(code).doesNotContain("DateTimeUtils")
+  }
+
   @Test def onlyWhatItCannotProveIsLeftToSpark(): Unit = withSpark() { spark =>
     def shape(sql: String) = batched(spark, sql)
       .collect {
