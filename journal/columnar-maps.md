@@ -73,4 +73,4 @@ Moving a row of the log once, at 10 GB/s, would take about 30 cycles. In a profi
 
 - A shared scan writes `if (wanted) column else null` for a column that only some of its jobs need. That counts as computed, which is why the
   shipments gain nothing. A null mask for copied columns should take a third off such a stage.
-- Hash routing could run over a whole column. That would save about 20 cycles a row.
+- Hash routing could run over a whole column. We guessed 20 cycles a row, and [built it later](map-side-cpu.md).
