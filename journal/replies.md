@@ -86,12 +86,7 @@ Nothing was run without multicast. The report's uncoded figure, which is about w
 
 The largest stage that is left is job 42's join, at 120 MB. Its replies would be wide, and failed the guess of no multicast.
 
-## What is not done
-
-- **Programs.** A shipped stage would have to say which table it replies to, and a cached frame or a writer may rely on the partitions.
-- **Very large tables.** A reply has a piece for each partition and chunk, and is refused beyond 4 million. Larkspur's job 23 would have several hundred million. It needs an owner's partitions to
-  reply as one input, and a batch's chunks to be one share. Nothing here has run on a pod of more than 15 nodes.
-- **Kept requests.** A request numbers its chunks, so it is not kept from night to night.
+[large-replies.md](large-replies.md) goes on with very large tables and kept requests.
 
 ## Which jobs get replies
 
@@ -101,8 +96,8 @@ SET spark.carpool.replies.minRows = never;  -- or a number of rows. 0 uses every
 
 These get no replies:
 
-- programs and scripts that run as programs;
+- a program's query whose rows are not just saved, or that reads a cached frame or has an `observe()`;
 - a job that sets `spark.sql.shuffle.partitions`, since that fixes its number of files, unless it also sets `minRows`;
 - a table whose partition folders a join or a subquery might leave out;
 - a job with a cached query, a recursion, or a function that is not deterministic;
-- a table whose chunks, times the job's partitions, come to over 4 million.
+- a table whose chunks, times the job's partitions, come to over 4 million, unless the reply is the job's last shuffle.

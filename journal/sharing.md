@@ -27,14 +27,7 @@ Job 10 groups by event and facility, and so could ride on the shuffle by facilit
 Now a job that would ride by fewer keys first looks at a sample of those columns, and takes a shuffle of its own if a key has over three mean partitions and over five million rows (`UnevenSharing`).
 Below that the long task takes seconds, which is less than another shuffle of the table. The shared stage still carries the one column that it had added for that job.
 
-## Not built: a sort on the shared shuffle
-
-Job 24 sorts the log by shipment, and the shared shuffle by shipment has the same rows. But a sort needs ranges, and a job's bytes may not depend on what it shares with.
-
-| Option | Why not |
-|---|---|
-| Partition the shared shuffle by ranges when a sort rides | The other jobs' files would change with the night's mix of jobs, and the tables that they join would need the same bounds. Bounds also move with each append, so its runs could not be [kept](kept-runs.md) |
-| Always partition by `key / width % partitions`, and let the sort write a file for each stripe | This would keep both properties. It needs tasks that write many files, and a width that suits every table with that key. It is the one to try |
+A sort can share a shuffle too: see [key stripes](key-stripes.md).
 
 ## What it gave
 

@@ -90,4 +90,12 @@ BUGS = [
         "kept-slice-is-not-read", "other rows than DuckDB's", "KeptPartitions",
         "KeptSlices(family, stage, slices)", "KeptSlices(family, stage, slices.diff(slices.find(_._2.isEmpty).toSeq))",
         test="KeptRunsTest", method="aJobOnAnUnchangedTableMapsNoChunk"),
+    PlantedBug(
+        "reply-is-attached-to-the-wrong-row", "a reply does not match", "AttachExec",
+        "rowsRead <= number", "rowsRead <= (number - 1).max(0)",
+        test="RepliesTest", method="aDedupeSendsItsKeysAndGetsBackTheNumbersOfTheRowsThatStay"),
+    PlantedBug(
+        "reply-goes-to-the-wrong-chunk", "a reply does not match", "RowNumbersExec",
+        "tags.iterator.map(_.toLong)", "tags.reverseIterator.map(_.toLong)",
+        test="RepliesTest", method="aDedupeSendsItsKeysAndGetsBackTheNumbersOfTheRowsThatStay"),
 ]

@@ -1,7 +1,7 @@
 package carpool.spark
 
 import java.io.BufferedInputStream
-import java.nio.file.{Files, Path}
+import java.nio.file.{Files, Path, StandardCopyOption}
 import java.nio.file.StandardOpenOption.{APPEND, CREATE}
 
 import scala.collection.mutable
@@ -82,7 +82,7 @@ object ReferenceMain {
    * later ones cut fewer ranges on a very wide pod.
    */
   private def requireSameRanges(record: JobRecord, plan: JobPlan): Unit = {
-    val sorts = plan.stages.lineage.filter(stage => stage.sample.nonEmpty && stage.scans.nonEmpty)
+    val sorts = plan.stages.lineage.filter(stage => stage.isByRange && stage.scans.nonEmpty)
     def hadOtherRanges(sort: Stage) = Option(record.output.choices).forall { choices =>
       // A sort of no rows has no bounds.
       val counts = choices.rangeBounds.asScala.map(_.values.size + 1)
@@ -109,17 +109,24 @@ private[spark] class Reference(download: (StoredFile, Path) => Unit, scratch: Pa
   def lastStageOf(plan: JobPlan): Stage = AdaptivePlanner(plan.unrolled(fetch)).await(fetch)
 
   def write(last: Stage, format: PartFormat, folder: Path): Unit = {
-    val rows = bind(last).rows
-    val target = folder.toString
-    Reference.inOrder(rows, rows.partitions.indices) { (input, all) =>
-      if (format.isWritten(input, all)) {
-        format.write(
-          all,
-          Files.newOutputStream(Path.of(target, format.fileName(input))),
-          new Counters
-        )
-      }
+    val bound = bind(last)
+    val (rows, cuts, target) = (bound.rows, bound.cuts, folder.toString)
+    val unnamed = (input: Int, position: Long) => Path.of(target, s".part-$input-$position")
+    val written = Reference.inOrder(rows, rows.partitions.indices) { (input, all) =>
+      if (!format.isWritten(input, all)) Nil
+      else
+        cuts.each(all) { (position, own) =>
+          format.write(own, Files.newOutputStream(unnamed(input, position)), new Counters)
+          input -> position
+        }
     }
+    val files = written.flatMap(_._1)
+    for ((file, number) <- files.zip(cuts.numbers(files)))
+      Files.move(
+        unnamed.tupled(file),
+        folder.resolve(format.fileName(number)),
+        StandardCopyOption.REPLACE_EXISTING
+      )
   }
 
   override def chunk(file: StoredFile): BlockSource = {

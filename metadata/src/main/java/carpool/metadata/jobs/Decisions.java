@@ -1,5 +1,6 @@
 package carpool.metadata.jobs;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -11,13 +12,18 @@ import java.util.Map;
  * @param clock null if the job is to read the real one
  * @param programReads null unless it is a complete program. Also null if they were too many to
  *     keep, and in what an earlier release wrote.
+ * @param stripedKey null unless the job shuffles a key by stripes, so that a sort can share the
+ *     shuffle
  */
 public record Decisions(
     int partitions,
     String salt,
     Map<String, List<String>> tableSegments,
     Clock clock,
-    ProgramReads programReads) {
+    ProgramReads programReads,
+    @JsonInclude(JsonInclude.Include.NON_NULL) StripedKey stripedKey) {
+  public record StripedKey(String table, String column) {}
+
   /** The time that the job's query sees in every attempt of this night, since the epoch. */
   public record Clock(String night, long micros) {}
 
@@ -34,12 +40,30 @@ public record Decisions(
     this(partitions, salt, tableSegments, clock, null);
   }
 
+  public Decisions(
+      int partitions,
+      String salt,
+      Map<String, List<String>> tableSegments,
+      Clock clock,
+      ProgramReads programReads) {
+    this(partitions, salt, tableSegments, clock, programReads, null);
+  }
+
+  public Decisions withStripedKey(StripedKey key) {
+    return new Decisions(partitions, salt, tableSegments, clock, programReads, key);
+  }
+
+  /** For a run that gives the same files, but reuses no stage and reads the clock again. */
+  public Decisions afresh(String newSalt) {
+    return new Decisions(partitions, newSalt, tableSegments, null, null, stripedKey);
+  }
+
   /** Without the tables that the program changed, whose {@link #programReads} say more. */
   public Decisions ofUnchangedTables() {
     Map<String, List<String>> unchanged = new HashMap<>(tableSegments);
     if (programReads != null) {
       unchanged.keySet().removeAll(programReads.tables().keySet());
     }
-    return new Decisions(partitions, salt, unchanged, clock, programReads);
+    return new Decisions(partitions, salt, unchanged, clock, programReads, stripedKey);
   }
 }

@@ -287,7 +287,7 @@ final class NightSubmitter {
     Decisions decisions = earlier.decisions();
     if (decisions != null && night.again() && !job.isProgram()) {
       // So that the request holds even if another night is the first to plan the job.
-      decisions = new Decisions(decisions.partitions(), night.id(), decisions.tableSegments());
+      decisions = decisions.afresh(night.id());
     }
     return queued.withDecisions(decisions).withOutput(earlier.output());
   }

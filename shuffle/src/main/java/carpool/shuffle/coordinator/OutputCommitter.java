@@ -376,7 +376,7 @@ public final class OutputCommitter implements TaskScheduler.Listener<Part> {
     Map<Integer, List<Digest>> listed = new TreeMap<>();
     for (Kept kept : asked) {
       for (int node : kept.part.bytes() > 0 ? kept.holders : List.<Integer>of()) {
-        listed.computeIfAbsent(node, key -> new ArrayList<>()).add(kept.part.digest());
+        listed.computeIfAbsent(node, key -> new ArrayList<>()).addAll(kept.part.digests());
       }
     }
     Map<Integer, Set<Digest>> lacking = new HashMap<>();
@@ -417,7 +417,10 @@ public final class OutputCommitter implements TaskScheduler.Listener<Part> {
     List<Integer> losers =
         kept.holders.stream()
             .filter(node -> kept.part.bytes() > 0)
-            .filter(node -> lacking.getOrDefault(node, Set.of()).contains(kept.part.digest()))
+            .filter(
+                node ->
+                    kept.part.digests().stream()
+                        .anyMatch(lacking.getOrDefault(node, Set.of())::contains))
             .toList();
     if (!losers.isEmpty() && safe.remove(kept.input, kept)) {
       Progress progress = parts.get(kept.input);

@@ -29,7 +29,7 @@ record Copier(World world, Program driver) implements OutputCommitter.Copier {
   }
 
   private CompletableFuture<Long> fetch(Machine target, Part part, List<Integer> sources) {
-    if (target.disk.intact(part.digest()).isPresent()) {
+    if (target.disk.intact(part.digests().get(0)).isPresent()) {
       return CompletableFuture.completedFuture(0L);
     } else if (sources.isEmpty()) {
       return CompletableFuture.failedFuture(
@@ -41,7 +41,7 @@ record Copier(World world, Program driver) implements OutputCommitter.Copier {
         .ask(
             target.program(),
             source.program(),
-            () -> CompletableFuture.completedFuture(source.disk.intact(part.digest())))
+            () -> CompletableFuture.completedFuture(source.disk.intact(part.digests().get(0))))
         .exceptionally(failure -> Optional.empty())
         .thenCompose(
             bytes -> {

@@ -200,7 +200,7 @@ class OutputCommitterTest {
       this.hasReplicaWriters = hasReplicaWriters;
       owner = nodes().filter(node -> node != world.driver().program.node).min().orElseThrow();
       partner = nodes().filter(node -> pod.areApart(owner, node)).min().orElseThrow();
-      Receipts none = new Receipts(world, world.driver().program, PART.digest(), false);
+      Receipts none = new Receipts(world, world.driver().program, PART.digests().get(0), false);
       committer = new OutputCommitter(pod, this, this, this, none, false);
       done = committer.start();
       world.runFor(10);
@@ -228,7 +228,7 @@ class OutputCommitterTest {
           ? CompletableFuture.failedFuture(new StageFailure(FailureKind.NODE, "its disk failed"))
           : CompletableFuture.completedFuture(
               parts.stream()
-                  .filter(it -> emptied.contains(node) && it.equals(PART.digest()))
+                  .filter(it -> emptied.contains(node) && it.equals(PART.digests().get(0)))
                   .toList());
     }
 

@@ -102,7 +102,9 @@ final class Promises {
       }
     }
     return expected.equals(
-        outcome.parts().stream().map(kept -> kept.input() + " " + kept.part().digest()).toList());
+        outcome.parts().stream()
+            .map(kept -> kept.input() + " " + kept.part().digests().get(0))
+            .toList());
   }
 
   private boolean survivesAnyLoss(OutputCommitter.Kept kept, long knownAtMillis) {
@@ -110,7 +112,7 @@ final class Promises {
         kept.holders().stream()
             .distinct()
             .map(world.machines::get)
-            .filter(machine -> machine.disk.kept(kept.part().digest(), knownAtMillis))
+            .filter(machine -> machine.disk.kept(kept.part().digests().get(0), knownAtMillis))
             .toList();
     return holders.size() >= 2 && hosts(holders) >= Math.min(2, hosts(world.machines));
   }

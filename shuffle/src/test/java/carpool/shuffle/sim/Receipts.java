@@ -26,7 +26,7 @@ record Receipts(World world, Program driver, Digest list, boolean mayExist)
                     .filter(
                         it ->
                             it.part().bytes() == 0
-                                || holder.disk.kept(it.part().digest(), Long.MAX_VALUE))
+                                || holder.disk.kept(it.part().digests().get(0), Long.MAX_VALUE))
                     .toList()));
   }
 

@@ -5,7 +5,7 @@ import java.util.SplittableRandom
 import scala.collection.immutable.BitSet
 
 import carpool.spark.common.Identified
-import carpool.spark.plan.{ChunkScan, StageBroadcast, StageScan}
+import carpool.spark.plan.{ByStripes, ChunkScan, StageBroadcast, StageScan}
 import carpool.spark.plan.rules.StableSortExec
 import carpool.spark.task.RunsExternalCode
 import org.apache.spark.sql.catalyst.expressions._
@@ -104,8 +104,8 @@ private object ThinnedPlan {
   /** The partitioning of the stage that it reads, in terms of its own columns. */
   private def keysOf(scan: StageScan): Option[HashPartitioning] = {
     val own = AttributeMap(scan.columns.map(scan.stage.plan.output).zip(scan.output))
-    scan.stage.partitioning.collect {
-      case hash: HashPartitioning if hash.deterministic && hash.references.forall(own.contains) =>
+    scan.stage.partitioning.flatMap(ByStripes.hashLike).collect {
+      case hash if hash.deterministic && hash.references.forall(own.contains) =>
         hash.copy(expressions = hash.expressions.map(_.transformUp { case column: Attribute =>
           own(column)
         }))

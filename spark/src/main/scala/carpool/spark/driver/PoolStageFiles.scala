@@ -38,8 +38,12 @@ private[spark] final class PoolStageFiles(holdings: BlobReferences, store: Store
       part: Part,
       sources: java.util.List[Integer]
   ): CompletableFuture[java.lang.Long] = {
-    val file = new StoredFile("output", part.digest, part.bytes, part.rows, sources)
-    store.copy(node, file).exceptionally { failure =>
+    val none = CompletableFuture.completedFuture(Long.box(0))
+    val copied = part.files.asScala.foldLeft(none) { (before, it) =>
+      val file = new StoredFile("output", it.digest, it.bytes, it.rows, sources)
+      before.thenCompose(sent => store.copy(node, file).thenApply(more => Long.box(sent + more)))
+    }
+    copied.exceptionally { failure =>
       val blame = failure.getCause match {
         case refused: RefusedException if refused.code == StoreClient.GONE => FailureKind.INPUT
         case _ => FailureKind.NODE

@@ -8,7 +8,7 @@ import carpool.link.Digest
 import carpool.metadata.catalog.Segment
 import carpool.node.checkup.Machine
 import carpool.spark.plan.{ChunkScan, Stage, StageBroadcast, StageScan}
-import carpool.spark.task.Router
+import carpool.spark.task.{Router, RowNumbersExec}
 
 /**
  * Names a [[Keepable]] stage's runs. The rows that it sends a partition from one chunk are determined
@@ -62,12 +62,13 @@ object Family {
     }
     val id = DroppedTables.tagged(name, scan.snapshot.table.name)
     val all = scan.snapshot.table.segments.asScala.iterator.flatMap(chunksOf(_, tests))
-    new Family(
-      id,
-      all.zipWithIndex.collect {
-        case (chunk, place) if scan.snapshot.places(place) => chunk()
-      }.toVector
-    )
+    val chunks = all.zipWithIndex.collect {
+      case (chunk, place) if scan.snapshot.places(place) => chunk()
+    }.toVector
+    def withTags = chunks.zipWithIndex.map { case (chunk, at) =>
+      chunk.copy(name = Digest.hasher.putDigest(chunk.name).putLong(scan.snapshot.tags(at)).finish)
+    }
+    new Family(id, if (stage.plan.exists(_.isInstanceOf[RowNumbersExec])) withTags else chunks)
   }
 
   private def chunksOf(segment: Segment, tests: FolderTests): Iterator[() => NamedChunk] = {

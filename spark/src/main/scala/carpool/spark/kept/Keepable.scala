@@ -1,7 +1,8 @@
 package carpool.spark.kept
 
-import carpool.spark.plan.{ChunkScan, Stage, StageBroadcast}
+import carpool.spark.plan.{ByStripes, ChunkScan, Stage, StageBroadcast}
 import carpool.spark.plan.rules.{StableSortExec, UserFunctions}
+import carpool.spark.task.RowNumbersExec
 import org.apache.spark.sql.catalyst.plans.InnerLike
 import org.apache.spark.sql.catalyst.plans.physical.{HashPartitioning, RangePartitioning}
 import org.apache.spark.sql.execution._
@@ -18,7 +19,7 @@ object Keepable {
 
   /** Whether a user could expect it to be kept: it shuffles a table by a key. */
   def applies(stage: Stage): Boolean = stage.scans.nonEmpty && stage.partitioning.exists {
-    case _: HashPartitioning | _: RangePartitioning => true
+    case _: HashPartitioning | _: RangePartitioning | _: ByStripes => true
     case _ => false
   }
 
@@ -26,7 +27,7 @@ object Keepable {
   def whyNot(stage: Stage): Option[String] =
     // A subclass may run something else than its plan.
     if (stage.getClass != classOf[Stage]) Some("a program made it")
-    else if (stage.sample.nonEmpty) Some("it is a sort, whose range bounds change with the table")
+    else if (stage.isByRange) Some("it is a sort, whose range bounds change with the table")
     else if (stage.scans.size > 1 || stage.inputs.nonEmpty) Some("it reads more than one table")
     else if (stage.scans.head.snapshot.partFormat.nonEmpty) Some("it reads another job's output")
     else if (UserFunctions.areIn(stage) || !stage.mayBeSampled)
@@ -43,6 +44,8 @@ object Keepable {
     case _: ProjectExec | _: FilterExec | _: ExpandExec | _: GenerateExec => true
     case _: BaseAggregateExec | _: StableSortExec | _: WindowGroupLimitExec => true
     case _: BroadcastHashJoinExec => true
+    // A request tells chunks by their tags, which their names in the family cover.
+    case numbers: RowNumbersExec => numbers.isRequest
     // Other kinds of it also give the broadcast's rows that no chunk has matched.
     case join: BroadcastNestedLoopJoinExec =>
       join.joinType.isInstanceOf[InnerLike]

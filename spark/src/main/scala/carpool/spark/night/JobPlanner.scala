@@ -17,7 +17,7 @@ import carpool.metadata.catalog.Table
 import carpool.metadata.jobs.{Decisions, JobRecord, Night, Output}
 import carpool.metadata.journal.CrashMarkers.Phase
 import carpool.planner.Prices
-import carpool.spark.plan.{JobPlan, Snapshot}
+import carpool.spark.plan.{JobPlan, KeyStripes, Snapshot}
 import org.apache.spark.internal.Logging
 
 /** Plans jobs on the tables as their nights found them, and tells which need not run at all. */
@@ -54,6 +54,27 @@ private[spark] final class JobPlanner(podContext: NightContext) extends Logging 
           )
         }
       }
+      .flatMap { tries =>
+        podContext.background(withStripes(records, tries)).recover { failure =>
+          logError(s"The sorts of night ${night.id} can't share other jobs' shuffles", failure)
+          tries
+        }
+      }
+
+  /**
+   * Stripes change jobs' files, so they are chosen only among jobs that are planned together whatever
+   * happens. Timing and faults decide that for jobs that need others, and in a pool of several pods.
+   * A job that has run on these tables keeps its files, whichever jobs it runs with now.
+   */
+  private def withStripes(records: Seq[JobRecord], tries: Seq[Try[JobPlan]]): Seq[Try[JobPlan]] = {
+    val sound = tries.indices.filter { at =>
+      tries(at).isSuccess && records(at).job.needs.isEmpty && podContext.spec.pods.size == 1
+    }
+    def isSettled(at: Int) =
+      Option(records(at).decisions).exists(_.tableSegments == tries(at).get.decisions.tableSegments)
+    val chosen = sound.zip(KeyStripes.choose(sound.map(tries(_).get), sound.map(isSettled))).toMap
+    tries.indices.map(at => tries(at).map(chosen.getOrElse(at, _)))
+  }
 
   /**
    * Lays the jobs out together. If that goes wrong they share nothing, and those that can't be laid
@@ -128,7 +149,7 @@ private[spark] final class JobPlanner(podContext: NightContext) extends Logging 
       salt.orElse(again).getOrElse(""),
       segments,
       clock
-    )
+    ).withStripedKey(earlier.map(_.stripedKey).orNull)
   }
 
   /** Is the job's last output what this plan would give, and are all its files still safe? */

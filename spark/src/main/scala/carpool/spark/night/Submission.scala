@@ -177,7 +177,7 @@ private[spark] final class Submission(
         commit(decisions, charged)(_.withOutput(output.withVaries(!isRepeatable)).withNotes(notes))
       case _ if isIrreproducible(outcome) && mayStartAfresh =>
         val salt = s"${night.id} ${java.util.UUID.randomUUID()}"
-        val afresh = new Decisions(decisions.partitions, salt, decisions.tableSegments)
+        val afresh = decisions.afresh(salt)
         val notes = record.notes.asScala :+ s"started again: ${explain(outcome.failed.get)}"
         write(
           requeue(explain(outcome.failed.get))(

@@ -5,7 +5,7 @@ import java.nio.charset.StandardCharsets.UTF_8
 import scala.jdk.CollectionConverters._
 
 import carpool.link.Digest
-import carpool.metadata.jobs.PlanChoices
+import carpool.metadata.jobs.{Decisions, PlanChoices}
 import carpool.spark.common.Settings
 import carpool.spark.task.{Choice, MakesChoices, Router}
 import org.apache.spark.SPARK_VERSION
@@ -23,12 +23,15 @@ object Choices {
    * Raise it with each rule that gives some job other bytes, and apply that rule only from its own
    * revision on. The reference plans a job by the revision that ran it.
    */
-  val Revision = 1
+  val Revision = 2
 
   /** @param stages those that were bound, and the job's last stage at the end */
   def of(plan: JobPlan, stages: Seq[(Stage, Stage.Bound)]): PlanChoices = {
     val made = plan.physical.session.withActive(stages.flatMap((madeBy _).tupled))
-    val byKind = made
+    val stripes = Option(plan.decisions.stripedKey).map { key =>
+      Choice(Choice.Stripes, "a key that a sort shares", Seq(key.table, key.column))
+    }
+    val byKind = (made ++ stripes)
       .groupMap(_.kind)(recorded)
       .map { case (kind, choices) => kind -> choices.asJava }
     def ofKind(kind: String) = byKind.getOrElse(kind, java.util.List.of[PlanChoices.Choice]())
@@ -40,6 +43,14 @@ object Choices {
       ofKind(Choice.SkewSplits),
       (byKind - Choice.RangeBounds - Choice.SkewSplits).asJava
     )
+  }
+
+  /** What the pool had decided for a job that made these choices. */
+  def decisions(choices: PlanChoices, salt: String): Decisions = {
+    val key = choices.ofKind(Choice.Stripes).asScala.map(_.values.asScala.toSeq).collectFirst {
+      case Seq(table, column) => new Decisions.StripedKey(table, column)
+    }
+    new Decisions(choices.partitions, salt, java.util.Map.of()).withStripedKey(key.orNull)
   }
 
   /** For a user, what was chosen from the rows. */

@@ -17,29 +17,39 @@ final class Draft private[plan] (
     val executed: SparkPlan,
     salt: String,
     val shortcuts: Shortcuts,
+    stripes: Option[KeyStripes] = None,
     known: StageCutter.Known = new StageCutter.Known
 ) {
   private val canonical = new CanonicalPlans
 
   def without(avoided: Seq[Shortcuts.Keys]): Draft =
-    new Draft(executed, salt, shortcuts.without(avoided), known)
+    new Draft(executed, salt, shortcuts.without(avoided), stripes, known)
+
+  /** The column by whose stripes it expects to sort. */
+  def sortsByStripes: Option[StripedColumn] =
+    stripes.map(_.inQuery(JobPlan.prepare(executed))).collect { case it: StripeFilesExec => it.of }
+
+  def sortingByRanges: Draft =
+    new Draft(executed, salt, shortcuts, stripes.map(_.copy(servesSort = false)), known)
 
   /** The last stage, if nothing is changed. */
   private[plan] def asPlanned(prepared: SparkPlan): LastStage =
     new LastStage(cutter(prepared).cut(prepared), salt, Some(this), Nil)
 
-  def lastStage(changed: SparkPlan, choices: Seq[Choice]): LastStage =
-    new LastStage(cut(changed), salt, None, choices)
+  def lastStage(changed: SparkPlan, choices: Seq[Choice]): LastStage = {
+    val prepared = stripes.foldRight(JobPlan.prepare(changed))(_.inQuery(_))
+    new LastStage(cutter(prepared).cut(prepared), salt, None, choices)
+  }
 
   /** A part of the query, with the stages that it reads in place of its exchanges. */
   def cut(rows: SparkPlan): SparkPlan = {
-    val prepared = JobPlan.prepare(rows)
+    val prepared = stripes.foldRight(JobPlan.prepare(rows))(_.inPart(_))
     cutter(prepared).cut(prepared)
   }
 
   /** None if it has no replies. */
   def withoutReplies: Option[Draft] =
-    Replies.originalOf(executed).map(new Draft(_, salt, shortcuts, known))
+    Replies.originalOf(executed).map(new Draft(_, salt, shortcuts, stripes, known))
 
   /** A stage that brings the rows of a plan that has been [[cut]] to one partition. */
   def gather(rows: SparkPlan): Stage = cutter(rows).gather(rows)

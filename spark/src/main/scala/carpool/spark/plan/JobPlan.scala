@@ -20,7 +20,7 @@ import carpool.spark.plan.rules.{
   UserFunctions
 }
 import carpool.spark.plan.sandbox.SqlSandbox
-import carpool.spark.task.PartFormat
+import carpool.spark.task.{AttachExec, PartFormat}
 import org.apache.spark.sql.{classic, AnalysisException, SparkSession}
 import org.apache.spark.sql.catalyst.expressions.Alias
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan
@@ -36,32 +36,57 @@ import org.apache.spark.sql.internal.SQLConf
  * A job, as far as Spark plans it.
  *
  * @param executed as Spark planned it, without code generation
+ * @param prepared the same, made independent of memory
  * @param revision see [[Choices.Revision]]
  * @param isRepeatable false if the job's own logic can give other rows each time
  * @param codeSalt part of the name of each of its stages, if it runs users' code
+ * @param withoutReply present if a reply has taken the place of its only shuffle
  */
 final class JobPlan private (
     executed: Option[SparkPlan],
-    val physical: SparkPlan,
+    private[plan] val prepared: SparkPlan,
     val revision: Int,
     val decisions: Decisions,
     val isRepeatable: Boolean,
     val format: PartFormat,
-    codeSalt: Option[String] = None
+    codeSalt: Option[String] = None,
+    withoutReply: Option[() => JobPlan] = None
 ) {
 
   /** The number of partitions of its shuffles: the job's own choice, or else the pool's. */
-  def partitions: Int = JobPlan.partitions(physical.session, decisions)
+  def partitions: Int = JobPlan.partitions(prepared.session, decisions)
 
   /**
    * False if a script or a function may give other rows tomorrow. Another job must then not take the
    * map outputs that a failed run of this one has left.
    */
   def mayShareStages: Boolean =
-    codeSalt.isEmpty && !HiddenRandomness.isIn(physical)
+    codeSalt.isEmpty && !HiddenRandomness.isIn(prepared)
 
   /** Whether [[stages]] can't be run as they are, and say nothing of what the recursion reads. */
-  val isRecursive: Boolean = Recursion.isIn(physical)
+  val isRecursive: Boolean = Recursion.isIn(prepared)
+
+  /** Stripes change the order of rows, on which all readers of a cache or a subquery must agree. */
+  private[plan] def mayHaveStripes: Boolean =
+    executed.nonEmpty && revision > 0 && isRepeatable && mayShareStages && !isRecursive &&
+      prepared.subqueriesAll.isEmpty && !executed.get.exists {
+        case _: CoalesceExec | _: CartesianProductExec => true
+        case step => CachedTables.isRoot(step)
+      }
+
+  private val stripes = Option(decisions.stripedKey)
+    .filter(_ => mayHaveStripes)
+    .flatMap(KeyStripes.find(_, partitions, prepared))
+
+  val physical: SparkPlan = prepared.session.withActive(stripes.foldRight(prepared)(_.inQuery(_)))
+
+  /** A shuffle that a sort shares has whole rows, and so costs a job less than any request. */
+  private[plan] lazy val forStripes: JobPlan = withoutReply.fold(this)(_())
+
+  private[plan] def withStripes(key: Decisions.StripedKey): JobPlan = {
+    val changed = decisions.withStripedKey(key)
+    new JobPlan(executed, prepared, revision, changed, isRepeatable, format, codeSalt)
+  }
 
   /** The last of the stages that the job has by itself. Its id names the job's output. */
   val stages: Stage = cut(decisions.salt)
@@ -94,7 +119,7 @@ final class JobPlan private (
   def cut(salt: String, shortcuts: Shortcuts = Shortcuts.Absent): Stage =
     physical.session.withActive {
       executed.filter(_ => revision > 0 && !isRecursive) match {
-        case Some(query) => new Draft(query, salted(salt), shortcuts).asPlanned(physical)
+        case Some(query) => new Draft(query, salted(salt), shortcuts, stripes).asPlanned(physical)
         case None => new StageCutter(salted(salt), shortcuts.in(physical)).lastStage(physical)
       }
     }
@@ -183,20 +208,27 @@ object JobPlan {
     session.conf.set(SQLConf.SHUFFLE_PARTITIONS.key, count.toLong)
     val executed =
       if (isHinted && revision == 0) SkewedJoins.executedPlan(query, count)
-      else if (revision > 0) Replies(withoutCodegen(query.executedPlan))
+      else if (revision > 0) Replies(withoutCodegen(query.executedPlan), revision)
       else query.executedPlan
     val names = query.analyzed.output.map(_.name)
-    val physical = named(prepare(executed), names)
-    new JobPlan(
-      Some(named(withoutCodegen(executed), names)),
-      physical,
-      revision,
-      decisions,
-      !script.dependsOnItsNight && script.sources.forall(isRepeatable) &&
-        !TodaysDate.mayBeReadBy(physical),
-      PartFormat.Parquet(ParquetPart.withDistinctNestedNames(physical.schema)),
-      Option.when(script.sources.exists(UserFunctions.areCalledBy))(codeSalt)
-    )
+    def planOf(chosen: SparkPlan, withoutReply: Option[() => JobPlan]) = session.withActive {
+      val physical = named(prepare(chosen), names)
+      new JobPlan(
+        Some(named(withoutCodegen(chosen), names)),
+        physical,
+        revision,
+        decisions,
+        !script.dependsOnItsNight && script.sources.forall(isRepeatable) &&
+          !TodaysDate.mayBeReadBy(physical),
+        PartFormat.Parquet(ParquetPart.withDistinctNestedNames(physical.schema)),
+        Option.when(script.sources.exists(UserFunctions.areCalledBy))(codeSalt),
+        withoutReply
+      )
+    }
+    val shuffles = query.executedPlan.collect { case exchange: ShuffleExchangeExec => exchange }
+    if (shuffles.size > 1 || !executed.exists(_.isInstanceOf[AttachExec])) planOf(executed, None)
+    else if (decisions.stripedKey != null) planOf(query.executedPlan, None)
+    else planOf(executed, Some(() => planOf(query.executedPlan, None)))
   }
 
   /** Carpool's own, after Spark's. */
@@ -257,6 +289,9 @@ object JobPlan {
   /** The last stage of one of an application's queries. */
   def stagesOf(query: SparkPlan, salt: String): Stage =
     new Draft(withoutCodegen(query), salt, Shortcuts.Absent).asPlanned(prepare(query))
+
+  /** For one of an application's queries. */
+  def withReplies(query: SparkPlan): SparkPlan = Replies(withoutCodegen(query), Choices.Revision)
 
   def segmentsOf(tables: Seq[Snapshot]): java.util.Map[String, java.util.List[String]] =
     tables.map(snapshot => snapshot.table.name -> snapshot.segmentIds.asJava).toMap.asJava

@@ -72,9 +72,9 @@ private[spark] object JobSettings {
     else if (key == MinRowsToSplitKey) {
       session.conf.set(key, value)
       session.conf.set(Mark + key, s"${minRowsToSplit(session)}")
-    } else if (key == RepliesKey) {
+    } else if (key == RepliesKey || key == StripesKey) {
       session.conf.set(key, value)
-      session.conf.set(Mark + key, repliesFromRows(session).fold("never")(_.toString))
+      session.conf.set(Mark + key, fromRows(session, key).fold("never")(_.toString))
     } else if (key.startsWith("spark.")) SparkSettings.ruleFor(key).scope match {
       case Scope.SQL => setSql(session, key, value)
       case Scope.USER_DEFINED =>
@@ -100,21 +100,31 @@ private[spark] object JobSettings {
 
   val RepliesKey = "spark.carpool.replies.minRows"
 
-  /** Below this, the two stages that a reply adds take longer than the bytes that it saves. */
-  private val DefaultRepliesFromRows = 500000L
+  val StripesKey = "spark.carpool.stripes.minRows"
+
+  /** Below this, the stages that replies or stripes add take longer than the bytes that they save. */
+  private val DefaultFromRows = 500000L
 
   /**
    * The rows that a table needs for [[Replies]], if the job may have any. One that has chosen its
    * number of partitions gets so many files, which a reply would change.
    */
-  def repliesFromRows(session: SparkSession): Option[Long] =
-    session.conf.getOption(RepliesKey).map(_.trim) match {
-      case None => Option.when(chosenPartitions(session).isEmpty)(DefaultRepliesFromRows)
+  def repliesFromRows(session: SparkSession): Option[Long] = fromRows(session, RepliesKey)
+
+  /** The same for [[KeyStripes]]. */
+  def stripesFromRows(session: SparkSession): Option[Long] = fromRows(session, StripesKey)
+
+  private def fromRows(session: SparkSession, key: String): Option[Long] =
+    session.conf.getOption(key).map(_.trim) match {
+      case None =>
+        Option.unless(hasChosen(session, session.sessionState.conf.numShufflePartitions))(
+          DefaultFromRows
+        )
       case Some("never") => None
       case Some(value) =>
         value.toLongOption.filter(_ >= 0).orElse {
           throw SparkSettings
-            .refusal(RepliesKey, s"it takes a number of rows or never, not '$value'")
+            .refusal(key, s"it takes a number of rows or never, not '$value'")
         }
     }
 

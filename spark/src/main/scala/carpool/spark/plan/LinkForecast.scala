@@ -45,7 +45,7 @@ private[plan] final case class LinkForecast(
     // A reply is in the plan once for each of its readers, and is sent once.
     val seen = mutable.Set.empty[ExprId]
     def sentUnder(plan: SparkPlan): Double = plan match {
-      case ShuffleExchangeExec(ToHolders(chunk, _), _, _, _) if !seen.add(chunk.exprId) => 0
+      case ShuffleExchangeExec(ToHolders(chunk, _, _), _, _, _) if !seen.add(chunk.exprId) => 0
       case exchange: ShuffleExchangeExec => sent(exchange) + sentUnder(exchange.child)
       case _ => plan.children.map(sentUnder).sum
     }
@@ -89,7 +89,7 @@ private[plan] object LinkForecast {
   val Likely: LinkForecast =
     LinkForecast(gain = 3, kept = 1, groups = 0.3, matches = 1, textScale = 1)
 
-  /** A plan is taken only if it sends no more than Spark's own under every one of these. */
+  /** A plan is taken only if it sends hardly more than Spark's own under every one of these. */
   val Extremes: Seq[LinkForecast] = for {
     (gain, matches) <- Seq(3.0 -> 1.0, 3.0 -> 4.0, 1.0 -> 1.0)
     (kept, groups) <- Seq(1.0 -> 1.0, 1.0 -> 0.01, 0.01 -> 0.01)

@@ -2,10 +2,11 @@ package carpool.spark.plan
 
 import scala.annotation.tailrec
 
+import carpool.spark.columnar.Shares
 import carpool.spark.task.AttachExec
 import org.apache.spark.sql.catalyst.trees.TreeNodeTag
 import org.apache.spark.sql.execution.{FilterExec, SparkPlan}
-import org.apache.spark.sql.execution.exchange.ShuffleExchangeExec
+import org.apache.spark.sql.execution.exchange.{Exchange, ShuffleExchangeExec}
 import org.apache.spark.sql.execution.joins.BaseJoinExec
 import org.apache.spark.sql.execution.window.{WindowExecBase, WindowGroupLimitExec}
 
@@ -19,22 +20,37 @@ private[plan] object Replies {
   /** Each reply doubles the plan, since the next request and the holders both read it. */
   private val MaxReplies = 5
 
-  /** A reply has a piece for each partition and chunk, of which the daemons must keep track. */
-  private val MaxPieces = 4000000L
-
   /** A projection has one chunk stand for a whole table, so pieces are also counted by its size. */
   private val ChunkBytes = 128L << 20
 
   /** A reply costs a stage and a second scan, so it must save at least this part of the bytes. */
   private val MinSaving = 0.15
 
+  /** An extreme guess is unlikely to come true, so a plan may send a little more under it. */
+  private val MaxLossInExtremes = 0.15
+
   /** @param plan with its exchanges, and without code generation */
-  def apply(plan: SparkPlan): SparkPlan =
+  def apply(plan: SparkPlan, revision: Int): SparkPlan =
     JobSettings.repliesFromRows(plan.session) match {
       case Some(minRows) if mayChange(plan) && (minRows == 0 || !isBetterShared(plan)) =>
-        remembering(plan)(new Search(plan, minRows).improve(plan, MaxReplies))
+        val search = new Search(plan, minRows, revision)
+        remembering(plan)(withLastMarked(search.improve(plan, MaxReplies)))
       case _ => plan
     }
+
+  /** The operators of the stage that writes the output, with the exchanges that it reads. */
+  private def lastStageOf(plan: SparkPlan): Seq[SparkPlan] =
+    plan +: (if (plan.isInstanceOf[Exchange]) Nil else plan.children.flatMap(lastStageOf))
+
+  private def withLastMarked(plan: SparkPlan): SparkPlan = {
+    val readEarlier = lastStageOf(plan)
+      .collect { case exchange: Exchange => exchange.child }
+      .flatMap(_.collect { case ShuffleExchangeExec(to: ToHolders, _, _, _) => to })
+    plan.transformDown {
+      case reply @ ShuffleExchangeExec(to: ToHolders, _, _, _) if !readEarlier.contains(to) =>
+        reply.copy(outputPartitioning = to.copy(isLast = true))
+    }
+  }
 
   /**
    * Every holder must compute the same rows. And ties may fall otherwise after a reply, so no other
@@ -73,10 +89,12 @@ private[plan] object Replies {
 
   private final case class Candidate(plan: SparkPlan, replies: Int)
 
-  private final class Search(original: SparkPlan, minRows: Long) {
+  private final class Search(original: SparkPlan, minRows: Long, revision: Int) {
     private val isReliedOn = AskedLayouts.reliedOnBy(original)
     private val isReadTwice = CanonicalPlans.readTwiceIn(original)
-    private val limits = LinkForecast.Extremes.map(it => it -> it.bytes(original))
+    private val limits = LinkForecast.Extremes.map(it =>
+      it -> it.bytes(original) * (if (revision > 1) 1 + MaxLossInExtremes else 1)
+    )
     private val minSavedBytes = MinSaving * LinkForecast.Likely.bytes(original)
 
     /** With no lower limit, as in tests, every reply that is possible is made. */
@@ -107,15 +125,19 @@ private[plan] object Replies {
     private def chains(plan: SparkPlan, most: Int, isNext: Request => Boolean): Seq[Candidate] =
       if (most == 0) Nil
       else
-        Request.in(plan).distinct.filter(it => isNext(it) && isAllowed(it)).flatMap { request =>
-          val answered = request.withReply
-          val reply = answered.collectFirst { case attach: AttachExec => attach.right }.get
-          val changed = plan.transformDown { case step if step == request.top => answered }
-          val longer = chains(changed, most - 1, _.held.exists(_ == reply))
-          Candidate(changed, 1) +: longer.map(it => it.copy(replies = it.replies + 1))
-        }
+        Request
+          .in(plan, revision)
+          .distinct
+          .filter(it => isNext(it) && isAllowed(it, plan))
+          .flatMap { request =>
+            val answered = request.withReply
+            val reply = answered.collectFirst { case attach: AttachExec => attach.right }.get
+            val changed = plan.transformDown { case step if step == request.top => answered }
+            val longer = chains(changed, most - 1, _.held.exists(_ == reply))
+            Candidate(changed, 1) +: longer.map(it => it.copy(replies = it.replies + 1))
+          }
 
-    private def isAllowed(request: Request): Boolean = {
+    private def isAllowed(request: Request, plan: SparkPlan): Boolean = {
       val scan = HeldRows.scanOf(request.held).get
       val table = scan.snapshot
       // Other rows may leave out folders later, and a reply names its chunks by their places.
@@ -123,7 +145,11 @@ private[plan] object Replies {
         original.exists(step => step.isInstanceOf[BaseJoinExec] || step.subqueries.nonEmpty)
       val chunks = (table.plannedBytes / ChunkBytes).max(table.chunks.size)
       val pieces = chunks * request.top.outputPartitioning.numPartitions
-      table.chunks.nonEmpty && !mayBePruned && table.plannedRows >= minRows && pieces <= MaxPieces &&
+      def isLast = lastStageOf(plan).count(_ == request.top) ==
+        plan.collect { case step if step == request.top => step }.size
+      def fits = pieces <= ToHolders.MaxPieces ||
+        revision > 1 && pieces / Shares.MAX_PARTITIONS <= ToHolders.MaxPiecesInShares && isLast
+      table.chunks.nonEmpty && !mayBePruned && table.plannedRows >= minRows && fits &&
       !request.steps.exists { case (step, _) =>
         isReliedOn(step) || step.isInstanceOf[ShuffleExchangeExec] && isReadTwice(step)
       }

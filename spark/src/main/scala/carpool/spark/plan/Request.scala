@@ -6,7 +6,7 @@ import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.plans.{InnerLike, LeftExistence, LeftOuter, RightOuter}
 import org.apache.spark.sql.catalyst.plans.physical.HashPartitioning
 import org.apache.spark.sql.execution._
-import org.apache.spark.sql.execution.aggregate.HashAggregateExec
+import org.apache.spark.sql.execution.aggregate.{BaseAggregateExec, HashAggregateExec}
 import org.apache.spark.sql.execution.exchange.{ENSURE_REQUIREMENTS, Exchange, ShuffleExchangeExec}
 import org.apache.spark.sql.execution.joins.{BroadcastHashJoinExec, ShuffledJoin}
 import org.apache.spark.sql.execution.window.{WindowExec, WindowGroupLimitExec}
@@ -90,7 +90,8 @@ private[plan] final case class Request(steps: List[(SparkPlan, Int)], held: Spar
   ): (SparkPlan, RowNumbersExec, Seq[Attribute]) = rest match {
     case Nil =>
       val requested = held.output.filter(wanted.contains).distinctBy(_.exprId)
-      val numbers = RowNumbersExec(ProjectExec(requested, HeldRows.pruned(held, wanted)))
+      val numbers =
+        RowNumbersExec(ProjectExec(requested, HeldRows.pruned(held, wanted)), isRequest = true)
       (numbers, numbers, requested)
     case (ProjectExec(columns, _), _) :: below =>
       val kept = columns.filter(column => wanted.contains(column.toAttribute))
@@ -106,15 +107,15 @@ private[plan] final case class Request(steps: List[(SparkPlan, Int)], held: Spar
 private[plan] object Request {
 
   /** All that the plan has. Nothing above any of them relies on where its rows are. */
-  def in(plan: SparkPlan): Seq[Request] = within(plan, isFree = true)
+  def in(plan: SparkPlan, revision: Int): Seq[Request] = within(plan, isFree = true, revision)
 
-  private def within(plan: SparkPlan, isFree: Boolean): Seq[Request] = {
+  private def within(plan: SparkPlan, isFree: Boolean, revision: Int): Seq[Request] = {
     val here = if (isFree && isTop(plan)) paths(plan) else Nil
     val below = plan.children.indices.flatMap { side =>
       // A filter or a projection belongs to the request beneath it, if there is one.
       val childIsFree = plan.isInstanceOf[Exchange] ||
-        isFree && !isTop(plan) && !reliesOnLayout(plan, side)
-      within(plan.children(side), childIsFree)
+        isFree && !isTop(plan) && !reliesOnLayout(plan, side, revision)
+      within(plan.children(side), childIsFree, revision)
     }
     here ++ below
   }
@@ -133,11 +134,11 @@ private[plan] object Request {
     }
   }
 
-  private def reliesOnLayout(plan: SparkPlan, side: Int): Boolean = plan match {
+  private def reliesOnLayout(plan: SparkPlan, side: Int, revision: Int): Boolean = plan match {
     case _: ProjectExec | _: FilterExec | _: UnionExec | _: ExpandExec | _: GenerateExec => false
     case _: TakeOrderedAndProjectExec => false
     case join: BroadcastHashJoinExec => side != HeldRows.streamedSide(join)
-    case partial: HashAggregateExec =>
+    case partial: BaseAggregateExec if revision > 1 || partial.isInstanceOf[HashAggregateExec] =>
       partial.requiredChildDistributionExpressions.nonEmpty || !Aggregates.ignoresOrder(partial)
     case SortExec(_, global, _, _) =>
       global || plan.getTagValue(SparkPlan.LOGICAL_PLAN_TAG).nonEmpty

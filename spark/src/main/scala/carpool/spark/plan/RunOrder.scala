@@ -22,6 +22,7 @@ final class RunOrder(shuffle: Stage) {
   val columns: Seq[Int] = {
     val keys = shuffle.partitioning match {
       case Some(hash: HashPartitioning) => hash.expressions
+      case Some(ByStripes(key, _)) => Seq(key)
       case Some(range: RangePartitioning) => range.ordering.takeWhile(ascends).map(_.child)
       case _ => Nil
     }

@@ -4,7 +4,6 @@ import scala.collection.immutable.BitSet
 
 import carpool.spark.plan.rules.{Aggregates, StableSortExec}
 import org.apache.spark.sql.catalyst.expressions._
-import org.apache.spark.sql.catalyst.plans.physical.HashPartitioning
 import org.apache.spark.sql.execution._
 import org.apache.spark.sql.execution.aggregate.HashAggregateExec
 import org.apache.spark.sql.execution.exchange.{ENSURE_REQUIREMENTS, ShuffleExchangeExec}
@@ -32,8 +31,19 @@ private[plan] final case class ScanUse(
 ) {
   def partitions: Int = exchange.outputPartitioning.numPartitions
 
+  def stripes: Option[StripedColumn] =
+    Some(exchange.outputPartitioning).collect { case ByStripes(_, of) => of }
+
   def needs: ScanUse.Needs =
-    ScanUse.Needs(scan.snapshot.places, scan.columns, keys, needsEveryKey, condition, isPlain)
+    ScanUse.Needs(
+      scan.snapshot.places,
+      scan.columns,
+      keys,
+      needsEveryKey,
+      condition,
+      isPlain,
+      stripes.map(it => s"${it.identity} ${it.table.identity}")
+    )
 
   def takesNearlyAllRows: Boolean = isPlain && condition.forall(_.isInstanceOf[IsNotNull])
 }
@@ -47,7 +57,8 @@ private[plan] object ScanUse extends PredicateHelper {
       keys: Seq[Int],
       needsEveryKey: Boolean,
       condition: Seq[Expression],
-      isPlain: Boolean
+      isPlain: Boolean,
+      stripes: Option[String] = None
   )
 
   def in(plan: SparkPlan): Seq[ScanUse] = {
@@ -61,7 +72,7 @@ private[plan] object ScanUse extends PredicateHelper {
     val trimmed = rowsBeforeTrimming(exchange)
     val rowByRow = aggregate.map(_.child).orElse(trimmed).getOrElse(exchange.child)
     for {
-      hash <- Some(exchange.outputPartitioning).collect { case hash: HashPartitioning => hash }
+      hash <- ByStripes.hashLike(exchange.outputPartitioning)
       scan <- scanUnder(rowByRow)
       keys = hash.expressions.flatMap(key => columnOf(key, rowByRow, scan))
       needsEveryKey = aggregate.isEmpty || !isRegrouped

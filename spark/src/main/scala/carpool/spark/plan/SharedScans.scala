@@ -4,7 +4,7 @@ import scala.collection.mutable
 
 import org.apache.spark.sql.execution.exchange.ShuffleExchangeExec
 import org.apache.spark.sql.catalyst.expressions._
-import org.apache.spark.sql.catalyst.plans.physical.HashPartitioning
+import org.apache.spark.sql.catalyst.plans.physical.{HashPartitioning, SinglePartition}
 import org.apache.spark.sql.catalyst.types.DataTypeUtils
 import org.apache.spark.sql.execution.{FilterExec, ProjectExec, SparkPlan}
 
@@ -69,16 +69,30 @@ private[plan] object SharedScans {
     use.partitions
   )
 
+  /** By the job's position, the uses that would share a stage with `use` if no job had stripes. */
+  def ridersBeside(job: JobPlan, use: ScanUse, jobs: Seq[JobPlan]): Map[Int, Seq[ScanUse]] = {
+    val uses = jobs.map { other =>
+      ScanUse.in(other.prepared).filter(groupOf(other, _) == groupOf(job, use))
+    }
+    val riders = groupByKeys(use +: uses.flatten).head
+    uses.indices
+      .map(at => at -> uses(at).filter(it => riders.exists(_ eq it)))
+      .filter(_._2.nonEmpty)
+      .toMap
+  }
+
   /**
    * Plain uses only ever gain by sharing. Any other might send next to nothing by itself, so it
    * comes along only where nearly all that it needs is being sent anyway.
    */
   private def groupByKeys(uses: Seq[ScanUse]): Seq[Seq[ScanUse]] = {
     val (plain, others) = uses.partition(_.isPlain)
-    val groups = plain.map(_.keys).distinct.map(keys => plain.filter(_.keys == keys))
+    def layout(use: ScanUse) = use.keys -> use.needs.stripes
+    val groups = plain.map(layout).distinct.map(same => plain.filter(layout(_) == same))
     def suits(use: ScanUse)(group: Seq[ScanUse]) = {
       val (keys, whole) = (group.head.keys, group.filter(_.takesNearlyAllRows))
-      val keysFit = if (use.needsEveryKey) use.keys == keys else keys.forall(use.keys.contains)
+      val keysFit =
+        if (use.needsEveryKey) layout(use) == layout(group.head) else keys.forall(use.keys.contains)
       keysFit && whole.nonEmpty && use.scan.columns.diff(whole.flatMap(_.scan.columns)).size <= 1
     }
     val joiners = others.groupBy(use => groups.indexWhere(suits(use)))
@@ -117,8 +131,14 @@ private[plan] object SharedScans {
           case _ => table(column)
         }
       }
-      val hash = HashPartitioning(keys.columns.map(table), keys.partitions)
-      new Stage(ProjectExec(values, wanted.fold(scan)(FilterExec(_, scan))), Some(hash), None, salt)
+      val rows = ProjectExec(values, wanted.fold(scan)(FilterExec(_, scan)))
+      val by = keys.columns.map(table)
+      riders.head.stripes match {
+        case Some(of) =>
+          val sample = new Stage(of.samplePlan, Some(SinglePartition), None, salt)
+          new Stage(rows, Some(ByStripes(by.head, of)), Some(sample), salt)
+        case None => new Stage(rows, Some(HashPartitioning(by, keys.partitions)), None, salt)
+      }
     }
 
     private def wantedBy(uses: Seq[ScanUse]): Option[Expression] =

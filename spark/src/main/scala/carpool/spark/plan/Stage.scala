@@ -54,7 +54,7 @@ trait Binder {
  * stand in for another, in any job and any attempt.
  *
  * @param partitioning of its output, or none for a job's last stage, which writes files
- * @param sample of its keys, if it is partitioned by range
+ * @param sample of its keys, if it is partitioned by range or by stripes
  * @param isSpreadOnPurpose false if its rows are shuffled only to bring equal or near keys together,
  *   and not because the user asked for them to be spread over the nodes
  */
@@ -116,6 +116,8 @@ class Stage(
 
   def partitions: Int = partitioning.fold(0)(_.numPartitions)
 
+  def isByRange: Boolean = partitioning.exists(_.isInstanceOf[RangePartitioning])
+
   /** Spark calls a row's file name random only so that the optimiser leaves it in its place. */
   def isDeterministic: Boolean = !HiddenRandomness.isIn(plan) &&
     plan.collect { case step => step.expressions }.flatten.forall {
@@ -155,10 +157,14 @@ class Stage(
 
   private def reads = plan.session.withActive(PartitionsRead.by(plan))
 
+  private val stripeFiles = Some(plan).collect { case files: StripeFilesExec => files }
+
   /** The stages whose rows the driver needs before this one can start. */
   val fetched: Seq[Stage] =
     plan.collect { case broadcast: StageBroadcast => broadcast.stage } ++
-      Subqueries.stagesIn(plan, partitioning) ++ sample
+      Subqueries.stagesIn(plan, partitioning) ++ sample ++ stripeFiles.flatMap(_ =>
+        inputs.head.sample
+      )
 
   /** This stage and all that it needs, each once, those needed first. */
   lazy val lineage: Seq[Stage] =
@@ -174,7 +180,8 @@ class Stage(
       case hash: HashPartitioning => hash.expressions.map(shown).mkString("hash(", ", ", ")")
       case range: RangePartitioning =>
         range.ordering.map(key => shown(key.child)).mkString("range(", ", ", ")")
-      case ToHolders(_, table) => s"the holders of ${table.snapshot}, as a reply"
+      case ByStripes(key, _) => s"stripes(${shown(key)})"
+      case ToHolders(_, table, _) => s"the holders of ${table.snapshot}, as a reply"
       case other =>
         plan
           .collectFirst { case spread: SpreadExec => spread.keys.map(shown) }
@@ -190,7 +197,12 @@ class Stage(
     val withValues = Subqueries.withResults(plan, rowsOf)
     val broadcasts = Seq.newBuilder[BroadcastCost]
     val tables = Seq.newBuilder[Broadcast[_]]
-    val bound = withValues.transformUp {
+    val withTags = withValues.transformUp {
+      case numbers: RowNumbersExec if numbers.isRequest =>
+        numbers.copy(tags = numbers.collectFirst { case scan: ChunkScan => scan.snapshot.tags })
+      case reply: ReplyExec => reply.copy(tags = ToHolders.of(this).map(_.tags))
+    }
+    val bound = withTags.transformUp {
       case ChunkScan(snapshot, columns, output) =>
         val chunks = snapshot.chunks.map(binder.chunk)
         snapshot.partFormat match {
@@ -205,6 +217,7 @@ class Stage(
         broadcasts += new BroadcastCost(Internals.sentBytes(blocks))
         tables += blocks
         RowsBroadcastExec(output, new RowsBroadcast(blocks, stage.schema, mode))
+      case files: StripeFilesExec => files.child
       case operator: Bindable => operator.bind(binder.chunk)
     }
     // These change no row, which is why the id need not know of them.
@@ -225,12 +238,18 @@ class Stage(
     }
     val keys = partitioning.map(Subqueries.inKeys(_)(values))
     val route = router(keys, sample.map(rowsOf))
+    val cuts = stripeFiles.fold[FileCuts](FileCuts.OneForEachInput) { files =>
+      files.of.stripes(rowsOf(inputs.head.sample.get)).fold[FileCuts](FileCuts.Impossible) { it =>
+        FileCuts.ByPosition(BindReferences.bindReference(it.positionIn(files.order), plan.output))
+      }
+    }
     Stage.Bound(
       Stage.withAnInput(settings.around(rows)),
       route,
       hotKeys,
       broadcasts.result(),
-      tables.result()
+      tables.result(),
+      cuts
     )
   }
 
@@ -245,6 +264,9 @@ class Stage(
       case Some(range: RangePartitioning) =>
         val order = BindReferences.bindReferences(range.ordering, plan.output)
         Router.byRange(partitions, order, samples.get)
+      case Some(striped: ByStripes) =>
+        val id = BindReferences.bindReference(striped.partitionId(samples.get), plan.output)
+        Router.ByExpression(partitions, id)
       case Some(direct: DirectPartitioning) =>
         Router.ByExpression(
           partitions,
@@ -269,7 +291,8 @@ object Stage {
       router: Router,
       hotKeys: Seq[Seq[Int]] = Nil,
       broadcasts: Seq[BroadcastCost] = Nil,
-      joinTables: Seq[Broadcast[_]] = Nil
+      joinTables: Seq[Broadcast[_]] = Nil,
+      cuts: FileCuts = FileCuts.OneForEachInput
   ) {
 
     /** Frees the executors' copies. A task that is still running can fetch them again. */

@@ -77,6 +77,8 @@ private[plan] final class StageCutter(
           salt,
           isAsked
         )
+      case striped: ByStripes =>
+        new Stage(plan, Some(striped), Some(gather(striped.of.samplePlan)), salt, isAsked)
       case other => new Stage(plan, Some(other), None, salt, isAsked)
     }
   }

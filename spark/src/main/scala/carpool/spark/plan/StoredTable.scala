@@ -6,7 +6,7 @@ import scala.jdk.CollectionConverters._
 import carpool.link.Digest
 import carpool.metadata.catalog.Table
 import carpool.metadata.spec.StoredFile
-import carpool.spark.task.PartFormat
+import carpool.spark.task.{ChunkTags, PartFormat}
 import org.apache.spark.sql.catalyst.analysis.MultiInstanceRelation
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.planning.PhysicalOperation
@@ -39,6 +39,8 @@ final class Snapshot(
     val all = table.chunks
     places.iterator.map(all.get).toIndexedSeq
   }
+
+  lazy val tags: ChunkTags = ChunkTags.of(table.chunks.asScala.map(_.digest)).only(places)
 
   val bytes: Long = chunks.map(_.bytes).sum
 

@@ -9,7 +9,7 @@ import scala.util.Using
 
 import carpool.link.Digest
 import carpool.metadata.common.UserError
-import carpool.metadata.jobs.{Decisions, Job}
+import carpool.metadata.jobs.Job
 import carpool.metadata.journal.RecordedPlan
 import carpool.metadata.journal.RecordedPlan.RecordedJob
 import carpool.shuffle.worker.storage.Folders
@@ -88,7 +88,7 @@ private final class RecordedReference(
 
     val inputs = new RecordedInputs(plan, job, reader, moved, workers, scratch)
     val submitted = new Job(job.name, job.kind, job.text, job.settings, inputs.shippedFiles.asJava)
-    val decisions = new Decisions(job.choices.partitions, job.name, java.util.Map.of())
+    val decisions = Choices.decisions(job.choices, job.name)
     val planned =
       JobPlan(session, submitted, inputs.tables, _ => decisions, revision = job.choices.revision)
     // All at once where the plan shows them, so that a missing file is found before any work.

@@ -122,7 +122,7 @@ private[spark] final class JobRun(
     else {
       val run = stageOptions(last).run.filter(_ => last.isReusable)
       val receipts = new PartReceipts(podContext.files, run, name, plan.format)
-      val writer = PartWriter(plan.format, receipts.list)
+      val writer = PartWriter(plan.format, inputs.bound.cuts, receipts.list)
       val priority = stageOptions(last).priority
       val label = StageLabel(stageOptions(last).jobs, last.id, last)
       val work =
@@ -152,14 +152,15 @@ private[spark] final class JobRun(
       receipts: PartReceipts,
       lastBound: Stage.Bound
   ): Output = {
-    val files = parts.map(p => file(plan.format.fileName(p.input), p.part, p.holders))
+    val all = parts.flatMap(kept => kept.part.files.asScala.map(kept -> _))
+    val numbers = lastBound.cuts.numbers(all.map { case (kept, it) => kept.input -> it.position })
+    val files = numbers.zip(all).sortBy(_._1).map { case (number, (kept, it)) =>
+      new StoredFile(plan.format.fileName(number), it.digest, it.bytes, it.rows, kept.holders)
+    }
     val counts = parts.flatMap(p => receipts.counters(p.input, p.part))
     val totals = counts.groupMapReduce(_._1)(_._2)(_ + _).view.mapValues(Long.box).toMap
     val bound = last.lineage.init.flatMap(s => runs.started(s).flatMap(_.bound).map(s -> _))
     val choices = Choices.of(plan, bound :+ (last -> lastBound))
     new Output(plan.stages.id.hex, files.asJava, plan.format.columns.json, totals.asJava, choices)
   }
-
-  private def file(name: String, part: Part, holders: java.util.List[Integer]) =
-    new StoredFile(name, part.digest, part.bytes, part.rows, holders)
 }

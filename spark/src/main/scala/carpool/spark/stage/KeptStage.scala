@@ -9,8 +9,9 @@ import carpool.link.{Digest, Meter}
 import carpool.metadata.common.Variable
 import carpool.shuffle.protocol.{KeptRun, Messages}
 import carpool.spark.kept._
-import carpool.spark.plan.{ChunkScan, RunOrder, Stage}
+import carpool.spark.plan.{ByStripes, ChunkScan, RunOrder, Stage}
 import carpool.spark.runs.Slice
+import carpool.spark.task.RowsBroadcast
 import org.apache.spark.sql.catalyst.expressions.InSet
 import org.apache.spark.sql.catalyst.plans.physical.HashPartitioning
 import org.apache.spark.sql.execution.FilterExec
@@ -87,11 +88,12 @@ private[stage] final class KeptStage private (
         val rows = stage.plan.transformUp { case scan: ChunkScan =>
           scan.copy(snapshot = scan.snapshot.only(places))
         }
-        stage.withPlan(stage.partitioning match {
-          case Some(hash: HashPartitioning) if partitions.size < stage.partitions =>
-            FilterExec(InSet(hash.partitionIdExpression, partitions.toSet[Any]), rows)
-          case _ => rows
-        })
+        def sample = RowsBroadcast.decode(whole.fetched(stage.sample.get), stage.sample.get.schema)
+        val id = stage.partitioning.filter(_ => partitions.size < stage.partitions).collect {
+          case hash: HashPartitioning => hash.partitionIdExpression
+          case striped: ByStripes => striped.partitionId(sample)
+        }
+        stage.withPlan(id.fold(rows)(it => FilterExec(InSet(it, partitions.toSet[Any]), rows)))
       }
       val inputs = whole.rebound(part, destinations)
       require(inputs.count == places.size.max(1), s"'$stage' has not one input for each chunk")

@@ -5,7 +5,7 @@ import scala.jdk.CollectionConverters._
 import scala.jdk.FutureConverters._
 
 import carpool.shuffle.tasks.SamplingRun
-import carpool.spark.plan.{Stage, StageScan}
+import carpool.spark.plan.{ByStripes, Stage, StageScan}
 import carpool.spark.task.{LargestKey, LargestKeyWriter}
 import org.apache.spark.sql.catalyst.expressions.{Attribute, BindReferences, Expression}
 import org.apache.spark.sql.catalyst.plans.physical.{HashPartitioning, RangePartitioning}
@@ -31,6 +31,7 @@ private[spark] final class LargestKeys(podContext: StageContext, title: String) 
 
   private def keysOf(stage: Stage): Seq[Expression] = stage.partitioning.toSeq.flatMap {
     case hash: HashPartitioning => hash.expressions
+    case ByStripes(key, _) => Seq(key)
     case range: RangePartitioning => range.ordering.map(_.child)
     case _ => Nil
   }

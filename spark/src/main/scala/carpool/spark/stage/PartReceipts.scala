@@ -41,7 +41,7 @@ private[spark] final class PartReceipts(
 
   /** The name of the nodes' lists. */
   val list: Option[Digest] = run.map { it =>
-    val files = s"${format.fileName(0)} ${format.columns.json}"
+    val files = s"files like ${format.fileName(0)} ${format.columns.json}"
     Digest.hasher().putString(it.text).putDigest(stageName).putString(files).finish()
   }
 
@@ -58,9 +58,13 @@ private[spark] final class PartReceipts(
 
   override def on(node: Int): CompletableFuture[java.util.List[FinishedParts.Found]] =
     files.receipts(node, list.get).thenApply { receipts =>
-      receipts.asScala.map(Written.of).map(it => new FinishedParts.Found(it.input, note(it))).asJava
+      Written
+        .of(receipts.asScala.toSeq)
+        .map(it => new FinishedParts.Found(it.input, note(it)))
+        .asJava
     }
 
   override def recordCopy(node: Int, input: Int, part: Part): Unit =
-    list.foreach(files.addReceipt(node, _, Written(input, part, counters(input, part)).toReceipt))
+    for (name <- list; receipt <- Written(input, part, counters(input, part)).toReceipts)
+      files.addReceipt(node, name, receipt)
 }

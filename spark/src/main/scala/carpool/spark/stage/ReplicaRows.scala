@@ -6,7 +6,7 @@ import scala.jdk.CollectionConverters._
 import scala.jdk.OptionConverters._
 
 import carpool.planner.Prices
-import carpool.shuffle.coordinator.{PartitionAssignment, ReplicaWriterInput}
+import carpool.shuffle.coordinator.ReplicaWriterInput
 import carpool.shuffle.health.NodeTracker
 
 /**
@@ -30,7 +30,8 @@ private[spark] final class ReplicaRows(
     .asJava
 
   override def pays(outputBytes: Long, taskMillis: Long, isSent: Boolean): Boolean =
-    (if (isSent) Some(0.0) else shuffles.map(_.map(bytesToSendAgain).sum))
+    (if (isSent) Some(0.0)
+     else shuffles.map(_.filter(_.replicaWriter(0).isEmpty).map(bytesToSendAgain).sum))
       .exists(cost => prices.twinsPay(outputBytes - cost, taskMillis / 1000.0))
 
   private def bytesToSendAgain(from: Shuffled): Double = {
@@ -54,7 +55,8 @@ private[spark] final class ReplicaRows(
       .map { case (writer, input) =>
         val keepers = shuffles.get.maxBy(_.keptBytes).keepers(input)
         val first = inputs.candidates(input).head
-        (keepers ++ overheard.flatMap(listener(_, input)))
+        val supplied = shuffles.get.sortBy(-_.totalBytes).flatMap(_.replicaWriter(input))
+        (supplied ++ keepers ++ overheard.flatMap(listener(_, input)))
           .find(node => pod.isAvailable(node) && pod.areApart(first, node))
           .getOrElse(writer)
       }
@@ -68,10 +70,7 @@ private[spark] final class ReplicaRows(
     .map(_.toInt)
 
   override def supply(writers: java.util.List[Integer]): CompletableFuture[java.lang.Long] = {
-    val sent = shuffles.get.map { from =>
-      val firstPartitions = (0 until from.shares.count).map(from.shares.firstPartition)
-      from.exchange.sendAgain(new PartitionAssignment(firstPartitions.map(writers.get).asJava))
-    }
-    CompletableFuture.allOf(sent: _*).thenApply(_ => sent.map(_.join.measuredBytes).sum)
+    val sent = shuffles.get.map(_.sendAgain(writers.get(_)))
+    CompletableFuture.allOf(sent: _*).thenApply(_ => sent.map(_.join).sum)
   }
 }

@@ -6,7 +6,7 @@ import carpool.coding.{Member, Ownership}
 import carpool.planner.BlockSizes.{mergingPays, relativeBytes, sharePartitions}
 import carpool.planner.Limits.ENOUGH_PARTITIONS
 import carpool.spark.columnar.{PartitionedEncoder, Shares}
-import carpool.spark.plan.{Stage, ToHolders}
+import carpool.spark.plan.Stage
 
 /**
  * Chooses a stage's [[Shares]] in a pod of these members. The choice depends on neither r nor which
@@ -19,10 +19,7 @@ private[spark] final class ShareRules(members: Seq[Member], pairs: Seq[Seq[Int]]
     val rows = CostEstimate.passedOn(stage, inputRows)
     val rowsAtOnce = math.min(rows / inputs, PartitionedEncoder.rowsPerFlush(stage.schema).toDouble)
     // A cache's blocks are large anyway, and a later coalesce would fetch each share several times.
-    // Each partition of a reply has receivers of its own.
-    if (
-      stage.keepsPartitions && stage.partitions <= ENOUGH_PARTITIONS || ToHolders.of(stage).nonEmpty
-    )
+    if (stage.keepsPartitions && stage.partitions <= ENOUGH_PARTITIONS)
       Shares.unmerged(stage.partitions)
     else choose(to, rows, rowsAtOnce, isSort = stage.sample.nonEmpty)
   }

@@ -8,7 +8,7 @@ import scala.jdk.CollectionConverters._
 import scala.jdk.FutureConverters._
 
 import carpool.link.Digest
-import carpool.shuffle.coordinator.Shuffle
+import carpool.shuffle.coordinator.{PartitionAssignment, Shuffle}
 import carpool.spark.columnar.Shares
 import carpool.spark.columnar.codebook.Codebook
 import carpool.spark.kept.KeptPartitions
@@ -40,6 +40,8 @@ private[spark] final case class Shuffled(
 
   /** Tasks are grouped by what they read. Hashing the fields would visit every partition. */
   override def hashCode: Int = exchange.hashCode
+
+  private var secondDelivery = Option.empty[(IndexedSeq[Int], CompletableFuture[_])]
 
   /** The name of its data on the nodes. */
   def id: Digest = exchange.id
@@ -79,6 +81,25 @@ private[spark] final case class Shuffled(
   def addReceiver(node: Int, partition: Int): Unit =
     if (!holders(partition).contains(node) && receivers.add(node -> partition))
       exchange.addReceiver(node, bytes(partition))
+
+  /** The node that gets the partition too, once any job has had it sent to replica writers. */
+  def replicaWriter(partition: Int): Option[Int] =
+    secondDelivery.map(_._1(shares.shareOf(partition)))
+
+  /**
+   * Brings each share to its first partition's replica writer, and gives the bytes that this sent. Jobs
+   * that choose the same writers share one delivery.
+   */
+  def sendAgain(writerOf: Int => Int): CompletableFuture[Long] = {
+    val writers = (0 until shares.count).map(share => writerOf(shares.firstPartition(share)))
+    secondDelivery match {
+      case Some((`writers`, sent)) if !sent.isCompletedExceptionally => sent.thenApply(_ => 0L)
+      case _ =>
+        val sent = exchange.sendAgain(new PartitionAssignment(writers.map(Int.box).asJava))
+        secondDelivery = Some(writers -> sent)
+        sent.thenApply(_.measuredBytes)
+    }
+  }
 
   /** Completes when a task on the node can read these partitions. */
   def deliver(node: Int, partitions: Seq[Int]): CompletableFuture[Void] =

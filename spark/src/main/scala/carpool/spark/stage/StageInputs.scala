@@ -151,7 +151,7 @@ private[spark] final class StageInputs(
   }
 
   /** By chunk, its holders in this pod as they are now. */
-  def holdersOf(table: Snapshot): IndexedSeq[Seq[Int]] = {
+  private def holdersOf(table: Snapshot): IndexedSeq[Seq[Int]] = {
     val now = segmentsThenAndNow(table.table).flatMap { case (before, after) =>
       before.chunks.asScala.zip(after.chunks.asScala)
     }.toMap
@@ -225,8 +225,20 @@ private[spark] final class StageInputs(
 
   val chunkRows: Long = reads.indices.iterator.flatMap(chunksOf).map(_.file.rows).sum
 
+  /** Present if the stage is a reply. */
+  val replyReceivers: Option[ReplyReceivers] = stage.partitioning.collect { case to: ToHolders =>
+    ReplyReceivers.choose(
+      holdersOf(to.table.snapshot),
+      count,
+      to.isLast,
+      podContext.nodes.map(_.id),
+      podContext.pod.pairs.asScala.toSeq.map(_.asScala.toSeq.map(_.toInt)),
+      podContext.hasMulticast
+    )
+  }
+
   /** How its output's partitions are grouped. A stage that writes files has none. */
-  val shares: Shares = {
+  val shares: Shares = replyReceivers.map(_.shares).getOrElse {
     val shuffledRows = stage.inputs.map { from =>
       val bytes = (0 until from.partitions).map(earlier(from).bytes).sum
       bytes.toDouble / (BytesPerValue * math.max(1, from.schema.size))
@@ -286,7 +298,13 @@ private[spark] final class StageInputs(
     }
     val ofChunks = chunksOf(input).flatMap(c => holdersHere(c.file).map(_ -> c.file.bytes))
     val held = (ofPartitions ++ ofChunks).groupMapReduce(_._1)(_._2)(_ + _)
-    (nodes ++ ofPartitions.map(_._1)).distinct.sortBy(node => -held.getOrElse(node, 0L))
+    // The receivers of a share of a reply take its chunks in turn.
+    val inTurn = partitionsOf(input).collect {
+      case (from, p) if replies(from.id) && from.shares.isMerged => from.holders(p)
+    }
+    (inTurn.flatten ++ nodes ++ ofPartitions.map(_._1)).distinct.sortBy(node =>
+      -held.getOrElse(node, 0L)
+    )
   }
 
   private var lastHeirs = Option.empty[Heirs]

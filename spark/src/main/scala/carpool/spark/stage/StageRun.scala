@@ -166,7 +166,7 @@ private[spark] final class StageRun(
         stage.partitions == 1 && to.isFree,
         to.joined.toJava,
         maxGatheredBytes(inputs).max(2L * ridingBytes * inputs.count),
-        Audiences.of(podContext, stage, inputs, stageOptions)
+        Audiences.of(inputs, stageOptions)
       )
     val sampled = inputs.spread(SampledInputs).toSet
     val writer =

@@ -141,12 +141,12 @@ final class LocalNode private (override val spec: NodeSpec) extends RunHost {
     } catch { case _: IOException => None }
 
   /** Has `write` make a file and count its rows, and returns once the daemon has synced it. */
-  def keep(write: OutputStream => Long): Part = withScratchFile { file =>
+  def keep(position: Long)(write: OutputStream => Long): Part.File = withScratchFile { file =>
     val name = file.getFileName.toString
     val out =
       new HashedOutput(Files.newOutputStream(file), () => await(store.hashSoFar(spec.id, name)))
     val rows = Using.resource(out)(write)
-    val part = new Part(out.digest, Files.size(file), rows)
+    val part = new Part.File(out.digest, Files.size(file), rows, position)
     await(store.keep(spec.id, name, part.digest, part.bytes))
     part
   }

@@ -17,6 +17,7 @@ object Choice {
   val RangeBounds = "rangeBounds"
   val SkewSplits = "skewSplits"
   val SplitWindows = "splitWindows"
+  val Stripes = "stripes"
   val Unsplit = "unsplit"
   val Broadcasts = "broadcasts"
   val EmptySides = "emptySides"

@@ -7,6 +7,7 @@ import scala.util.Using
 
 import carpool.spark.output.ParquetPart
 import org.apache.spark.sql.catalyst.InternalRow
+import org.apache.spark.sql.catalyst.expressions.{Expression, UnsafeProjection}
 import org.apache.spark.sql.types.{StringType, StructType}
 
 /** How the inputs of a job's last stage become its files. */
@@ -54,5 +55,55 @@ object PartFormat {
       }
       Using.resource(new BufferedOutputStream(gzip, BufferBytes))(Lines.write(rows, _, counters))
     }
+  }
+}
+
+/** How the rows of a last stage's input are divided among files. */
+sealed trait FileCuts extends Serializable {
+
+  /** Gives `write` the position and the rows of each file in turn. It must read them to their end. */
+  def each[T](rows: Iterator[InternalRow])(write: (Long, Iterator[InternalRow]) => T): Seq[T]
+
+  /** The numbers in the names of all an output's files, which are given by input and position. */
+  def numbers(files: Seq[(Int, Long)]): Seq[Int] =
+    files.map(files.sortBy(_.swap).zipWithIndex.toMap)
+}
+
+object FileCuts {
+  case object OneForEachInput extends FileCuts {
+    override def each[T](rows: Iterator[InternalRow])(
+        write: (Long, Iterator[InternalRow]) => T
+    ): Seq[T] =
+      Seq(write(0, rows))
+
+    override def numbers(files: Seq[(Int, Long)]): Seq[Int] = files.map(_._1)
+  }
+
+  /** @param position is bound to the rows, and ascends with them. No two inputs have the same value. */
+  final case class ByPosition(position: Expression) extends FileCuts {
+    override def each[T](
+        rows: Iterator[InternalRow]
+    )(write: (Long, Iterator[InternalRow]) => T): Seq[T] = {
+      val (ahead, project) = (rows.buffered, UnsafeProjection.create(Seq(position)))
+      def nextPosition = project(ahead.head).getLong(0)
+      def writeNext() = {
+        val own = nextPosition
+        val ownRows = new Iterator[InternalRow] {
+          override def hasNext: Boolean = ahead.hasNext && nextPosition == own
+          override def next(): InternalRow = ahead.next()
+        }
+        write(own, ownRows)
+      }
+      if (!ahead.hasNext) Seq(write(Long.MinValue, ahead))
+      else Vector.unfold(())(_ => Option.when(ahead.hasNext)(writeNext() -> ()))
+    }
+  }
+
+  /** For a sort whose stripes turned out uneven. It is planned again before it is run. */
+  case object Impossible extends FileCuts {
+    override def each[T](rows: Iterator[InternalRow])(
+        write: (Long, Iterator[InternalRow]) => T
+    ): Seq[T] =
+      throw new IllegalStateException("a sort cannot be written from partitions that go by hash")
   }
 }

@@ -15,6 +15,7 @@ import org.apache.spark.sql.types.LongType
  * @param requested the columns of the request, as they came from the chunk
  * @param columns the new ones
  * @param child is sorted by `chunk` and `number`
+ * @param tags turn `chunk` from a tag into a place. They are filled in when its stage is bound.
  */
 final case class ReplyExec(
     chunk: Attribute,
@@ -22,7 +23,8 @@ final case class ReplyExec(
     requested: Seq[Attribute],
     columns: Seq[Attribute],
     child: SparkPlan,
-    checksum: Attribute = AttributeReference("checksum", LongType)()
+    checksum: Attribute = AttributeReference("checksum", LongType)(),
+    tags: Option[ChunkTags] = None
 ) extends UnaryExecNode {
   override def output: Seq[Attribute] = Seq(chunk, number, checksum) ++ columns
 
@@ -34,10 +36,10 @@ final case class ReplyExec(
   override protected def doExecute(): RDD[InternalRow] = {
     val (values, input) =
       (Seq(chunk, number, ReplyExec.hashOf(number, requested)) ++ columns, child.output)
-    val width = output.size
+    val (width, chunks) = (output.size, tags.get)
     child.execute().mapPartitions { rows =>
       val toReply = UnsafeProjection.create(values, input)
-      new ReplyExec.WithChecksums(rows.map(toReply(_)), width)
+      new ReplyExec.WithChecksums(rows.map(toReply(_)), width, chunks.positions)
     }
   }
 
@@ -57,7 +59,7 @@ object ReplyExec {
     )
 
   /** @param rows each has its own hash in the place of the checksum */
-  private final class WithChecksums(rows: Iterator[UnsafeRow], width: Int)
+  private final class WithChecksums(rows: Iterator[UnsafeRow], width: Int, placeOf: Long => Int)
       extends Iterator[InternalRow] {
     private val ahead = rows.buffered
     private val row = UnsafeRow.createFromByteArray(0, width)
@@ -74,6 +76,7 @@ object ReplyExec {
         row.setLong(ChecksumColumn, sum)
         sum = 0
       }
+      row.setInt(ChunkColumn, placeOf(row.getInt(ChunkColumn).toLong))
       row
     }
   }

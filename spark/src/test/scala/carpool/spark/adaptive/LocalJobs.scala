@@ -94,6 +94,13 @@ private[spark] final class LocalJobs(folder: Path) extends AutoCloseable {
   /** The first job's result, when it shares what it can with the others. */
   def runWith(plans: Seq[JobPlan]): Result = run(new SharedScans(plans).stagesOf(plans.head))
 
+  /** Runs a last stage as the reference does, and gives its files in the order of their names. */
+  def files(plan: JobPlan, last: Stage): Seq[Path] = {
+    val (reference, out) = (newReference(), Files.createTempDirectory(folder, "out"))
+    reference.write(AdaptivePlanner(last).await(reference.fetch), plan.format, out)
+    out.toFile.listFiles.toSeq.map(_.toPath).sorted
+  }
+
   def newReference(): Reference = new Reference(
     (file, copy) => Files.write(copy, blobs(file.digest)): Unit,
     Files.createTempDirectory(folder, "run")

@@ -22,12 +22,12 @@ import org.junit.jupiter.api.Test
 
 /**
  * A [[WideDriver]] runs whole jobs at once, as on a night after the first: the nodes keep the runs of a
- * hundred appends, and one more is shuffled. Another job has the largest reply that a plan may have.
+ * hundred appends, and one more is shuffled. Another job ends with a reply.
  * A large node dies while the outputs are written.
  */
 class WideNightTest {
   private val KeptSlices = 100
-  private val ReplyChunks = 320
+  private val ReplyChunks: Int = Integer.getInteger("carpool.scale.replyChunks", 320)
   private val Sql = "SELECT *, lag(stops) OVER (PARTITION BY id ORDER BY size(stops)) FROM "
 
   private val chunks: Int = Integer.getInteger("carpool.scale.chunks", 5050)

@@ -3,6 +3,8 @@ package carpool.spark.kept
 import java.nio.file.Files
 import java.util.concurrent.ConcurrentHashMap
 
+import scala.jdk.CollectionConverters._
+
 import carpool.metadata.jobs.JobRecord
 import carpool.node.TwoNodes
 import carpool.spark.driver.LocalTaskLauncher
@@ -62,6 +64,70 @@ class KeptRunsTest extends NightAfterNight {
     }
     assertTrue(bytes.last < 1.15 * bytes.head, s"the disks' use does not level off: $bytes")
     assertEquals(Set(0L), run(driver, jobs, again = true).values.map(tableMaps(_)._2).toSet)
+  }
+
+  @Test def aSortReadsTheKeptRunsOfAWindowOnItsLeadingKey(): Unit = local.withDriver() { driver =>
+    driver.serve()
+    val log = new Log("archive", days = 4)
+    val jobs = Seq(
+      "ordered" -> "SELECT parcel, ts, note FROM archive ORDER BY parcel, ts",
+      "beside" -> "SELECT lag(ts) OVER (PARTITION BY parcel ORDER BY ts) AS x FROM archive"
+    ).map { case (name, query) => name -> s"SET spark.carpool.stripes.minRows = 0; $query" }
+    def night() = {
+      val done = run(driver, jobs)("ordered")
+      assertTrue(done.output.files.size > done.decisions.partitions)
+      done -> done.stages.asScala.find(_.description == "archive to stripes(parcel)").get
+    }
+    assertEquals(2, night()._2.sharedBy)
+    val before = chunks("archive")
+    val others = runFiles()
+    log.addDay()
+    assertEquals(before, night()._2.keptRuns.reusedChunks.toLong)
+    Files.delete(runFiles().diff(others).head)
+    log.addDay()
+    assertEquals(1, remakes(night()._1))
+  }
+
+  @Test def theNextDriverChoosesTheSameStripesForAJobThatHadNotStarted(): Unit = {
+    new Log("queued", days = 2)
+    val window = "SELECT lag(ts) OVER (PARTITION BY parcel ORDER BY ts) AS x FROM queued"
+    val queries = "SELECT parcel, ts FROM queued ORDER BY parcel, ts" +: Seq.fill(13)(window)
+    val jobs = queries.zipWithIndex.map { case (query, at) =>
+      s"queued$at" -> s"SET spark.carpool.stripes.minRows = 0; $query"
+    }
+    def decided = jobs.flatMap(job => Option(local.record(job._1).decisions))
+    local.withDriver(new LocalTaskLauncher(_ => true)) { lost =>
+      lost.serve()
+      local.submit(jobs: _*)
+      TwoNodes.await(() => decided.nonEmpty)
+    }
+    assertTrue(decided.size < jobs.size)
+    local.withDriver() { next => next.serve(); jobs.foreach(job => local.awaitEnd(job._1)) }
+    assertEquals(jobs.map(_ => "parcel"), decided.map(_.stripedKey.column))
+    check(local.record("queued0"))
+  }
+
+  @Test def aRequestIsKeptThoughItsChunksChangePlaces(): Unit = local.withDriver() { driver =>
+    driver.serve()
+    val log = new Log("copies", days = 4)
+    val ranked = "SELECT *, row_number() OVER (PARTITION BY parcel ORDER BY ts) AS n FROM copies"
+    def night() = {
+      val query = s"SET spark.carpool.replies.minRows = 0; SELECT * FROM ($ranked) WHERE n <= 9"
+      val done = run(driver, Seq("first" -> query))("first")
+      assertTrue(done.stages.asScala.exists(_.description.endsWith("as a reply")))
+      done
+    }
+    def reused() =
+      night().stages.asScala.flatMap(it => Option(it.keptRuns)).head.reusedChunks.toLong
+    assertEquals(0L, reused())
+    val (before, others) = (chunks("copies"), runFiles())
+    log.addDay()
+    assertEquals(before, reused())
+    log.dropDay(1)
+    assertTrue(2 * reused() > chunks("copies"))
+    Files.delete(runFiles().diff(others).head)
+    log.addDay()
+    assertEquals(1, remakes(night()))
   }
 
   @Test def aJobOnAnUnchangedTableMapsNoChunk(): Unit = local.withDriver() { driver =>

@@ -48,6 +48,12 @@ class RepliesTest {
     assertTrue(run.last.lineage.filter(ToHolders.of(_).isEmpty).forall(_.scans.nonEmpty))
   }
 
+  @Test def anAggregateOfStringsAfterADedupeStartsAtTheTable(): Unit = {
+    val sql = s"SELECT parcel, max(note) AS note FROM ($Dedupe) GROUP BY parcel"
+    assertEquals(1, checked(sql).replies)
+    assertEquals(0, tables.run(Always + sql, revision = 1).replies)
+  }
+
   @Test def joinsThatKeepOneSidesRowsGetReplies(): Unit =
     for (
       from <- Seq(

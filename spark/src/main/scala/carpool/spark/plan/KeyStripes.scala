@@ -1,0 +1,271 @@
+package carpool.spark.plan
+
+import carpool.metadata.jobs.Decisions.StripedKey
+import carpool.spark.common.Identified
+import carpool.spark.plan.rules.StableSortExec
+import carpool.spark.task.{KeySpanExec, Stripes}
+import org.apache.spark.rdd.RDD
+import org.apache.spark.sql.catalyst.InternalRow
+import org.apache.spark.sql.catalyst.expressions._
+import org.apache.spark.sql.catalyst.plans.physical.{
+  HashPartitioning,
+  Partitioning,
+  RangePartitioning
+}
+import org.apache.spark.sql.catalyst.types.DataTypeUtils
+import org.apache.spark.sql.execution.{ProjectExec, SparkPlan, UnaryExecNode}
+import org.apache.spark.sql.execution.exchange.{
+  BroadcastExchangeExec,
+  ENSURE_REQUIREMENTS,
+  Exchange,
+  ShuffleExchangeExec
+}
+import org.apache.spark.sql.types.{DataType, IntegerType, LongType}
+
+/** Rows go by the [[Stripes]] of a table's column, or by the key's hash if that column has none. */
+final case class ByStripes(key: Expression, of: StripedColumn) extends Partitioning {
+  override val numPartitions: Int = of.partitions
+
+  def asHash: HashPartitioning = HashPartitioning(Seq(key), numPartitions)
+
+  def partitionId(sample: Array[InternalRow]): Expression =
+    of.stripes(sample).fold(asHash.partitionIdExpression)(_.partitionOf(key, numPartitions))
+}
+
+object ByStripes {
+
+  /** A hash that brings the same rows together as the partitioning must. */
+  def hashLike(partitioning: Partitioning): Option[HashPartitioning] = Some(partitioning).collect {
+    case hash: HashPartitioning => hash
+    case striped: ByStripes => striped.asHash
+  }
+}
+
+/** The column whose values give the stripes their width. A stage's sample names the table's chunks. */
+final case class StripedColumn(table: Snapshot, column: Int, partitions: Int) extends Identified {
+  import StripedColumn._
+
+  /** A chunk of a log has few stripes unless they are narrow, and then codes badly. Each is a file. */
+  private val minStripes = partitions * java.lang.Long
+    .highestOneBit((table.plannedBytes / StripeBytes).min(MaxStripes) / partitions)
+    .max(MinStripesPerPartition)
+    .min(MaxStripesPerPartition)
+    .toInt
+
+  override def identity: String = s"$minStripes stripes of $table $column in $partitions"
+
+  def dataType: DataType = table.schema(column).dataType
+
+  def samplePlan: SparkPlan = {
+    val key = DataTypeUtils.toAttribute(table.schema(column))
+    val keys =
+      ProjectExec(Seq(Alias(Cast(key, LongType), "key")()), ChunkScan(table, Seq(column), Seq(key)))
+    KeySpanExec(Stripes.SamplesPerPartition * partitions, table.chunks.map(_.rows), keys)
+  }
+
+  def stripes(sample: Array[InternalRow]): Option[Stripes] =
+    Stripes.of(sample, partitions, minStripes)
+}
+
+object StripedColumn {
+  private val StripeBytes = 512L << 10
+  private val MinStripesPerPartition = 2L
+  private val MaxStripesPerPartition = 8L
+
+  /** There may be four times as many, and the files' names have five digits. */
+  private[plan] val MaxStripes = 20000L
+}
+
+/**
+ * Heads a last stage that sorts partitions of stripes. Its rows are in the query's order only as
+ * files, one for each stripe. [[Stage.bind]] takes it out.
+ */
+final case class StripeFilesExec(order: SortOrder, of: StripedColumn, child: SparkPlan)
+    extends UnaryExecNode {
+  override def output: Seq[Attribute] = child.output
+
+  override protected def doExecute(): RDD[InternalRow] =
+    throw new IllegalStateException(s"$nodeName has not been bound")
+
+  override protected def withNewChildInternal(newChild: SparkPlan): SparkPlan =
+    copy(child = newChild)
+}
+
+/**
+ * Has a job shuffle one key by stripes, which bring equal keys together as a hash does, and also serve
+ * a sort. See journal/key-stripes.md.
+ *
+ * @param keys the job's columns that are the table's key, or that are joined with it
+ * @param servesSort false if the job's sort keeps its own shuffle
+ */
+private[plan] final case class KeyStripes(
+    of: StripedColumn,
+    keys: Set[ExprId],
+    servesSort: Boolean
+) {
+  import KeyStripes._
+
+  /** For a whole query that has been prepared. */
+  def inQuery(plan: SparkPlan): SparkPlan =
+    sortOf(plan).filter(sort => servesSort && isOf(of)(sort.use)).fold(inPart(plan)) { sort =>
+      val striped = sort.exchange.copy(outputPartitioning = ByStripes(sort.first.child, of))
+      StripeFilesExec(
+        sort.order,
+        of,
+        plan.transformDown { case it if it eq sort.exchange => striped }
+      )
+    }
+
+  /** All the shuffles that one stage reads change together, so equal keys still meet. */
+  def inPart(plan: SparkPlan): SparkPlan = {
+    val isStriped = hashKeys(plan, of).flatMap(_.references).exists(key => keys(key.exprId))
+    def changed(step: SparkPlan): SparkPlan = step match {
+      case exchange @ ShuffleExchangeExec(HashPartitioning(Seq(key), _), rows, _, _) if isStriped =>
+        exchange.copy(outputPartitioning = ByStripes(key, of), child = inPart(rows))
+      case _: Exchange => step.mapChildren(inPart)
+      case _ => step.mapChildren(changed)
+    }
+    changed(plan)
+  }
+}
+
+object KeyStripes {
+
+  /** The tables that are joined to the sorted one may lose their coding, so they must be far smaller. */
+  private val MaxJoinedPart = 1.0 / 3
+
+  /**
+   * Gives stripes to each sort of a whole table that could share a shuffle by its leading key, and to the
+   * jobs that read that shuffle.
+   *
+   * @param isSettled by position, whether a job must keep the decisions that it has
+   */
+  def choose(jobs: Seq[JobPlan], isSettled: Int => Boolean = _ => false): Seq[JobPlan] = {
+    val sorts = for {
+      (job, at) <- jobs.zipWithIndex if job.mayHaveStripes
+      sort <- job.physical.session.withActive(sortOf(job.prepared))
+      minRows <- JobSettings.stripesFromRows(job.physical.session)
+      table = sort.use.scan.snapshot
+      if table.plannedRows >= minRows && table.chunks.size == table.table.chunks.size &&
+        sort.use.takesNearlyAllRows
+    } yield at -> sort.use
+    sorts.sortBy(-_._2.scan.snapshot.plannedBytes).foldLeft(jobs) { case (plans, (at, sort)) =>
+      val table = sort.scan.snapshot
+      val key = new StripedKey(table.table.name, table.schema(sort.keys.head).name)
+      val isFree = plans.indices.filter { it =>
+        plans(it).mayHaveStripes &&
+        Option(plans(it).decisions.stripedKey).fold(!isSettled(it))(_ == key)
+      }.toSet
+      val riders = SharedScans
+        .ridersBeside(plans(at), sort, plans.map(_.forStripes))
+        .filter(it => isFree(it._1))
+      val striped = riders.keys
+        .map(it => it -> plans(it).forStripes.withStripes(key))
+        .filter(it => stripedUses(it._2).nonEmpty)
+        .toMap
+      if (!isFree(at) || !pays(sort, striped.keys.toSeq.flatMap(riders), striped.values)) plans
+      else plans.indices.map((striped + (at -> plans(at).withStripes(key))).orElse(plans))
+    }
+  }
+
+  /** If the stripes turn out uneven, the sort's other columns have been sent for nothing. */
+  private def pays(sort: ScanUse, riders: Seq[ScanUse], striped: Iterable[JobPlan]): Boolean = {
+    val table = sort.scan.snapshot
+    val sentAnyway = riders.filter(_.takesNearlyAllRows).flatMap(_.scan.columns).toSet
+    val joined = striped
+      .flatMap(_.physical.collect { case ShuffleExchangeExec(_: ByStripes, rows, _, _) => rows })
+      .flatMap(_.collect { case scan: ChunkScan => scan.snapshot })
+      .groupMapReduce(_.table.name)(_.plannedBytes)(_ max _) - table.table.name
+    2 * sort.scan.columns.count(sentAnyway) >= sort.scan.columns.size &&
+    joined.values.sum <= MaxJoinedPart * table.plannedBytes
+  }
+
+  private def stripedUses(job: JobPlan) = ScanUse.in(job.physical).filter(_.stripes.nonEmpty)
+
+  /** @param plan a whole query that has been prepared */
+  private[plan] def find(key: StripedKey, partitions: Int, plan: SparkPlan): Option[KeyStripes] =
+    for {
+      table <- plan.collectFirst {
+        case scan: ChunkScan if scan.snapshot.table.name == key.table => scan.snapshot.table
+      }
+      whole = new Snapshot(table)
+      of <- columnOf(whole, whole.schema.fieldNames.indexOf(key.column), partitions)
+    } yield {
+      val own = ScanUse.in(plan).filter(isOf(of)).map(_.exchange)
+      val stages = plan +: plan.collect { case exchange: Exchange => exchange.child }
+      val keys =
+        stages.filter(inputsOf(_).exists(it => own.exists(_ eq it))).flatMap(hashKeys(_, of))
+      KeyStripes(of, keys.flatMap(_.references).map(_.exprId).toSet, servesSort = true)
+    }
+
+  private def columnOf(table: Snapshot, column: Int, partitions: Int) = Option.when(
+    table.schema.lift(column).map(_.dataType).exists(Set(IntegerType, LongType)) &&
+      table.partFormat.isEmpty && table.chunks.nonEmpty &&
+      partitions > 1 && partitions <= StripedColumn.MaxStripes
+  )(StripedColumn(table, column, partitions))
+
+  private def isOf(column: StripedColumn)(use: ScanUse) =
+    use.scan.snapshot.table.name == column.table.table.name && use.keys == Seq(column.column) &&
+      use.partitions == column.partitions
+
+  /** The shuffles and tables that the plan's last stage reads. */
+  private def inputsOf(plan: SparkPlan): Seq[SparkPlan] = plan match {
+    case _: BroadcastExchangeExec => Nil
+    case _: Exchange => Seq(plan)
+    case _ => if (plan.children.isEmpty) Seq(plan) else plan.children.flatMap(inputsOf)
+  }
+
+  /** The keys of those inputs, if each is a shuffle that could go by the column's stripes. */
+  private def hashKeys(plan: SparkPlan, of: StripedColumn): Seq[Expression] = {
+    val inputs = inputsOf(plan)
+    val keys = inputs.collect {
+      case ShuffleExchangeExec(HashPartitioning(Seq(key), of.partitions), _, ENSURE_REQUIREMENTS, _)
+          if key.dataType == of.dataType =>
+        key
+    }
+    if (keys.size == inputs.size) keys else Nil
+  }
+
+  /**
+   * A query that only sorts a table's rows.
+   *
+   * @param first its leading key
+   * @param copies the columns of the query's output that have that key's value
+   * @param use of the table, as if it were shuffled by that key alone
+   */
+  private final case class TableSort(
+      exchange: ShuffleExchangeExec,
+      first: SortOrder,
+      copies: Seq[Attribute],
+      use: ScanUse
+  ) {
+    def order: SortOrder = first.copy(child = copies.head, sameOrderExpressions = Nil)
+  }
+
+  private def copiesIn(columns: Seq[NamedExpression], keys: Seq[Attribute]) = columns.collect {
+    case alias @ Alias(value, _) if keys.exists(_.semanticEquals(value)) => alias.toAttribute
+    case column: Attribute if keys.exists(_.semanticEquals(column)) => column
+  }
+
+  private def sortOf(plan: SparkPlan): Option[TableSort] = plan match {
+    case ProjectExec(columns, rows) =>
+      for {
+        sort <- sortOf(rows)
+        copies = copiesIn(columns, sort.copies) if copies.nonEmpty
+      } yield sort.copy(copies = copies)
+    case StableSortExec(
+          order +: _,
+          exchange @ ShuffleExchangeExec(range: RangePartitioning, _, ENSURE_REQUIREMENTS, _)
+        ) if order.semanticEquals(range.ordering.head) =>
+      for {
+        key <- Some(order.child).collect { case column: Attribute => column }
+        byKey = exchange.copy(outputPartitioning = HashPartitioning(Seq(key), range.numPartitions))
+        use <- ScanUse.in(byKey).find(_.exchange eq byKey) if use.steps eq exchange.child
+        _ <- columnOf(use.scan.snapshot, use.keys.head, range.numPartitions)
+      } yield exchange.child match {
+        case ProjectExec(columns, _) => TableSort(exchange, order, copiesIn(columns, Seq(key)), use)
+        case _ => TableSort(exchange, order, Seq(key), use)
+      }
+    case _ => None
+  }
+}
