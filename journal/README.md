@@ -43,6 +43,7 @@ mostly taken once, on a busy machine; [BENCHMARKS.md](../BENCHMARKS.md) has the 
 
 - [How we sit on Spark](running-on-spark.md)
 - [Maps that keep their columns](columnar-maps.md)
+- [The CPU of maps, compilers and daemons](map-side-cpu.md)
 - [Reading only a scan's columns](column-reads.md)
 - [The batched aggregate](batched-aggregate.md)
 - [Sorted runs: an owner sorts a shuffle once, for all its readers](sorted-runs.md)

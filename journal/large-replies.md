@@ -32,5 +32,6 @@ on the cold night, and on the next night a reply of 2.3 MB and a request for the
 
 ## Not done
 
+- No reply of that size has run. The table above is arithmetic. Replies in shares have run on six real nodes, and with 320 chunks against simulated ones (`WideNightTest`).
 - The output still has a file for each chunk. At Larkspur that is a manifest of about 6 MB, with files of 250 MB.
 - A dedupe's reply lists the rows that stay, at about 1.2 bytes each. For job 23 the rows that go would be a hundredth of that.

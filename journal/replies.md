@@ -86,6 +86,12 @@ Nothing was run without multicast. The report's uncoded figure, which is about w
 
 The largest stage that is left is job 42's join, at 120 MB. Its replies would be wide, and failed the guess of no multicast.
 
+## More jobs, from revision 2 on
+
+Job 42 failed the extreme guesses by at most 10%, so a plan may now send 15% more under them. Job 47 had no candidate at all, because its partial aggregate of strings sorts and does not hash.
+With replies they sent 89.8 and 32.6 MB, and without them 128.4 and 47.8. That is one run of each, on 3 million rows and six nodes in mirrored pairs, by the report's count.
+The 15% was fitted to job 42, and has not been tried on other workloads.
+
 [large-replies.md](large-replies.md) goes on with very large tables and kept requests.
 
 ## Which jobs get replies
@@ -96,7 +102,7 @@ SET spark.carpool.replies.minRows = never;  -- or a number of rows. 0 uses every
 
 These get no replies:
 
-- a program's query whose rows are not just saved, or that reads a cached frame or has an `observe()`;
+- programs and scripts that run as programs;
 - a job that sets `spark.sql.shuffle.partitions`, since that fixes its number of files, unless it also sets `minRows`;
 - a table whose partition folders a join or a subquery might leave out;
 - a job with a cached query, a recursion, or a function that is not deterministic;
