@@ -73,6 +73,18 @@ So a hot key costs 1.6 to 2.2 times the path of even keys, where it cost 12 to 1
 Batches took the last stage of `lag` from 4.6 s to 2.8, with [pages](paged-rows.md) as a part of that. The totals' stage fell only from 0.8 s to 0.6. The columnar map gained nothing on three columns of numbers, which was a wrong guess:
 the hot map still took 3.2 s against 1.5. What was left was the router, which hashed each key twice and searched the cuts with Spark's comparator. It now hashes once, and searches integer cuts without a branch.
 
+### On a pool, beside stock Spark
+
+`benchmarks/bin/each-job WORK --hot-keys 16000000` gave these seconds, on four nodes that shared eight cores with other work. Each is the median and the range of three runs that alternated with Spark's.
+
+| | Even keys | A hot key | Ratio | Stock Spark: even keys | A hot key | Ratio |
+|---|--:|--:|--:|--:|--:|--:|
+| A join | 2.5 (2.4-2.7) | 2.6 (2.2-2.9) | 1.06 | 5.0 | 7.1 | 1.42 |
+| `lag` | 2.1 (2.1-2.4) | 3.2 (2.8-5.3) | 1.50 | 7.5 | 21.1 | 2.82 |
+| Running sum and `row_number` | 2.3 (2.0-2.5) | 4.8 (4.4-6.3) | 2.09 | 8.0 | 33.4 | 4.20 |
+
+**The running sum still misses 1.5.** The host's load nearly doubled between its even and its hot runs, so it should be timed again on an idle one. A split window also waits for three more stages in turn, which CPU seconds do not show.
+
 ## What went wrong
 
 - The first `EdgeRowsExec` gave only the last range of each partition its edge rows. A `for` over a Scala `Range` is strict, and all its elements were one reused row. The differential test showed it at once.

@@ -52,6 +52,9 @@ These are CPU seconds of all tasks at scale 1, on two nodes in one process, for 
 - **The threshold of 2 MB** for a broadcast is meant for a table's shuffle, which is coded and shared. A join's result is neither, and here it was shuffled and sorted again before the joins that drop nearly all of it.
   Beside such rows a side may now have stock Spark's 10 MB, if a copy for each partition is still less than their estimated size. A job that sets another threshold keeps it.
 
+Neither rule helps q18 or q11, which took 2.1 and 1.7 times as long as on stock Spark. Their tasks need only 3 to 5 CPU seconds. In q11's log, one branch is shuffled and measured before the other three start.
+None of the three was timed beside stock Spark again.
+
 ## Old recorded plans
 
 These rules give some jobs other bytes. Raising the engine's format would have made every earlier plan unusable, so a plan has a `revision` instead, and the reference applies only that revision's rules.
