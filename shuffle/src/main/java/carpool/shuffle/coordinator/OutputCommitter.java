@@ -103,7 +103,14 @@ public final class OutputCommitter implements TaskScheduler.Listener<Part> {
     this.work = work;
     this.replicaWriters =
         new ReplicaWriters(
-            pod, work, replicaRows, isNeeded, metrics, this::onReplicaWritten, this::secure);
+            pod,
+            work,
+            replicaRows,
+            isNeeded,
+            metrics,
+            this::onReplicaWritten,
+            this::firstWriter,
+            this::secure);
     this.copier = copier;
     this.finished = finished;
     this.isNeeded = isNeeded;
@@ -198,6 +205,14 @@ public final class OutputCommitter implements TaskScheduler.Listener<Part> {
     }
     writersDiffered |= !part.equals(progress.firstWritten);
     progress.copies.put(node, new Copy(part, pod.network().outages(node)));
+  }
+
+  /** The node that has written the part, or is to write it. */
+  private int firstWriter(int input) {
+    return parts.get(input).copies.keySet().stream()
+        .findFirst()
+        .or(() -> scheduler.nodeOf(input))
+        .orElseGet(() -> work.firstCandidate(input));
   }
 
   private void onReplicaWritten(int input, int node, Part part) {

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.IntConsumer;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 
 /**
@@ -35,6 +36,7 @@ final class ReplicaWriters implements TaskScheduler.Listener<Part> {
   private final boolean isNeeded;
   private final ShuffleMetrics metrics;
   private final Results results;
+  private final IntUnaryOperator firstWriter;
   private final IntConsumer secure;
   private final TaskScheduler<Part> scheduler;
   private final BitSet written = new BitSet();
@@ -54,6 +56,7 @@ final class ReplicaWriters implements TaskScheduler.Listener<Part> {
       boolean isNeeded,
       ShuffleMetrics metrics,
       Results results,
+      IntUnaryOperator firstWriter,
       IntConsumer secure) {
     this.pod = pod;
     this.work = work;
@@ -61,6 +64,7 @@ final class ReplicaWriters implements TaskScheduler.Listener<Part> {
     this.isNeeded = isNeeded;
     this.metrics = metrics;
     this.results = results;
+    this.firstWriter = firstWriter;
     this.secure = secure;
     this.scheduler = new TaskScheduler<>(pod, work, this);
   }
@@ -96,6 +100,7 @@ final class ReplicaWriters implements TaskScheduler.Listener<Part> {
     Map<Integer, List<Integer>> partners = partnersThatListened();
     if (!partners.isEmpty()) {
       if (rows.pays(outputBytes, (long) (taskMillis * scale), true)) {
+        partners.putAll(standIns(partners, (double) sampledOutputBytes / sampledInputBytes));
         startWriters(partners, millisPerByte);
       } else {
         giveUp();
@@ -125,7 +130,7 @@ final class ReplicaWriters implements TaskScheduler.Listener<Part> {
             });
   }
 
-  /** By input, a second node that has its rows. The inputs that have none will be copied. */
+  /** By input, a second node that has its rows. */
   private Map<Integer, List<Integer>> partnersThatListened() {
     Map<Integer, List<Integer>> partners = new TreeMap<>();
     for (int input = 0; input < work.inputs(); input++) {
@@ -140,6 +145,22 @@ final class ReplicaWriters implements TaskScheduler.Listener<Part> {
       }
     }
     return partners;
+  }
+
+  /** An input that only some nodes can run, such as a chunk, gets none. */
+  private Map<Integer, List<Integer>> standIns(
+      Map<Integer, List<Integer>> partners, double growth) {
+    if (!pod.isShortOfNodes()) {
+      return Map.of();
+    }
+    List<Integer> alone =
+        IntStream.range(0, work.inputs())
+            .filter(input -> !partners.containsKey(input) && !skipped.get(input))
+            .filter(input -> !rows.holders(input).isEmpty())
+            .filter(input -> work.candidates(input).size() >= pod.members().size())
+            .boxed()
+            .toList();
+    return new StandInWriters(pod, work, rows).choose(alone, firstWriter, growth);
   }
 
   private List<Integer> choose() {

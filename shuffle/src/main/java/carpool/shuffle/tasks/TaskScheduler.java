@@ -173,6 +173,11 @@ public final class TaskScheduler<R> {
     return stragglers.totalMillis();
   }
 
+  /** The node of the input's newest task, unless all of them have ended. */
+  public Optional<Integer> nodeOf(int input) {
+    return tasks.input(input).running.stream().map(Task::node).reduce((older, newer) -> newer);
+  }
+
   /** These inputs' results are gone from the nodes named. */
   public void redo(Map<Integer, List<Integer>> nodesByInput) {
     if (work.reruns() == Reruns.NEVER && !nodesByInput.isEmpty()) {

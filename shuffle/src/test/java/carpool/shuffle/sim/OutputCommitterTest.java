@@ -169,6 +169,45 @@ class OutputCommitterTest {
         });
   }
 
+  @Test
+  void oneOtherNodeWritesTheReplicasOfAnExcludedPartner() {
+    withStage(
+        true,
+        stage -> {
+          stage.rowBytes = PART.bytes() / 3;
+          stage.world.driver().pod.executors().exclude(stage.partner, "it is slow");
+
+          stage.finish(0, stage.owner, PART);
+          int standIn = stage.tasks.get(stage.tasks.size() - 1).node();
+          assertThat(standIn).isNotIn(stage.owner, stage.partner);
+          stage.finish(1, stage.owner, LATER_PART);
+          stage.finish(0, standIn, PART);
+          stage.finish(1, standIn, LATER_PART);
+
+          assertThat(stage.copiedTo).isEmpty();
+          assertThat(stage.done.getNow(null))
+              .hasSize(2)
+              .allSatisfy(it -> assertThat(it.holders()).containsOnly(stage.owner, standIn));
+        });
+  }
+
+  @Test
+  void itsPartsAreCopiedIfTheyAreNoLargerThanTheirRows() {
+    withStage(
+        true,
+        stage -> {
+          stage.rowBytes = PART.bytes();
+          stage.world.driver().pod.executors().exclude(stage.partner, "it is slow");
+
+          stage.finish(0, stage.owner, PART);
+          stage.finish(1, stage.owner, LATER_PART);
+
+          assertThat(stage.tasks).hasSize(2);
+          assertThat(stage.copiedTo).hasSize(2);
+          assertThat(stage.done).isCompleted();
+        });
+  }
+
   /** On the pod of a simulation whose own job has ended. */
   private static void withStage(boolean hasReplicaWriters, Consumer<LastStage> test) {
     Job job = new Job(4, 4, 2, 1_000, false, 0, 0);
@@ -193,6 +232,7 @@ class OutputCommitterTest {
     final Set<Integer> unanswering = new HashSet<>();
     final CompletableFuture<List<OutputCommitter.Kept>> done;
     private final boolean hasReplicaWriters;
+    long rowBytes;
 
     LastStage(World world, boolean hasReplicaWriters) {
       NodeTracker pod = world.driver().pod;
@@ -252,6 +292,11 @@ class OutputCommitterTest {
     @Override
     public List<Integer> candidates(int input) {
       return IntStream.concat(IntStream.of(owner), nodes()).distinct().boxed().toList();
+    }
+
+    @Override
+    public long bytesToFetch(int input, int node) {
+      return holders(input).contains(node) ? 0 : rowBytes;
     }
 
     @Override
