@@ -169,7 +169,11 @@ private[spark] object KeptStage {
           parts -> isOutdated(stage, family, parts)
         }
         _ <- directory.drop(directory.slices.filter(outdated))
-      } yield Some(new KeptStage(podContext, name, whole, family.id, sortedBy, parts, directory))
+        // It reads the whole directory, which nothing else uses yet.
+        kept <- podContext.background(
+          new KeptStage(podContext, name, whole, family.id, sortedBy, parts, directory)
+        )
+      } yield Some(kept)
     }
   }
 
