@@ -98,7 +98,7 @@ final class ReplicaWriters implements TaskScheduler.Listener<Part> {
     long outputBytes = (long) (sampledOutputBytes * scale);
     double millisPerByte = (double) taskMillis / sampledInputBytes;
     Map<Integer, List<Integer>> partners = partnersThatListened();
-    if (!partners.isEmpty()) {
+    if (!partners.isEmpty() || pod.isShortOfNodes() && rows.holders(0).size() > 1) {
       if (rows.pays(outputBytes, (long) (taskMillis * scale), true)) {
         partners.putAll(standIns(partners, (double) sampledOutputBytes / sampledInputBytes));
         startWriters(partners, millisPerByte);
