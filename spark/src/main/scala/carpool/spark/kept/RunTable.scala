@@ -35,13 +35,21 @@ private[kept] final class RunTable {
    * are added up, so there are few. A run that no node has listed has neither holders nor bytes.
    */
   def runsOf(slices: Seq[Slice]): Int => List[Copies] = {
-    val chosen = slices.map(columns).toList
-    partition =>
-      chosen.foldLeft(List.empty[Copies]) { (sums, column) =>
-        val next = if (column.has(partition)) column(partition) else Copies(Nil, 0)
-        if (sums.isEmpty || (sums.head.nodes ne next.nodes)) next :: sums
-        else Copies(next.nodes, sums.head.bytes + next.bytes) :: sums.tail
+    val chosen = slices.map(columns).toArray
+    partition => {
+      var sums = List.empty[Copies]
+      var next = 0
+      while (next < chosen.length) {
+        val nodes = chosen(next).holdersOrNone(partition)
+        var bytes = 0L
+        while (next < chosen.length && (chosen(next).holdersOrNone(partition) eq nodes)) {
+          if (chosen(next).has(partition)) bytes += chosen(next).bytes(partition)
+          next += 1
+        }
+        sums ::= Copies(nodes, bytes)
       }
+      sums
+    }
   }
 
   /** Gives each copy of their runs as its node, slice and partition. Any one thread may read that. */
@@ -68,6 +76,8 @@ object RunTable {
     def has(partition: Int): Boolean = partition < holders.length && holders(partition) != null
 
     def apply(partition: Int): Copies = Copies(holders(partition), bytes(partition))
+
+    def holdersOrNone(partition: Int): List[Int] = if (has(partition)) holders(partition) else Nil
 
     def makeRoomFor(partition: Int): Unit = if (partition >= holders.length) {
       holders = Array.copyOf(holders, partition + partition / 4 + 1)
