@@ -31,12 +31,16 @@ The table gives the loop's own CPU time between two answers, in single runs with
 | The step | Before | What changed |
 |---|--:|---|
 | Reading the nodes' lists of runs | 3.9 s | Each node's page gets a turn of its own (`Loop.inTurns`). So do the requests that fetch or drop runs |
-| Finding each partition's keepers, twice | 2.6 s | Looking each slice up once left 1.2 s, mostly cache misses in a hash table for each slice. `RunTable` has arrays |
+| Finding each partition's keepers, twice | 2.6 s | Looking each slice up once left 1.2 s, mostly cache misses in a hash table for each slice. `RunTable` has arrays, and `KeptStage` is made off the loop |
 | Having 600 nodes check a reply | 1.8 s | A request that names over 2,048 inputs gets a turn of its own |
 | The same, if all the nodes must fetch | 22.7 s | Likewise |
 | Starting a stage's reducers | 2.5 s | Grouping tasks by their shuffle hashed a list of all its partitions, for every task |
 | Choosing replica writers | 2.5 s | It listed all the nodes, and which of them were available, to find each part's first |
 
 `Loop.inTurns` keeps only one of its steps among those that wait for `later`. Otherwise a large stage's ticks, which notice its lost tasks, would wait behind thousands of pages.
+
+One run had twelve such jobs, before `KeptStage` had left the loop and while `RunTable.runsOf` still made an object for each run. In 18 minutes the loop's longest stretch of own work was 1.003 s, in `KeptStage`, and the next were 0.5 to 0.86 s,
+as a stage's reducers started. By the wall clock it was silent for over a second 26 times, and for up to 4 s, at a load of 45 to 80. **That run did not end:** it was stopped by its time limit, among the reducers. At the rate of the smaller runs it would have needed
+about that long, but that it was only slow has not been shown. The last two changes have not been timed at this size.
 
 **Still open.** Spark's DAG thread takes about 60 µs to decode each map's report, which limits a driver to some 16,000 maps a second. No simulation has all of the 40 jobs' own plans, or loses both partners of a pair.

@@ -12,3 +12,26 @@ Time that several setbacks of a node share counts once. A shared stage's setback
 
 **A lost driver's time needs no clock that two machines share.** Each daemon tells a new driver how long ago the last one pinged it. The tasks that were running then are not counted, for no record of them is kept.
 Setbacks live in the driver until their job ends, so they are lost with it. A node that was down before a job began has no line.
+
+## The first measurements on a real pool
+
+`benchmarks/bin/fault-costs WORK CASE... --nodes 8,0,0 --rows 3000000 --jobs '2[168]*' --link 5 --runs 1`: four pairs in four racks, on 8 cores of a host with a load of 45 to 75. There is **one run of each**, and every output equalled DuckDB's.
+The night took 21.3 and 22.2 s and sent 11 MB without a fault. That is far too short for the targets, which are for ten minutes on 40 nodes, but it shows the fixed costs and the bytes.
+
+| Fault | Seconds added | MB added |
+|---|--:|--:|
+| A worker is killed, before stand-in writers | about 39 | 24 |
+| A worker is killed | 12 | 9 |
+| Paused | 5 | 3 |
+| Slowed to a tenth | 5 | 2 |
+| Cut off | 7 | 4 |
+| The driver is killed. Its 8 finished parts were kept | 34 | 3 |
+
+**Wrong guess: that a lost node costs its share of the work.** Mostly it cost bytes. Its pair's parts had no replica writer, and were copied: 11.3 MB for a job that had shuffled 5 MB in all.
+`StandInWriters` now has one other node fetch such parts' rows and write them again, if that takes under three quarters of the copies' bytes. Here it took 2.9 MB. The report counts those bytes with the shuffle.
+
+**Repairs share the link with the night.** A killed node had one of the two copies of earlier outputs, and these are copied again at once. That is the likely reason why it costs more than a paused one. Making them wait would leave those outputs on one disk for longer.
+
+**A new driver took 24 s to start its first stage,** 11 s for its own JVM and 13 s for the executors', with no archive of classes. In the first of these spans every node also starts an executor for the dead driver's address. That wastes CPU where nodes share a host, and has not been changed.
+
+**Wrong guess in the script.** It narrowed the link only once the pool was up. The driver had measured a fast link by then, so it used no replica writers, and 225 MB of copies made up most of an eight-job night.
