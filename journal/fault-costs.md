@@ -22,15 +22,18 @@ The night took 21.3 and 22.2 s and sent 11 MB without a fault. That is far too s
 |---|--:|--:|
 | A worker is killed, before stand-in writers | about 39 | 24 |
 | A worker is killed | 12 | 9 |
-| Paused | 5 | 3 |
-| Slowed to a tenth | 5 | 2 |
+| Absent from the start | 4 | 2 |
+| Paused | 4 | 3 |
+| Slowed to a tenth | 4 | 2 |
 | Cut off | 7 | 4 |
 | The driver is killed. Its 8 finished parts were kept | 34 | 3 |
+| The driver's rack is killed. The jobs' own bytes grew by only 5 MB | 82 | 41 |
+| A rolling restart begins. It outlasted the night, and one task was repeated | 23 | 12 |
 
 **Wrong guess: that a lost node costs its share of the work.** Mostly it cost bytes. Its pair's parts had no replica writer, and were copied: 11.3 MB for a job that had shuffled 5 MB in all.
 `StandInWriters` now has one other node fetch such parts' rows and write them again, if that takes under three quarters of the copies' bytes. Here it took 2.9 MB. The report counts those bytes with the shuffle.
 
-**Repairs share the link with the night.** A killed node had one of the two copies of earlier outputs, and these are copied again at once. That is the likely reason why it costs more than a paused one. Making them wait would leave those outputs on one disk for longer.
+**Repairs share the link with the night.** A killed node had one of the two copies of earlier outputs, and these are copied again at once. That is the likely reason why it costs more than a paused one, and for most of a rack's bytes. Making them wait would leave those outputs on one disk for longer.
 
 **A new driver took 24 s to start its first stage,** 11 s for its own JVM and 13 s for the executors', with no archive of classes. In the first of these spans every node also starts an executor for the dead driver's address. That wastes CPU where nodes share a host, and has not been changed.
 
