@@ -92,7 +92,7 @@ BUGS = [
         test="KeptRunsTest", method="aJobOnAnUnchangedTableMapsNoChunk"),
     PlantedBug(
         "reply-is-attached-to-the-wrong-row", "a reply does not match", "AttachExec",
-        "rowsRead <= number", "rowsRead <= (number - 1).max(0)",
+        "number == rowsRead - 1", "(number - 1).max(0) == rowsRead - 1",
         test="RepliesTest", method="aDedupeSendsItsKeysAndGetsBackTheNumbersOfTheRowsThatStay"),
     PlantedBug(
         "reply-goes-to-the-wrong-chunk", "a reply does not match", "RowNumbersExec",
