@@ -247,10 +247,14 @@ final class PodModel {
         hasCodebook);
   }
 
-  /** One multicast reaches all the holders of a chunk. Without multicast only one is sent it. */
+  /**
+   * One multicast reaches all the holders of a chunk, or one pair of them if that is to write the
+   * output. Without multicast only one holder is sent it.
+   */
   private StageModel reply(Stage stage, Stored table, long inputs) {
     double bytes = stage.measured() == null ? stage.bytes() : stage.measured().bytes();
-    int receivers = shared.hardware().network().multicast() ? table.layout.r() : 1;
+    int holders = isMirrored && stage.feedsOutput() ? 2 : table.layout.r();
+    int receivers = shared.hardware().network().multicast() ? holders : 1;
     var shares = ShareModel.of(bytes, inputs, Math.round(table.chunks), ownerShares, isMirrored);
     return new StageModel(
         stage,

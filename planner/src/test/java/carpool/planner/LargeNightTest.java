@@ -83,12 +83,12 @@ class LargeNightTest {
   }
 
   @Test
-  void aReplyCrossesTheLinkOnceAndIsStoredByAllHolders() {
+  void aLastReplyCrossesTheLinkOnceAndIsStoredByOnePair() {
     Plan.Night night =
         plan(1, TB, DISK_SPEED, job(stage(List.of(), false, "logs", List.of()), 0)).night();
 
     assertTerabytes(night.linkBytes(), 1.02);
-    assertTerabytes(night.disk().get(DiskUse.INBOX).writtenBytes(), 4);
+    assertTerabytes(night.disk().get(DiskUse.INBOX).writtenBytes(), 2);
   }
 
   @Test

@@ -121,7 +121,11 @@ private final class Measurer(night: NightSpec, val samples: NightSamples, val co
     def scaled(bytes: Long) = (bytes * counts.outputScale(stage)).round
     val (cost, shuffle) =
       if (stage.partitioning.isEmpty) (probe.writeFile(), None)
-      else {
+      else if (ToHolders.of(stage).nonEmpty) {
+        val bytes = counts.output(stage, counts.model).repliedBy(counts.tasks(stage)).bytes
+        val cost = probe.shuffle(Shares.unmerged(stage.partitions)).copy(bytes = bytes)
+        (cost, Some(ShuffleSizes(night.chunks, scaled(bytes), None, counts.fullestShare(stage))))
+      } else {
         val shares = night.sharesOf(stage, counts.tasks(stage), counts.inputRows(stage))
         val cost = probe.shuffle(shares)
         lazy val again = counts.probeOfOutput(stage, Sample.Chunk)

@@ -6,6 +6,7 @@ import java.sql.DriverManager
 
 import scala.jdk.OptionConverters._
 import scala.util.Using
+import scala.util.hashing.byteswap64
 
 import carpool.link.Digest
 import carpool.spark.columnar.chunk.{ChunkReader, ChunkWriter}
@@ -54,6 +55,12 @@ private final case class RowFile(
   def bytes: Long = Files.size(Path.of(path))
 
   def read(): Array[InternalRow] = RowsBroadcast.decode(Files.readAllBytes(Path.of(path)), schema)
+
+  /** As so many tasks would write a reply. Each answers few of a chunk's rows, which lie far apart. */
+  def repliedBy(tasks: Int): RowFile = {
+    val byTask = read().groupBy(row => Math.floorMod(byteswap64(row.getLong(1)), tasks))
+    RowFile.write(s"$path.replied", schema, byTask.valuesIterator.flatten)
+  }
 
   /** As an owner's runs would give them. */
   def sorted(columns: Seq[Int]): RowFile = {

@@ -12,7 +12,7 @@ import carpool.metadata.jobs.{Decisions, Job}
 import carpool.metadata.spec.StoredFile
 import carpool.planner.Storage
 import carpool.spark.columnar.Shares
-import carpool.spark.plan.{JobPlan, SharedScans, Snapshot, Stage}
+import carpool.spark.plan.{JobPlan, KeyStripes, SharedScans, Snapshot, Stage}
 import carpool.spark.stage.{Destinations, ShareRules}
 import org.apache.spark.sql.SparkSession
 
@@ -74,7 +74,7 @@ private final case class NightSpec(
     def decide(read: Seq[Snapshot]) =
       new Decisions(Snapshot.partitionsFor(read, cores), "", JobPlan.segmentsOf(read))
     val plans =
-      jobNames.map(name => JobPlan(session, new Job(name, Job.SQL, sqlOf(name)), tables, decide))
+      KeyStripes.choose(jobNames.map(name => JobPlan(session, new Job(name, Job.SQL, sqlOf(name)), tables, decide)))
     FullSizeNight.inParallel("plans", jobNames.zip(plans.map(new SharedScans(plans).stagesOf))) {
       case (name, last) =>
         name -> AdaptivePlanner.foresee(last, counts.scaleOfKeySample).await(counts.keySample)

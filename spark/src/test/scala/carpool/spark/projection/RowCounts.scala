@@ -3,12 +3,11 @@ package carpool.spark.projection
 import java.nio.file.{Files, Path}
 
 import carpool.link.Digest
-import carpool.spark.plan.{RunOrder, Stage, StageScan, ToHolders}
+import carpool.spark.plan.{ByStripes, RunOrder, Stage, StageScan, ToHolders}
 import carpool.spark.plan.rules.StableSortExec
-import carpool.spark.task.{KeySampleExec, RowSampleExec, SpreadExec}
+import carpool.spark.task.{KeySampleExec, KeySpanExec, RowSampleExec, SpreadExec}
 import carpool.spark.window.RouteToRangesExec
 import org.apache.spark.sql.catalyst.expressions.Attribute
-import org.apache.spark.sql.catalyst.plans.physical.HashPartitioning
 import org.apache.spark.sql.execution.aggregate.BaseAggregateExec
 import org.apache.spark.sql.execution.SparkPlan
 
@@ -29,7 +28,8 @@ private final class RowCounts(night: NightSpec, samples: NightSamples, folder: P
     stage,
     samples(_, sample),
     from =>
-      if (!stage.inputs.contains(from)) Seq(output(from, sample))
+      if (from.plan.isInstanceOf[KeySpanExec]) Seq(output(from, Sample.Spread))
+      else if (!stage.inputs.contains(from)) Seq(output(from, sample))
       else if (sample == model && readsSorted(stage, from))
         Seq(runsOf(from))
       else Seq.fill(copies(from))(output(from, sample))
@@ -93,6 +93,7 @@ private final class RowCounts(night: NightSpec, samples: NightSamples, folder: P
 
   def rows(stage: Stage): Double = stage.plan match {
     case sample: RowSampleExec => sample.total
+    case sample: KeySpanExec => sample.total
     case _ if stage.inputs.isEmpty => output(stage, Sample.Chunk).rows * inputScale(stage)
     // A split window has the same ranges in the model, and so as many edge rows and totals.
     case _ if stage.partitions == 1 && stage.inputs.forall(isOfRanges) =>
@@ -128,7 +129,7 @@ private final class RowCounts(night: NightSpec, samples: NightSamples, folder: P
       else if (hotIn(model) < SteadyShare * hotIn(smallerModel)) 0
       else hotIn(model)
     // A sort's ranges and a table's chunks are even, and a partial aggregate leaves few rows of a hot key.
-    val isEven = stage.sample.nonEmpty || ToHolders.of(stage).nonEmpty ||
+    val isEven = stage.isByRange || ToHolders.of(stage).nonEmpty ||
       partialAggregate(stage.plan).nonEmpty
     1.0 / partitions(stage) + (if (isEven) 0 else hot)
   }
@@ -152,6 +153,9 @@ private final class RowCounts(night: NightSpec, samples: NightSamples, folder: P
       // It draws rows by their numbers in the whole table, and would find none of them.
       case RowSampleExec(total, weight, _, child) => drawing(total, weight, child)
       case KeySampleExec(total, weight, child) => drawing(total, weight, child)
+      case span: KeySpanExec =>
+        val rows = Seq(samples(tablesOf(stage).head, sample).rows).padTo(span.counts.size, 0L)
+        stage.withPlan(span.session.withActive(span.copy(counts = rows)))
       case _ => stage
     }
     val (rows, hotShare) =
@@ -196,7 +200,7 @@ private object RowCounts {
         // Only the few groups of hot keys are in several tasks.
         case route: RouteToRangesExec => Some(route.keys)
         case spread: SpreadExec => Some(spread.keys)
-        case _ => from.partitioning.collect { case HashPartitioning(keys, _) => keys }
+        case _ => from.partitioning.flatMap(ByStripes.hashLike).map(_.expressions)
       }
       keys.exists(_.forall(key => grouped.exists(key.semanticEquals)))
     case _ => false

@@ -11,7 +11,7 @@ import carpool.spark.columnar.{CodebookSample, Shares}
 import carpool.spark.columnar.codebook.Codebook
 import carpool.spark.output.ParquetPart
 import carpool.spark.plan.{Binder, Stage}
-import carpool.spark.task.{BlockSampleWriter, BlockSource, RoutedEncoder, Router, SpreadExec}
+import carpool.spark.task.{BlockSampleWriter, BlockSource, FileCuts, RoutedEncoder, Router, SpreadExec}
 import carpool.spark.window.{RangeRouter, RouteToRangesExec, WindowKeys}
 import com.google.common.io.CountingOutputStream
 import org.apache.spark.TaskContext
@@ -77,6 +77,7 @@ private final class StageProbe(
   }
 
   def writeFile(): TaskCost = {
+    require(bound.cuts != FileCuts.Impossible, s"the keys of $stage are too uneven for stripes")
     val schema = stage.schema
     timed { rows =>
       val file = new CountingOutputStream(OutputStream.nullOutputStream())
