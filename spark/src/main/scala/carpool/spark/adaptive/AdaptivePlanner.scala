@@ -54,7 +54,8 @@ object AdaptivePlanner {
       inSession {
         for {
           fitting <- MultiplyingJoins(new AdaptiveContext(draft, scaleOf))
-          even <- UnevenSharing(new AdaptiveContext(fitting, scaleOf))
+          paying <- UselessRides(new AdaptiveContext(fitting, scaleOf))
+          even <- UnevenSharing(new AdaptiveContext(paying, scaleOf))
           context = new AdaptiveContext(even, scaleOf)
           pruned <- PruneByRows(even.executed, context)
           plan <- new Walk(context).adapt(pruned, keepsLayout)

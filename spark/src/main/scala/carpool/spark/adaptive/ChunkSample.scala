@@ -20,15 +20,17 @@ private object ChunkSample {
   /** A sample is at most this part of the table, which bounds what a useless one costs. */
   private val ChunksPerSample = 8
 
+  def ofTable(scan: ChunkScan): Option[ChunkScan] = {
+    val places = scan.snapshot.places.toIndexedSeq
+    val count = (places.size / ChunksPerSample).min(MaxChunks)
+    val chosen = (0 until count).map(i => places((2 * i + 1) * places.size / (2 * count)))
+    Option.when(count > 0)(scan.copy(snapshot = scan.snapshot.only(BitSet.fromSpecific(chosen))))
+  }
+
   /** The plan on a few chunks of its table, if it only maps a table of at least so many rows. */
   def of(rows: SparkPlan, minRows: Long): Option[SparkPlan] = rows match {
     case scan: ChunkScan =>
-      val places = scan.snapshot.places.toIndexedSeq
-      val count = (places.size / ChunksPerSample).min(MaxChunks)
-      val chosen = (0 until count).map(i => places((2 * i + 1) * places.size / (2 * count)))
-      Option.when(count > 0 && scan.snapshot.chunks.map(_.rows).sum >= minRows) {
-        scan.copy(snapshot = scan.snapshot.only(BitSet.fromSpecific(chosen)))
-      }
+      ofTable(scan).filter(_ => scan.snapshot.chunks.map(_.rows).sum >= minRows)
     case _: ProjectExec | _: FilterExec =>
       of(rows.children.head, minRows).map(child => rows.withNewChildren(Seq(child)))
     case join: BroadcastHashJoinExec =>

@@ -22,8 +22,9 @@ final class Draft private[plan] (
 ) {
   private val canonical = new CanonicalPlans
 
-  def without(avoided: Seq[Shortcuts.Keys]): Draft =
-    new Draft(executed, salt, shortcuts.without(avoided), stripes, known)
+  def without(avoided: Seq[Shortcuts.Keys]): Draft = withShortcuts(shortcuts.without(avoided))
+
+  def withShortcuts(others: Shortcuts): Draft = new Draft(executed, salt, others, stripes, known)
 
   /** The column by whose stripes it expects to sort. */
   def sortsByStripes: Option[StripedColumn] =

@@ -99,7 +99,7 @@ private[plan] object ScanUse extends PredicateHelper {
   }
 
   /** What merges such an aggregate's rows gives the same result however they were first grouped. */
-  private def partialAggregateUnder(exchange: ShuffleExchangeExec): Option[HashAggregateExec] =
+  def partialAggregateUnder(exchange: ShuffleExchangeExec): Option[HashAggregateExec] =
     Some(exchange.child).filter(_ => exchange.shuffleOrigin == ENSURE_REQUIREMENTS).collect {
       case StableSortExec(_, partial: HashAggregateExec)
           if partial.requiredChildDistributionExpressions.isEmpty &&
@@ -122,7 +122,7 @@ private[plan] object ScanUse extends PredicateHelper {
     case _ => None
   }
 
-  private def scanUnder(plan: SparkPlan): Option[ChunkScan] = plan match {
+  def scanUnder(plan: SparkPlan): Option[ChunkScan] = plan match {
     case scan: ChunkScan => Some(scan)
     case _: ProjectExec | _: FilterExec | _: ExpandExec
         if plan.expressions.forall(_.deterministic) =>

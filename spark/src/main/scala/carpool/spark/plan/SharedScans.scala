@@ -30,7 +30,13 @@ final class SharedScans(jobs: Seq[JobPlan]) {
     }
 
   /** The job's last stage. If the job is planned again, the uses that are unchanged still share. */
-  def stagesOf(job: JobPlan): Stage = job.cut(job.decisions.salt, new OfJob(job, Nil))
+  def stagesOf(job: JobPlan): Stage = {
+    val salt = job.decisions.salt
+    val shared = rides.toSeq.collect {
+      case ((group, _), ride) if group.salt == salt => ride.keys -> ride.stage
+    }
+    job.cut(salt, new AggregateRides(new OfJob(job, Nil), job.physical, shared.distinct))
+  }
 
   private final class OfJob(job: JobPlan, avoided: Seq[Shortcuts.Keys]) extends Shortcuts {
     override def in(plan: SparkPlan): ShuffleExchangeExec => Option[SparkPlan] = {
@@ -115,7 +121,7 @@ private[plan] object SharedScans {
       case _ => false
     }
 
-    private val stage = {
+    val stage = {
       val scan: SparkPlan = ChunkScan(snapshot, columns, columns.map(table))
       val wanted = wantedBy(riders)
       val tested = riders.head.keys ++

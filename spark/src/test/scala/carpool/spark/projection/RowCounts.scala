@@ -65,6 +65,7 @@ private final class RowCounts(night: NightSpec, samples: NightSamples, folder: P
 
   def scaleOfKeySample(stage: Stage): Double =
     if (stage.inputs.nonEmpty) night.rows.toDouble / model.rows
+    else if (!stage.plan.isInstanceOf[KeySampleExec]) inputScale(stage)
     else
       tablesOf(stage).map(it => samples.fullRows(it).toDouble / samples(it, Sample.Spread).rows).max
 
