@@ -22,6 +22,12 @@ import java.util.function.IntFunction;
  * of the smaller. The result does not depend on the order of the nodes.
  */
 public final class Pairing {
+  /**
+   * With so many pairs for each absent node, a node does not map for its lost partner at r=2. The pair's chunks and shares
+   * then go uncoded, which costs such a stage 3 bytes in this many. See journal/planner-next-night.md.
+   */
+  public static final int MIN_PAIRS_TO_SPARE_A_PARTNER = 50;
+
   private static final Comparator<Member> LARGEST_FIRST =
       comparingDouble(Member::capacity).reversed().thenComparingInt(Member::node);
 

@@ -1,5 +1,6 @@
 package carpool.planner;
 
+import carpool.coding.Pairing;
 import carpool.planner.Workload.Job;
 import java.util.function.ToDoubleFunction;
 
@@ -45,7 +46,7 @@ final class LostNode implements PodLoad {
   }
 
   /**
-   * The other nodes share its work. But its partner must map and receive for both of them at r=2.
+   * The other nodes share its work. But its partner must receive for both of them at r=2, and in a small pod map for both too.
    * The partner then runs the reducers of both, or sends their shares to nodes that are idle.
    */
   @Override
@@ -55,12 +56,16 @@ final class LostNode implements PodLoad {
     if (!night.pod.isMirrored) {
       return onOthers;
     }
+    boolean isSpared = night.pod.pairs.size() >= Pairing.MIN_PAIRS_TO_SPARE_A_PARTNER;
     double shuffling = 0;
     double onPartner = remapped;
     for (StageModel stage : night.stages()) {
       double amount = measure.applyAsDouble(night.costs.shuffle(stage));
       shuffling += amount;
-      onPartner += stage.isOneSided() ? 2 * amount : amount;
+      onPartner += amount;
+      if (stage.isOneSided()) {
+        onPartner += isSpared ? measure.applyAsDouble(night.costs.receive(stage)) : amount;
+      }
     }
     double reducing = 2 * (measure.applyAsDouble(night.cost()) - shuffling);
     Cost sending = Cost.ofDisk(DiskTraffic.NONE.plusRead(DiskUse.SEND, fetchedBytes(), 0));

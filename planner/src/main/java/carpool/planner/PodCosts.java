@@ -56,6 +56,13 @@ final class PodCosts {
         .plus(tasks(stage.stage().cpuSeconds() * stage.r() * shuffledShare(stage)));
   }
 
+  /** The owners' part of {@link #shuffle}. */
+  Cost receive(StageModel stage) {
+    return Cost.ofDisk(DiskTraffic.NONE.plusWritten(DiskUse.INBOX, stage.inboxBytes()))
+        .plus(divide(stage))
+        .times(shuffledShare(stage));
+  }
+
   /** To replace the kept runs of one node, all of their chunks are scanned for its few rows. */
   Cost mapKeptRunsAgain(StageModel stage) {
     DiskTraffic scan =

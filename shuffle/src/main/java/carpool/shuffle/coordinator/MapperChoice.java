@@ -4,6 +4,7 @@ import carpool.coding.Family;
 import carpool.coding.Layout;
 import carpool.coding.Mappers;
 import carpool.coding.Member;
+import carpool.coding.Pairing;
 import carpool.shuffle.health.Loop;
 import carpool.shuffle.health.NodeTracker;
 import carpool.shuffle.tasks.Work;
@@ -31,6 +32,9 @@ final class MapperChoice {
   /** The partners that leave this stage to the other half of their pair, if its r allows. */
   private final Set<Integer> resting = new HashSet<>();
 
+  /** Those that would map this stage only because their partners cannot. The pod would await them. */
+  private final Set<Integer> spared = new HashSet<>();
+
   MapperChoice(NodeTracker pod, Shuffle.Plan plan, Work<?> work, MapOutputTracker outputs) {
     this.pod = pod;
     this.plan = plan;
@@ -50,11 +54,16 @@ final class MapperChoice {
       outputs.of(input).nodes().forEach(node -> reusedByNode.merge(node, 1, Integer::sum));
     }
     Optional<Set<Integer>> liveForJoin = plan.joined().map(stages -> stages.live(pod));
+    long absent = pod.members().size() - pod.availableMembers().size();
+    boolean maySpare =
+        plan.r() == 2 && absent * Pairing.MIN_PAIRS_TO_SPARE_A_PARTNER <= pod.pairs().size();
     for (List<Integer> pair : pod.pairs()) {
+      int turn = liveForJoin.isPresent() ? 0 : Math.floorMod(plan.priority(), 2);
       int preferred =
-          liveForJoin
-              .map(live -> JoinedStages.workingPartner(pair, live))
-              .orElse(pair.get(Math.floorMod(plan.priority(), 2)));
+          liveForJoin.map(live -> JoinedStages.workingPartner(pair, live)).orElse(pair.get(turn));
+      if (maySpare && !pod.isAvailable(pair.get(turn)) && !reusedByNode.containsKey(pair.get(1 - turn))) {
+        spared.add(pair.get(1 - turn));
+      }
       pair.stream()
           .min(
               Comparator.comparing(pod::isAvailable)
@@ -124,12 +133,14 @@ final class MapperChoice {
         && plan.layout(input).map(Layout::family).orElse(null) == Family.MIRRORED;
   }
 
-  /** Those that are available, with a mirrored input's resting partners last. */
+  /** Those that are available, with a mirrored input's resting and then its spared partners last. */
   private List<Integer> candidates(int input) {
     boolean isMirrored = isMirrored(input);
     return work.candidates(input).stream()
         .filter(pod::isAvailable)
-        .sorted(Comparator.comparing(node -> isMirrored && resting.contains(node)))
+        .sorted(
+            Comparator.comparing((Integer node) -> isMirrored && spared.contains(node))
+                .thenComparing(node -> isMirrored && resting.contains(node)))
         .toList();
   }
 }

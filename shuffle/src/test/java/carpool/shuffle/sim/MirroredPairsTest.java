@@ -2,12 +2,16 @@ package carpool.shuffle.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import carpool.link.Digest;
 import carpool.shuffle.coordinator.ShuffleMetrics;
 import carpool.shuffle.sim.Scenario.Strike;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What mirrored pairs cost on the link. Every run also checks every row that a reducer reads. */
@@ -91,12 +95,43 @@ class MirroredPairsTest {
     assertThat(stage.measuredBytes()).isLessThan((long) (1.15 * calm.measuredBytes()));
   }
 
+  /** It is the first partners' turn, and one of those is absent. */
+  @ParameterizedTest
+  @CsvSource({"100, true", "12, false"})
+  void onlyAWidePodSparesThePartnerOfAnAbsentNodeItsMaps(int nodes, boolean isSpared) {
+    int pairs = nodes / 2;
+    Job job = new Job(pairs * (pairs - 1) / 2, nodes, 4, 1_000, false, 0, 0);
+    Scenario scenario = Scenario.mirrored(5, nodes, 2, job, List.of(HARMLESS));
+    List<Integer> pair = scenario.pairs().get(pairs - 1);
+    Digest firstId = Digest.hasher().putLong(0).finish();
+    Set<Digest> stagesOfPartner = new HashSet<>();
+    Consumer<World> absence =
+        world -> {
+          crash(world, List.of(pair.get(0)));
+          watchMaps(world, pair.get(1), stagesOfPartner);
+        };
+
+    ShuffleMetrics calm = firstStage(World.run(scenario));
+    ShuffleMetrics stage = firstStage(World.run(scenario, absence, end -> {}));
+
+    assertThat(stagesOfPartner.contains(firstId)).isNotEqualTo(isSpared);
+    assertThat(stage.mapsRun).isEqualTo(2L * job.chunks());
+    assertThat(stage.pulls).isZero();
+    assertThat((double) stage.frameBytes / calm.frameBytes).isLessThan(1.06);
+  }
+
   @Test
   void aJobOutlivesBothNodesOfAPair() {
     World struck = run(world -> onceSending(world, () -> crash(world, victims(world))));
 
     assertThat(struck.machines).filteredOn(machine -> !machine.program().isAlive()).hasSize(2);
     assertThat(firstStage(struck).repairPulls).isPositive();
+  }
+
+  /** The outputs are deleted when the job ends. */
+  private static void watchMaps(World world, int node, Set<Digest> stages) {
+    world.machines.get(node).disk.mapped.forEach(output -> stages.add(output.stage()));
+    world.events.after(10, () -> watchMaps(world, node, stages));
   }
 
   /** A pair that does not have the driver. */

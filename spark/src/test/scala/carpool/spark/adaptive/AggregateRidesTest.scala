@@ -30,7 +30,7 @@ class AggregateRidesTest {
   @Test def anAggregateThatShrinksOnlyByTheSharedKeyRides(): Unit = for (
     sql <- Seq(
       Daily,
-      s"SELECT * FROM ($Daily) LIMIT 100",
+      s"SELECT * FROM ($Daily) ORDER BY 1, 2 LIMIT 100",
       s"SELECT d.*, t.id FROM ($Daily) d JOIN t ON t.driver = d.truck AND t.cell = d.day",
       "SELECT truck + 1, max(id) FROM t WHERE speed > 2 GROUP BY 1",
       "SELECT cell, count(DISTINCT truck), count(DISTINCT driver) FROM t GROUP BY 1"
