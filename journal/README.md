@@ -26,6 +26,7 @@ mostly taken once, on a busy machine; [BENCHMARKS.md](../BENCHMARKS.md) has the 
 ## Shuffling less
 
 - [Sharing a shuffle between jobs](sharing.md)
+- [A partial aggregate on a shared shuffle](aggregate-rides.md)
 - [Kept runs: the next night shuffles only what is new](kept-runs.md)
 - [Shuffling an append before the night](prepare.md)
 - [Admitting jobs by bytes, and refusing those that cannot fit](admission.md)
@@ -125,6 +126,7 @@ mostly taken once, on a busy machine; [BENCHMARKS.md](../BENCHMARKS.md) has the 
 
 - [The planner](planner.md)
 - [Counting disks and network cards](planner-disks.md)
+- [Planning the next night and a lost node, and pricing the disks](planner-next-night.md)
 - [Projecting the night from thin samples of the full-size data](full-size-projection.md)
 - [Pods at work: the leader, and executors that nodes share](pods.md)
 - [What one wide pod costs, outside its shuffle](wide-pod-costs.md)

@@ -16,7 +16,7 @@
 | Run a larger small night | Not tried. A billion rows are still 1,400 times too few |
 | Write each shuffle by hand in DuckDB, and encode samples of it | This found the problem, with 15 shuffles. It does not follow changes to the planner or the operators |
 | Generate all the rows of one real reduce partition | Not built. The generator would have to be inverted for every key |
-| Plan with the full-size statistics, and run each stage's own code on samples | Chosen: `tools/larkspur --measure`, whose code is `FullSizeNight` in the `spark` module's tests |
+| Plan with the full-size statistics, and run each stage's own code on samples | Chosen: `benchmarks/bin/larkspur --measure`, whose code is `FullSizeNight` in the `spark` module's tests |
 
 ## The method
 
@@ -34,7 +34,7 @@ The real `JobPlan` and `SharedScans` plan the 40 jobs for tables of the full row
 A later stage runs as one task, with as much memory for each row as at Larkspur, so its spills are measured too. At full size every task of a partial aggregate may meet each group, so its rows are the lesser of its input and its groups times its tasks.
 A stage's longest task takes the part of its processor time that its fullest partitions have of its input.
 
-## Results
+## Results for release 0.3.0
 
 The last column is the earlier estimate from the 15 hand-written shuffles and the small night's processor times.
 
@@ -70,14 +70,21 @@ The last column is the earlier estimate from the 15 hand-written shuffles and th
 - Later stages see few distinct customers and trucks, and ids that are further apart than a real task's. The first makes their bytes too few, and the second too many. Their small hash tables make them too fast.
 - Mappers' spills are not counted, nor the extra merge passes of a hot key's sort, nor any task's waiting for its disk.
 
-## Carrying a change into the projection
+## Following the engine
 
-| A change to | What to do |
+| What the engine does | How the tool counts it |
 |---|---|
-| Plans: join order, sharing, split hot keys, replies | Measure again. `StageProbe` refuses a stage with a union or a change in its number of partitions, and would have to learn those. `NightSpec.plan` has `AdaptivePlanner.foresee` split hot keys, from the spread sample or the small night. The stages that sample keys and the copies of a hot key's other side are not counted |
-| Operators, the encoding, or output files | Measure again, on an idle host |
-| Sorted runs | Measure again. A reducer that runs would help reads sorted rows, and `PodCosts` then charges the whole stage as divided. The price of sorting a run is taken to be that of dividing |
-| Reading only a scan's columns | Measure again. Each shuffle's `scan_share` comes from its sample chunk. A last stage is still charged whole tables |
-| Keeping runs for the next night | No new measurement. The planner needs the share of each table that is new, to scale the stages that scan it |
+| Splits hot keys | `AdaptivePlanner.foresee` decides from the spread sample, or from the small night. The copies of a hot key's other side, and the stages that sample keys, are not counted |
+| Tries an aggregate on a few chunks | A table is planned as eight chunks, and the sample chunk stands in for any of them |
+| Deals a hot key's equal values by their input | The spread sample is routed again as 2,048 inputs |
+| Reads a shuffle several times, by columns | Each job lists its `read_shares` of each stage |
+| Replies | The small night's replies are encoded as 10,880 tasks would write them, with row numbers that lie as far apart |
+| Stripes | Their width comes from the spread sample |
+| Keeps runs | `Keepable` says which stages. The price of sorting a run is taken to be that of dividing |
 
-The committed sizes are still those of release 0.3.0. A new measurement was begun on a host with a load of over 100, and was stopped after ten minutes, before its first stages had ended. So the whole night has not yet passed through these changes to the tool.
+`FullSizeNightTest` runs all this for the 40 jobs on smaller samples. It fails if any task takes both over ten minutes and over three times its stage's mean.
+
+**Wrong figures on the way.** The tool's one task drew only its own part of a key sample, which was 33 rows, and routed all of job 36's equal delays to one range. That gave jobs 33 and 36 tasks of 3.5 and 6 hours.
+It also gave job 34 a second shuffle of 14 TB, because it did not know that a split window leaves each cold key in one task.
+
+@STEPS@

@@ -23,8 +23,9 @@ import java.util.function.IntFunction;
  */
 public final class Pairing {
   /**
-   * With so many pairs for each absent node, a node does not map for its lost partner at r=2. The pair's chunks and shares
-   * then go uncoded, which costs such a stage 3 bytes in this many. See journal/planner-next-night.md.
+   * With so many pairs for each absent node, a node does not map for its lost partner at r=2. The
+   * pair's chunks and shares then go uncoded, which costs such a stage 3 bytes in this many. See
+   * journal/planner-next-night.md.
    */
   public static final int MIN_PAIRS_TO_SPARE_A_PARTNER = 50;
 

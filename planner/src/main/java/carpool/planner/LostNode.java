@@ -46,8 +46,9 @@ final class LostNode implements PodLoad {
   }
 
   /**
-   * The other nodes share its work. But its partner must receive for both of them at r=2, and in a small pod map for both too.
-   * The partner then runs the reducers of both, or sends their shares to nodes that are idle.
+   * The other nodes share its work. But its partner must receive for both of them at r=2, and in a
+   * small pod map for both too. The partner then runs the reducers of both, or sends their shares
+   * to nodes that are idle.
    */
   @Override
   public double onBusiestNode(ToDoubleFunction<Cost> measure) {

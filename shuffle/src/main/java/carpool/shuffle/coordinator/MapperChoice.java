@@ -32,7 +32,9 @@ final class MapperChoice {
   /** The partners that leave this stage to the other half of their pair, if its r allows. */
   private final Set<Integer> resting = new HashSet<>();
 
-  /** Those that would map this stage only because their partners cannot. The pod would await them. */
+  /**
+   * Those that would map this stage only because their partners cannot. The pod would await them.
+   */
   private final Set<Integer> spared = new HashSet<>();
 
   MapperChoice(NodeTracker pod, Shuffle.Plan plan, Work<?> work, MapOutputTracker outputs) {
@@ -61,7 +63,9 @@ final class MapperChoice {
       int turn = liveForJoin.isPresent() ? 0 : Math.floorMod(plan.priority(), 2);
       int preferred =
           liveForJoin.map(live -> JoinedStages.workingPartner(pair, live)).orElse(pair.get(turn));
-      if (maySpare && !pod.isAvailable(pair.get(turn)) && !reusedByNode.containsKey(pair.get(1 - turn))) {
+      if (maySpare
+          && !pod.isAvailable(pair.get(turn))
+          && !reusedByNode.containsKey(pair.get(1 - turn))) {
         spared.add(pair.get(1 - turn));
       }
       pair.stream()
@@ -133,7 +137,9 @@ final class MapperChoice {
         && plan.layout(input).map(Layout::family).orElse(null) == Family.MIRRORED;
   }
 
-  /** Those that are available, with a mirrored input's resting and then its spared partners last. */
+  /**
+   * Those that are available, with a mirrored input's resting and then its spared partners last.
+   */
   private List<Integer> candidates(int input) {
     boolean isMirrored = isMirrored(input);
     return work.candidates(input).stream()

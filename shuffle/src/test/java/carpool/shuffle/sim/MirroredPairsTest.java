@@ -117,7 +117,8 @@ class MirroredPairsTest {
     assertThat(stagesOfPartner.contains(firstId)).isNotEqualTo(isSpared);
     assertThat(stage.mapsRun).isEqualTo(2L * job.chunks());
     assertThat(stage.pulls).isZero();
-    assertThat((double) stage.frameBytes / calm.frameBytes).isLessThan(1.06);
+    assertThat(calm.uncodedBytes / calm.frameBytes).isGreaterThan(1.5);
+    assertThat((double) stage.frameBytes / calm.frameBytes).isLessThan(1.05);
   }
 
   @Test

@@ -51,7 +51,8 @@ private[plan] final class AggregateRides(
       partial <- ScanUse.partialAggregateUnder(exchange).toSeq
       scan <- ScanUse.scanUnder(partial.child).toSeq
       if scan.snapshot.plannedRows / TimesMinRows >= JobSettings.minRowsToSplit(job.session)
-      if exchange.outputPartitioning.isInstanceOf[HashPartitioning] && exchange.subqueriesAll.isEmpty
+      if exchange.outputPartitioning
+        .isInstanceOf[HashPartitioning] && exchange.subqueriesAll.isEmpty
       (keys, stage) <- shared if keys.columns.forall(scan.columns.contains)
       columns <- positionsIn(stage, scan)
     } yield Shortcuts.Aggregate(keys, exchange.child, scan, StageScan(stage, columns, scan.output))

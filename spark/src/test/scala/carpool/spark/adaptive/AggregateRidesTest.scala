@@ -11,7 +11,8 @@ import org.junit.jupiter.api.io.TempDir
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 class AggregateRidesTest {
   private val Settings = LocalJobs.NoBroadcasts + (JobSettings.MinRowsToSplitKey -> "200")
-  private val Daily = "SELECT truck, id DIV 16000 AS day, min(speed), count(*) AS n FROM t GROUP BY 1, 2"
+  private val Daily =
+    "SELECT truck, id DIV 16000 AS day, min(speed), count(*) AS n FROM t GROUP BY 1, 2"
 
   private var jobs: LocalJobs = _
 
@@ -66,7 +67,9 @@ class AggregateRidesTest {
     val shared = jobs.runWith(Seq(sql, first, second).map(jobs.plan(_, Settings)))
     assertEquals(jobs.checked(sql, Settings).parts, shared.parts, sql)
     !shared.last.lineage.exists { stage =>
-      stage.scans.nonEmpty && stage.partitions > 1 && stage.plan.exists(_.isInstanceOf[BaseAggregateExec])
+      stage.scans.nonEmpty && stage.partitions > 1 && stage.plan.exists(
+        _.isInstanceOf[BaseAggregateExec]
+      )
     }
   }
 }

@@ -74,7 +74,9 @@ private final case class NightSpec(
     def decide(read: Seq[Snapshot]) =
       new Decisions(Snapshot.partitionsFor(read, cores), "", JobPlan.segmentsOf(read))
     val plans =
-      KeyStripes.choose(jobNames.map(name => JobPlan(session, new Job(name, Job.SQL, sqlOf(name)), tables, decide)))
+      KeyStripes.choose(
+        jobNames.map(name => JobPlan(session, new Job(name, Job.SQL, sqlOf(name)), tables, decide))
+      )
     FullSizeNight.inParallel("plans", jobNames.zip(plans.map(new SharedScans(plans).stagesOf))) {
       case (name, last) =>
         name -> AdaptivePlanner.foresee(last, counts.scaleOfKeySample).await(counts.keySample)

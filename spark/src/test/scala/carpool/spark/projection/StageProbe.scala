@@ -11,7 +11,14 @@ import carpool.spark.columnar.{CodebookSample, Shares}
 import carpool.spark.columnar.codebook.Codebook
 import carpool.spark.output.ParquetPart
 import carpool.spark.plan.{Binder, Stage}
-import carpool.spark.task.{BlockSampleWriter, BlockSource, FileCuts, RoutedEncoder, Router, SpreadExec}
+import carpool.spark.task.{
+  BlockSampleWriter,
+  BlockSource,
+  FileCuts,
+  RoutedEncoder,
+  Router,
+  SpreadExec
+}
 import carpool.spark.window.{RangeRouter, RouteToRangesExec, WindowKeys}
 import com.google.common.io.CountingOutputStream
 import org.apache.spark.TaskContext
