@@ -87,4 +87,14 @@ The last column is the earlier estimate from the 15 hand-written shuffles and th
 **Wrong figures on the way.** The tool's one task drew only its own part of a key sample, which was 33 rows, and routed all of job 36's equal delays to one range. That gave jobs 33 and 36 tasks of 3.5 and 6 hours.
 It also gave job 34 a second shuffle of 14 TB, because it did not know that a split window leaves each cold key in one task.
 
-@STEPS@
+## What each step gave
+
+| Engine | TB shuffled | Cold night, hours | With a node lost | Next night, with a node lost |
+|---|--:|--:|--:|--:|
+| Release 0.3.0 at r=1, leaving out its hot keys | 261 | 8.5 | | |
+| Split keys, column reads, sorted runs, faster operators, and `auto` with the disks' price. It has job 34's false 14 TB | 252 | 6.3 | 7.0 | 3.9 |
+| Stripes for job 24, a reply for job 23, [aggregates on shared shuffles](aggregate-rides.md), and [a spared partner](planner-next-night.md) | 188 | 4.8 | 4.9 | 2.3 |
+| Job 04 gives up a reply of its own to read the shared shuffle | 169 | 4.3 | 4.4 | 2.2 |
+
+The goals were 4 hours and 2. The largest shuffles that might still shrink are job 09's distinct counts (16 TB), job 29's three shuffles of its loads (14 TB), and job 16's distinct counts (6 TB).
+For the next night they are the split windows (10 TB), which are not kept.

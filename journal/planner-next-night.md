@@ -41,7 +41,7 @@ The planner loses each pod's largest node at the start (`LostNode`), and adds th
 |---|---|
 | Run those stages at r=1 | It would add about 20 TB to the link |
 | Deal the pair's shares to other pairs | A pair has one to four shares, so the pair that gets another one would be the slowest |
-| **The partner receives its shares uncoded, and the chunks' other holders map them** | Chosen, where a pod has 50 pairs for each absent node. A lost node then costs 2 to 4% |
+| **The partner receives its shares uncoded, and the chunks' other holders map them** | Chosen, where a pod has 50 pairs for each absent node. A lost node then costs the cold night about 2% |
 
 In the simulation, with 100 nodes, such a stage sent 4.4% more in frames than with no node absent.
 
