@@ -27,7 +27,8 @@ class FullSizeNightTest {
     assertThat(job.last.rows.toDouble).isCloseTo(1e12, withinPercentage(3.0))
     // The customers are too many to broadcast, so they are joined to the shipments first.
     val ofTheLog = job.shuffles.filter(_.rows > 5e11)
-    assertThat(ofTheLog.map(_.description).mkString).isEqualTo("scan_events to hash(shipment_id)")
+    assertThat(ofTheLog.map(_.description).mkString)
+      .isEqualTo("scan_events to stripes(shipment_id)")
     assertThat(ofTheLog.head.bytes / ofTheLog.head.rows).isBetween(15L, 35L)
     // One customer has a tenth of the scans, and so has one hub. Each stage has 1,920 partitions.
     val longTasks = for {
