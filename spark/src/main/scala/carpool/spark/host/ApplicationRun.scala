@@ -3,7 +3,7 @@ package carpool.spark.host
 import java.io.IOException
 import java.util.UUID
 
-import scala.concurrent.Promise
+import scala.concurrent.{ExecutionContext, Promise}
 import scala.jdk.CollectionConverters._
 import scala.util.{Try, Using}
 
@@ -21,6 +21,7 @@ import carpool.spark.program.protocol.{
   Launch,
   NodeFault,
   OutputSpool,
+  PeerScript,
   ProgramChild,
   ProgramService
 }
@@ -34,7 +35,8 @@ private[spark] final class ApplicationRun(
     record: JobRecord,
     decided: Decisions,
     stageOptions: StageOptions,
-    priority: Int
+    priority: Int,
+    group: Option[ScriptGroup]
 ) extends HostedRun(
       podContext,
       runs,
@@ -48,6 +50,12 @@ private[spark] final class ApplicationRun(
   private val tryId = UUID.randomUUID.toString.replace("-", "")
   private val mandate = podContext.attempt.mandate(name, tryId)
   private val ended = Promise[Unit]()
+
+  private val peers = group.map { it =>
+    val spec = ApplicationSpec.of(record.job)
+    it.join(PeerScript(name, spec.main, spec.sql), host.hold)
+  }
+  output.onComplete(_ => peers.foreach(_.leave()))(ExecutionContext.parasitic)
 
   private lazy val ticket =
     podContext.programPlaces.enqueue(record, priority)(() => podContext.nodesWithExecutors)
@@ -71,10 +79,11 @@ private[spark] final class ApplicationRun(
     Some(mandate),
     functionSalt = functionSalt,
     neededOutputs = record.identity.neededOutputs.asScala.toSeq.sorted.mkString,
+    hasPeers = peers.nonEmpty,
     mayStay = mayStay
   )
   private lazy val programService =
-    new ProgramService(podContext.session, host, job, launch, s"${decided.salt} $name")
+    new ProgramService(podContext.session, host, job, launch, s"${decided.salt} $name", peers)
 
   /** A server that starts again resumes nothing: its queries are new ones. */
   private def functionSalt =
@@ -149,6 +158,7 @@ private[spark] final class ApplicationRun(
         }
       catch {
         case fault @ (_: NodeFault | _: IOException) if !output.isCompleted =>
+          if (isFirstKillOfAScript(fault)) podContext.programPlaces.excuse(name)
           throw new StageFailure(
             if (anotherNodeMayDo) FailureKind.HOME else FailureKind.POD,
             Failures.explain(fault)
@@ -192,6 +202,14 @@ private[spark] final class ApplicationRun(
         val why = lost.getMessage.stripSuffix(Uploader.LOST_ADVICE)
         throw new StageFailure(FailureKind.POD, s"its output could not be kept on two nodes: $why")
     }
+
+  /** A script resumes cheaply, whereas a move of the driver interrupts every job of the pod. */
+  private def isFirstKillOfAScript(fault: Throwable): Boolean = fault match {
+    case fault: NodeFault =>
+      fault.wasKilled && record.posting.formerPods.isEmpty &&
+      ApplicationSpec.of(record.job).form == ApplicationSpec.Form.SQL
+    case _ => false
+  }
 
   /** A mistyped interpreter must not cost the pod its driver. */
   private def anotherNodeMayDo: Boolean = {

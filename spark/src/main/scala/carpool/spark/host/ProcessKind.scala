@@ -8,6 +8,7 @@ import scala.util.Try
 import carpool.link.Digest
 import carpool.metadata.jobs.ApplicationSpec.Form
 import carpool.metadata.jobs.{ApplicationSpec, Job, SparkSettings}
+import carpool.metadata.spec.StoredFile
 import carpool.spark.program.protocol.{NodeJars, ProgramChild}
 import org.apache.spark.sql.internal.SQLConf
 
@@ -34,6 +35,10 @@ private[spark] object ProcessKind {
   def plain(shape: ProgramChild.Shape): ProcessKind =
     ProcessKind(shape, Map.empty, Nil, NodeJars(Nil))
 
+  /** Those of a job's files that may bring classes or settings. */
+  def classPathOf(files: Seq[StoredFile]): Seq[(String, Digest)] =
+    files.collect { case file if OnTheClassPath.matches(file.name) => file.name -> file.digest }
+
   /** None if it needs a new process. Only a script can take over another job's classes. */
   def of(job: Job): Option[ProcessKind] = Try {
     val (shape, form) = (ProgramChild.Shape.of(job), ApplicationSpec.of(job).form)
@@ -43,7 +48,7 @@ private[spark] object ProcessKind {
     }
     val (files, nodeJars) = (job.files.asScala.toSeq, NodeJars.ofThisNode())
     val bringsClasses =
-      files.exists(it => OnTheClassPath.matches(it.name)) || nodeJars.jars.nonEmpty
+      classPathOf(files).nonEmpty || nodeJars.jars.nonEmpty
     Option.when(Files.isDirectory(Path.of(shape.folder)) && (form == Form.SQL || !bringsClasses)) {
       val own = if (bringsClasses) files.map(file => file.name -> file.digest) else Nil
       ProcessKind(shape, settings, own, nodeJars)

@@ -36,12 +36,20 @@ private[spark] final class ProgramPlaces(
   /** The jobs whose latest tries were given another machine than this one. */
   private var away = Set.empty[String]
 
+  /** The jobs whose latest failures are not held against this node. */
+  private var excused = Set.empty[String]
+
+  /** The next [[recordMisfit]] of that job has no effect. */
+  def excuse(job: String): Unit = synchronized(excused += job)
+
   /**
    * If that job is posted here again, the driver moves to another node before it starts. If it failed
    * on another machine, it runs on this one instead.
    */
-  def recordMisfit(job: String, reason: String): Unit =
-    synchronized(if (home.nonEmpty && !away(job)) misfits += job -> reason)
+  def recordMisfit(job: String, reason: String): Unit = synchronized {
+    if (home.nonEmpty && !away(job) && !excused(job)) misfits += job -> reason
+    excused -= job
+  }
 
   /**
    * It does not block. Only a program that can be started again may run on another machine, where it

@@ -97,7 +97,7 @@ final class LakeCache(
     }
   }
 
-  private def noteInPlace(title: String, reason: String): Unit =
+  private def noteInPlace(title: String, reason: String): Unit = if (!ScriptPreview.isOn)
     note(s"$title was read in place, and not from the cache: ${reason.linesIterator.next()}")
 
   private def isRootOf(files: HadoopFsRelation)(listedPath: String): Boolean = {

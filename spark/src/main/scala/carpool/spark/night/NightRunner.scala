@@ -6,10 +6,10 @@ import scala.concurrent.duration.Duration
 import scala.jdk.CollectionConverters._
 import scala.util.{Failure, Success}
 
-import carpool.metadata.jobs.{JobRecord, Night, Preparation}
+import carpool.metadata.jobs.{Decisions, JobRecord, Night, Preparation}
 import carpool.metadata.journal.CrashMarkers.Phase
 import carpool.planner.Prices
-import carpool.spark.host.{ApplicationRun, ProgramTries}
+import carpool.spark.host.{ApplicationRun, ProgramTries, ScriptGroup}
 import carpool.spark.kept.DroppedTables
 import carpool.spark.plan.JobPlan
 import carpool.spark.stage._
@@ -170,7 +170,8 @@ final class NightRunner(podContext: NightContext) {
               stageOptions(last).copy(seatsBySize = false)
             )
           } else {
-            val keeping = Some(keepingOf(night, Preparation.nameServed(job.record.job), plan))
+            val served = Preparation.nameServed(job.record.job)
+            val keeping = Some(keepingOf(night, served, plan.decisions))
             val options = stageOptions.andThen(_.copy(keeping = keeping))
             if (Preparation.isOne(job.record.job))
               new PrepareRun(podContext, runs, plan, last, options)
@@ -196,6 +197,8 @@ final class NightRunner(podContext: NightContext) {
       prices <- pricesFor(jobs, bytesToRead = 0)
       suspicion <- crashLoopGuard.suspicions(Phase.RUNNING)
     } yield {
+      val decided = jobs.zip(tries).collect { case (job, Success(its)) => job.record.job -> its }
+      val groups = ScriptGroup.of(decided, night.share)
       jobs.zip(tries).foreach {
         case (job, Failure(failure)) => until(job, job.fail(failure))
         case (job, Success(decisions)) =>
@@ -208,10 +211,19 @@ final class NightRunner(podContext: NightContext) {
             prices,
             Seq(job.name),
             night.isNeeded(job.name),
-            run = Some(RunName.of(job.record))
+            run = Some(RunName.of(job.record)),
+            keeping = Some(keepingOf(night, job.name, decisions))
           )
           enqueue(job, suspicion(job.record))(
-            new ApplicationRun(podContext, runs, job.record, decisions, stageOptions, job.priority)
+            new ApplicationRun(
+              podContext,
+              runs,
+              job.record,
+              decisions,
+              stageOptions,
+              job.priority,
+              groups.get(job.name)
+            )
           )
       }
       startMore()
@@ -296,8 +308,8 @@ private[spark] object NightRunner {
   private val MeasureMillis = 500L
 
   /** A job that is started afresh, by `--again` or after its rows were found to differ, has a new salt. */
-  private def keepingOf(night: Night, job: String, plan: JobPlan) = KeptStage.Options(
+  private def keepingOf(night: Night, job: String, decisions: Decisions) = KeptStage.Options(
     scope = if (night.share) "" else job,
-    mayReuse = !night.again && !plan.decisions.salt.startsWith(night.id)
+    mayReuse = !night.again && !decisions.salt.startsWith(night.id)
   )
 }

@@ -95,9 +95,7 @@ final class JobPlan private (
    * Whether a task reads shuffled partitions of different numbers. They are sent to the few nodes that
    * read them, in shares that are cut to match, so no other job can use the same map outputs.
    */
-  val regroupsPartitions: Boolean = physical
-    .collectWithSubqueries { case step @ (_: CoalesceExec | _: CartesianProductExec) => step }
-    .exists(_.exists(_.isInstanceOf[ShuffleExchangeExec]))
+  val regroupsPartitions: Boolean = JobPlan.regroupsPartitions(physical)
 
   /**
    * Blocks. The last stage, once its recursions have been run: see [[Recursion]].
@@ -287,8 +285,12 @@ object JobPlan {
   }
 
   /** The last stage of one of an application's queries. */
-  def stagesOf(query: SparkPlan, salt: String): Stage =
-    new Draft(withoutCodegen(query), salt, Shortcuts.Absent).asPlanned(prepare(query))
+  def stagesOf(query: SparkPlan, salt: String, shortcuts: Shortcuts = Shortcuts.Absent): Stage =
+    new Draft(withoutCodegen(query), salt, shortcuts).asPlanned(prepare(query))
+
+  private[plan] def regroupsPartitions(physical: SparkPlan): Boolean = physical
+    .collectWithSubqueries { case step @ (_: CoalesceExec | _: CartesianProductExec) => step }
+    .exists(_.exists(_.isInstanceOf[ShuffleExchangeExec]))
 
   /** For one of an application's queries. */
   def withReplies(query: SparkPlan): SparkPlan = Replies(withoutCodegen(query), Choices.Revision)

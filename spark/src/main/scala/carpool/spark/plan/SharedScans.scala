@@ -13,14 +13,19 @@ import org.apache.spark.sql.execution.{FilterExec, ProjectExec, SparkPlan}
  * and lets each job filter afterwards. A partition's rows keep their order, so a job's output is
  * byte for byte what it would be alone. See journal/sharing.md.
  */
-final class SharedScans(jobs: Seq[JobPlan]) {
+final class SharedScans private[plan] (usesWithSalts: Iterable[(String, ScanUse)]) {
   import SharedScans._
+
+  def this(jobs: Seq[JobPlan]) = this(
+    jobs
+      .filterNot(_.regroupsPartitions)
+      .flatMap(job => ScanUse.in(job.physical).map(job.decisions.salt -> _))
+  )
 
   private val rides = mutable.Map.empty[(Group, ScanUse.Needs), Ride]
 
-  jobs
-    .filterNot(_.regroupsPartitions)
-    .flatMap(job => ScanUse.in(job.physical).map(use => groupOf(job, use) -> use))
+  usesWithSalts.toSeq
+    .map { case (salt, use) => groupOf(salt, use) -> use }
     .groupMap(_._1)(_._2)
     .foreach { case (group, uses) =>
       for (riders <- groupByKeys(uses) if riders.size > 1) {
@@ -35,23 +40,32 @@ final class SharedScans(jobs: Seq[JobPlan]) {
     val shared = rides.toSeq.collect {
       case ((group, _), ride) if group.salt == salt => ride.keys -> ride.stage
     }
-    job.cut(salt, new AggregateRides(new OfJob(job, Nil), job.physical, shared.distinct))
+    val own = shortcutsOf(salt, job.physical)
+    job.cut(salt, new AggregateRides(own, job.physical, shared.distinct))
   }
 
-  private final class OfJob(job: JobPlan, avoided: Seq[Shortcuts.Keys]) extends Shortcuts {
+  private[plan] def shortcutsOf(salt: String, physical: SparkPlan): Shortcuts =
+    new OfJob(salt, physical, Nil)
+
+  private[plan] def stageOf(salt: String, use: ScanUse): Option[Stage] =
+    rides.get(groupOf(salt, use) -> use.needs).map(_.stage)
+
+  private final class OfJob(salt: String, physical: SparkPlan, avoided: Seq[Shortcuts.Keys])
+      extends Shortcuts {
     override def in(plan: SparkPlan): ShuffleExchangeExec => Option[SparkPlan] = {
       val uses = ScanUse.in(plan)
       exchange => uses.find(_.exchange eq exchange).flatMap(use => rideOf(use).map(_.readBy(use)))
     }
 
-    override def byFewerKeys: Seq[Shortcuts.Keys] = ScanUse.in(job.physical).flatMap { use =>
+    override def byFewerKeys: Seq[Shortcuts.Keys] = ScanUse.in(physical).flatMap { use =>
       rideOf(use).filter(_.hasFewerKeysThan(use)).map(_.keys)
     }
 
-    override def without(more: Seq[Shortcuts.Keys]): Shortcuts = new OfJob(job, avoided ++ more)
+    override def without(more: Seq[Shortcuts.Keys]): Shortcuts =
+      new OfJob(salt, physical, avoided ++ more)
 
     private def rideOf(use: ScanUse) = rides
-      .get(groupOf(job, use) -> use.needs)
+      .get(groupOf(salt, use) -> use.needs)
       .filterNot(ride => ride.hasFewerKeysThan(use) && avoided.contains(ride.keys))
   }
 }
@@ -67,8 +81,8 @@ private[plan] object SharedScans {
       partitions: Int
   )
 
-  private def groupOf(job: JobPlan, use: ScanUse) = Group(
-    job.decisions.salt,
+  private def groupOf(salt: String, use: ScanUse) = Group(
+    salt,
     JobSettings.of(use.exchange.session),
     use.scan.snapshot.table.name,
     use.scan.snapshot.segmentIds,

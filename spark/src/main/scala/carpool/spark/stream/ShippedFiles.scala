@@ -20,6 +20,8 @@ final class ShippedFiles private (files: Seq[(StoredFile, Option[BlockSource])])
 
   def names: Seq[String] = files.map(_._1.name)
 
+  def bytes: Long = files.map(_._1.bytes).sum
+
   def from(source: StoredFile => BlockSource): ShippedFiles =
     ShippedFiles(files.map(_._1), source)
 

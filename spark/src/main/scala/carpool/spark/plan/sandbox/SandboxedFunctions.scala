@@ -2,6 +2,8 @@ package carpool.spark.plan.sandbox
 
 import java.util.Locale
 
+import scala.util.Try
+
 import org.apache.spark.sql.catalyst.FunctionIdentifier
 import org.apache.spark.sql.catalyst.analysis.{FunctionRegistry, FunctionRegistryBase}
 import org.apache.spark.sql.catalyst.expressions.{Expression, FromAvro, SchemaOfAvro}
@@ -47,6 +49,9 @@ private[spark] object SandboxedFunctions {
    * default as SQL, which Spark evaluates with the process's own functions.
    */
   def restrictProcess(): Unit = restrict(FunctionRegistry.builtin)
+
+  /** Whether its options may name a file or a class, such as one that a script has shipped. */
+  def mayNeedFiles(function: Expression): Boolean = Try(checked(function)).isFailure
 
   private def restrict(functions: FunctionRegistry): Unit = {
     refuse(functions, Refused)

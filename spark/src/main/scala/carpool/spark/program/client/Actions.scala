@@ -187,7 +187,8 @@ private final class Actions(application: Application) extends Internals.Elsewher
     // A long query outlasts `recent`, and a second run of the stage could give it other rows.
     stage.runFor(key) {
       Option(recent.get(key)).getOrElse {
-        val fresh = ship(stage, changes)
+        val asPlan = application.sharedWork.flatMap(_.handOver(stage)(shipped(_, changes)))
+        val fresh = asPlan.getOrElse(ship(stage, changes))
         recent.put(key, fresh)
         fresh
       }

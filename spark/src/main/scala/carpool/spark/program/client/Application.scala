@@ -85,6 +85,7 @@ private final class Application(inherited: Option[(Job, Workspace)]) {
     note => host(Request.Note(note))
   )
   val shipper = new Shipper(host, job, () => fileTables.standIns())
+  val sharedWork: Option[SharedWork] = Option.when(launch.hasPeers)(new SharedWork(host, shipper))
   val actions = new Actions(this)
   val writes = new Writes(this)
   val settings = new ProgramSettings(Plugin.fixedFor(job), tell)

@@ -6,7 +6,7 @@ import carpool.spark.plan.Choices
 import carpool.spark.program.protocol.Request
 import carpool.spark.adaptive.AdaptivePlanner
 import org.apache.spark.sql.catalyst.plans.physical.HashPartitioning
-import carpool.spark.plan.{JobPlan, Recursion, Stage}
+import carpool.spark.plan.{JobPlan, Recursion, Shortcuts, Stage}
 import carpool.spark.plan.rules.UserFunctions
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.InternalRow
@@ -77,7 +77,9 @@ private final case class PoolExec(@transient query: SparkPlan) extends SparkPlan
     def planOf(level: LogicalPlan) =
       PoolExec.inside(session.sessionState.executePlan(level).executedPlan)
     val recursion = new Recursion(salt, planOf, Application.current.actions.fetch)
-    session.withActive(JobPlan.stagesOf(recursion.unroll(query), salt))
+    val shortcuts =
+      Application.current.sharedWork.fold[Shortcuts](Shortcuts.Absent)(_.shortcutsFor(query, salt))
+    session.withActive(JobPlan.stagesOf(recursion.unroll(query), salt, shortcuts))
   }
 
   override protected def doExecute(): RDD[InternalRow] =

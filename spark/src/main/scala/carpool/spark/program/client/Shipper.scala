@@ -13,6 +13,7 @@ import carpool.metadata.common.{Json, UserError}
 import carpool.metadata.jobs.{ApplicationSpec, Job}
 import carpool.shuffle.tasks.Reruns
 import carpool.spark.plan.{Snapshot, Stage}
+import carpool.spark.plan.portable.PortableStage
 import carpool.spark.program.compat.{LocalProperties, ProgramSettings}
 import carpool.spark.program.protocol.{
   Code,
@@ -201,7 +202,7 @@ private final class Shipper(host: HostLine, job: Job, standIns: () => RDD[_] => 
       code,
       router,
       inputs,
-      tables.map(snapshot => Json.toBytes(Application.current.tables.located(snapshot))),
+      tables.map(jsonOf),
       earlier.map(_.number),
       pack.broadcasts.map(hand),
       pack.accumulators,
@@ -216,6 +217,24 @@ private final class Shipper(host: HostLine, job: Job, standIns: () => RDD[_] => 
     host(Request.Define(shipped.number, spec))
     shipped
   }
+
+  /** None if the host cannot use the plan. See [[Request.DefinePlan]]. */
+  def shipPlan(
+      stage: Stage,
+      packed: PortableStage.Packed,
+      earlier: Seq[Shipped],
+      readers: Seq[String]
+  ): Option[Shipped] = {
+    val number = numbers.incrementAndGet()
+    val tables = packed.tables.map(jsonOf)
+    host(Request.DefinePlan(number, packed.stage, tables, earlier.map(_.number), readers)).map {
+      id =>
+        val shown = new ShownStage(stage.plan.session.sparkContext, s"$stage", 0, Nil)
+        new Shipped(number, id, stage.partitions, earlier, packed.tables, shown, host)
+    }
+  }
+
+  private def jsonOf(table: Snapshot) = Json.toBytes(Application.current.tables.located(table))
 
   /** A stage whose partitions are those of `rows`. */
   def keep(

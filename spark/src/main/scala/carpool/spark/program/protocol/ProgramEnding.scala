@@ -17,13 +17,15 @@ private object ProgramEnding {
   /** Spark words some of a full disk's effects without the cause, so the disk is asked too. */
   private def failure(ending: ProgramChild.Ending, job: Job, transcript: Transcript): Exception = {
     val (main, status, words) = (ApplicationSpec.of(job).main, ending.status, transcript.lastWords)
-    def fault(what: String) = new NodeFault(s"$main $what:\n$words")
+    def fault(what: String, wasKilled: Boolean = false) =
+      new NodeFault(s"$main $what:\n$words", wasKilled)
     if (ending.wasKilledForAStall)
       fault(
         s"was killed because its driver did not run for ${TryLease.Length.toSeconds} s, after " +
           "which another node may start it. Look for swapping or a pause on the driver's machine"
       )
-    else if (ExitStatus.wasKilled(status)) fault(s"was killed, with status $status")
+    else if (ExitStatus.wasKilled(status))
+      fault(s"was killed, with status $status", wasKilled = true)
     else if (status == ExitStatus.TRY_ELSEWHERE) fault("cannot run on the driver's node")
     else if (ending.diskWasFull || words.contains("No space left")) fault("ran out of disk space")
     else if (transcript.ranOutOfMemory)

@@ -7,13 +7,14 @@ import scala.collection.concurrent.TrieMap
 import scala.collection.mutable
 import scala.concurrent.Future
 import scala.jdk.CollectionConverters._
+import scala.util.Try
 
 import carpool.link.Digest
 import carpool.metadata.catalog.Table
 import carpool.metadata.common.{Json, Names}
 import carpool.metadata.jobs.{ApplicationSpec, Job, Output, ProgramReads, Redactor}
 import carpool.metadata.spec.StoredFile
-import carpool.spark.plan.{BroadcastCost, Snapshot}
+import carpool.spark.plan.{BroadcastCost, Snapshot, Stage}
 import carpool.spark.program.protocol.Request._
 import carpool.spark.stream.ShippedFiles
 import carpool.spark.task.BlockSource
@@ -25,21 +26,26 @@ import org.apache.spark.sql.SparkSession
 /**
  * Answers one application's requests, and remembers what the job's record needs. Thread-safe.
  *
- * @param salt part of the name of every stage
+ * @param salt part of the name of every stage that comes as code
+ * @param peers present for a script that may share its stages
  */
 final class ProgramService(
     session: SparkSession,
     host: Host,
     job: Job,
     launch: Launch,
-    salt: String
+    salt: String,
+    peers: Option[Peers] = None
 ) {
   private val sc = session.sparkContext
-  private val stages = new ConcurrentHashMap[Long, ShippedStage]
+  private val stages = new ConcurrentHashMap[Long, Stage]
+
+  /** The numbers of the stages that are held until the job ends, since later statements may read them. */
+  private val sharedNumbers = ConcurrentHashMap.newKeySet[Long]
   private val localData = new LocalData(ProgramService.MaxHeldBytes)
   private val stowed = TrieMap.empty[Digest, BlockSource]
   private val stowedSizes = TrieMap.empty[Digest, Long]
-  private val written = mutable.SortedMap.empty[String, (ShippedStage, Seq[StoredFile])]
+  private val written = mutable.SortedMap.empty[String, (Stage, Seq[StoredFile])]
   private val said = mutable.LinkedHashSet.empty[String]
   private val read = mutable.Map.empty[String, Seq[String]]
   private val ownSegmentsRead = mutable.Set.empty[String]
@@ -59,6 +65,10 @@ final class ProgramService(
       val stage = define(number, spec)
       stages.put(number, stage)
       host.claim(stage)
+    case plan: DefinePlan => definePlan(plan)
+    case NextToForesee => peers.get.nextToForesee()
+    case Foresaw(peer, scans) => peers.get.foresaw(peer, scans)
+    case Forecast => peers.get.forecast()
     case Run(number, mostBytes) => done(stages.get(number))(host.run(_, mostBytes, cancelled))
     case Stretch(number, from) => host.stretch(stages.get(number), from)
     case Stow(bytes) =>
@@ -73,9 +83,9 @@ final class ProgramService(
     case Cancel(_) | Finish => ()
     case Withdraw(name) => synchronized[Unit](written -= name)
     case Forget(number) =>
-      for (stage <- Option(stages.remove(number))) {
+      for (stage <- Option(stages.remove(number)) if !sharedNumbers.remove(number)) {
         host.release(stage)
-        localData.release(stage.shippedId)
+        Some(stage).collect { case code: ShippedStage => localData.release(code.shippedId) }
       }
     case ReadNothing(table, Seq()) => synchronized(if (!read.contains(table)) read(table) = Nil)
     case ReadNothing(table, segmentIds) => noteRead(table, segmentIds)
@@ -128,23 +138,46 @@ final class ProgramService(
     localData.close()
     // Otherwise executors keep the program's broadcasts until the driver next collects its garbage.
     if (!sc.isStopped) shared.asMap.values.forEach {
-      case sent: Broadcast[_] if sent.value.isInstanceOf[PackedValue] => sent.unpersist(false)
+      case sent: Broadcast[_] => sent.unpersist(false)
       case _ =>
     }
   }
 
-  private def done[A](stage: ShippedStage)(run: ShippedStage => A): Done[A] = {
+  private def done[A](stage: Stage)(run: Stage => A): Done[A] = {
     val value = run(stage)
-    def newsOf(each: ShippedStage) = each.takeNews(host.memos(each))
-    val earlier = stage.lineage.init.collect { case each: ShippedStage => newsOf(each) }
-    Done(value, earlier.flatten ++ newsOf(stage))
+    val news = stage.lineage.collect { case each: ShippedStage => each.takeNews(host.memos(each)) }
+    Done(value, news.flatten)
+  }
+
+  private def tableOf(json: Array[Byte]): Snapshot = {
+    val snapshot =
+      once("table", json)(new Snapshot(host.view(Json.fromBytes(json, classOf[Table]))))
+    noteRead(snapshot.table.name, snapshot.segmentIds)
+    snapshot
+  }
+
+  private def definePlan(request: DefinePlan): Option[Digest] = {
+    val DefinePlan(number, portable, tables, earlier, readers) = request
+    val opened = Try {
+      val own = once(s"session ${portable.settings}")(portable.newSession(session))
+      portable.open(own, tables.map(tableOf), earlier.map(stages.get), peers.get.salt)
+    }
+    for (failure <- opened.failed)
+      host.log(redactor.redact(s"a stage is neither shared nor kept: $failure"))
+    opened.toOption.map { stage =>
+      if (readers.isEmpty) {
+        stages.put(number, stage)
+        host.claim(stage)
+      } else {
+        sharedNumbers.add(number)
+        stages.put(number, peers.get.share(stage, readers))
+      }
+      stage.id
+    }
   }
 
   private def define(number: Long, spec: StageSpec): ShippedStage = {
-    val tables = spec.tables.map { json =>
-      once("table", json)(new Snapshot(host.view(Json.fromBytes(json, classOf[Table]))))
-    }
-    tables.foreach(snapshot => noteRead(snapshot.table.name, snapshot.segmentIds))
+    val tables = spec.tables.map(tableOf)
     val values = spec.broadcasts.map {
       case Value.Enclosed(bytes) => once("value", bytes)(sc.broadcast(PackedValue.enclosing(bytes)))
       case Value.Stowed(all) => once(s"$all")(sc.broadcast(new PackedValue(all.map(stowed))))
@@ -183,7 +216,8 @@ final class ProgramService(
     }
     val earlier = spec.earlier.map(number => number -> stages.get(number)).toMap
     val keys = spec.broadcasts.map(value => AttachedBroadcast.keyOf(value.digests))
-    val inherited = earlier.values.flatMap(_.heldValues).toMap
+    val inherited =
+      earlier.values.collect { case code: ShippedStage => code.heldValues }.flatten.toMap
     val held = localData.hold(spec.id, Vector(spec.code, spec.router) ++ spec.inputs.map(_.split))
     val packed = ShippedStage.Packed(held(0), held(1), held.drop(2))
     val rest = spec.copy(

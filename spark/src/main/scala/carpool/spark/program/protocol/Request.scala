@@ -7,6 +7,7 @@ import carpool.link.Digest
 import carpool.metadata.jobs.FencingToken
 import carpool.metadata.spec.StoredFile
 import carpool.shuffle.tasks.Reruns
+import carpool.spark.plan.portable.{ForeseenScan, PortableStage}
 
 /** What an application asks of its host. `A` is the answer. */
 sealed trait Request[A] extends Serializable
@@ -25,6 +26,29 @@ object Request {
 
   /** Runs nothing yet. The application calls the stage by `number` from then on. */
   final case class Define(number: Long, stage: StageSpec) extends Request[Unit]
+
+  /**
+   * Like [[Define]], for a stage that the host compiles itself. Gives the stage's id, or none if the
+   * host cannot use the plan.
+   *
+   * @param tables as JSON
+   * @param readers the jobs that are expected to read it, if it is shared
+   */
+  final case class DefinePlan(
+      number: Long,
+      stage: PortableStage,
+      tables: Seq[Array[Byte]],
+      earlier: Seq[Long],
+      readers: Seq[String]
+  ) extends Request[Option[Digest]]
+
+  /** Gives one of its [[Peers]] whose shuffles nobody has looked at. [[Foresaw]] must follow. */
+  case object NextToForesee extends Request[Option[PeerScript]]
+
+  final case class Foresaw(job: String, scans: Seq[ForeseenScan]) extends Request[Unit]
+
+  /** Gives the shuffles of all its [[Peers]], or after a short wait none if some are not known yet. */
+  case object Forecast extends Request[Option[Seq[ForeseenScan]]]
 
   /**
    * Runs a stage that has one partition, and gives the size of its blocks.
@@ -82,6 +106,7 @@ final case class Update(ids: IndexedSeq[Long], values: Array[Byte])
  * @param replay for the reference alone
  * @param functionSalt is the same only for the tries that resume each other's work
  * @param neededOutputs changes when a job that it needs has another result
+ * @param hasPeers whether it may ask about its [[Peers]], and hand over plans
  * @param mayStay whether the host has use for the process afterwards: see [[Request.Finish]]
  */
 final case class Launch(
@@ -94,6 +119,7 @@ final case class Launch(
     replay: Option[ReplayInputs] = None,
     functionSalt: String = "",
     neededOutputs: String = "",
+    hasPeers: Boolean = false,
     mayStay: Boolean = false
 ) {
 

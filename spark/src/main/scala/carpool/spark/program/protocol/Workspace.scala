@@ -3,6 +3,7 @@ package carpool.spark.program.protocol
 import java.io.File
 import java.lang.ref.Cleaner
 import java.nio.file.{Files, Path}
+import java.util.concurrent.atomic.AtomicLong
 
 import scala.util.Using
 
@@ -52,6 +53,7 @@ final class Workspace(
       case (name, stretches) => write(name, Workspace.joined(stretches))
     }
     Workspace.Modules.foreach { case (name, bytes) => write(name, () => bytes) }
+    Workspace.collectNowAndThen(files.bytes)
     made
   }
 
@@ -110,6 +112,18 @@ object Workspace {
     Array.concat(stretches.map(stretch => Using.resource(stretch.open())(_.readAllBytes())): _*)
 
   private val cleaner = Cleaner.create()
+  private val bytesSinceCollection = new AtomicLong
+  private val BytesBetweenCollections = 256L << 20
+
+  /**
+   * An executor may go for hours without a full collection, and would meanwhile keep the files of
+   * every program that has ended.
+   */
+  private def collectNowAndThen(unpackedBytes: Long): Unit =
+    if (bytesSinceCollection.addAndGet(unpackedBytes) > BytesBetweenCollections) {
+      bytesSinceCollection.set(0)
+      System.gc()
+    }
 
   private def deleteAfter(owner: AnyRef, folder: Path): Unit =
     cleaner.register(owner, () => Folders.delete(folder))

@@ -1,0 +1,138 @@
+package carpool.spark.plan.portable
+
+import java.nio.file.Files
+
+import scala.collection.mutable
+
+import carpool.link.Digest
+import carpool.spark.adaptive.{AdaptivePlanner, LocalJobs}
+import carpool.spark.plan._
+import org.apache.spark.sql.execution.SparkPlan
+import org.junit.jupiter.api.Assertions._
+import org.junit.jupiter.api.{AfterAll, Test, TestInstance}
+
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+class PortableStageTest {
+  private val jobs = new LocalJobs(Files.createTempDirectory("portable"))
+  jobs.load(
+    "trips",
+    """SELECT id, id % 50 AS bus, if(id % 3 = 0, 0, id % 7) AS stop, CAST(id / 7 AS DECIMAL(9, 2)) AS fare,
+      |concat('route ', id % 11) AS route, timestamp_seconds(id * 999) AS at FROM range(900)""".stripMargin
+  )
+  jobs.load("stops", "SELECT id AS stop, concat('stop ', id) AS name FROM range(6)")
+
+  private val Gaps =
+    "SELECT id, id - lag(id) OVER (PARTITION BY bus ORDER BY id) FROM trips WHERE stop > 1"
+  private val Takings = "SELECT id, sum(fare) OVER (PARTITION BY bus ORDER BY id) FROM trips"
+
+  @AfterAll def stop(): Unit = jobs.close()
+
+  /** As a driver would have it, with a session and snapshots of its own. */
+  private def inDriver(stage: Stage, known: mutable.Map[Digest, Stage] = mutable.Map.empty): Stage =
+    known.getOrElse(
+      stage.id, {
+        val packed = PortableStage.pack(stage).getOrElse(fail(s"not portable: ${stage.plan}"))
+        val tables = packed.tables.map(it => new Snapshot(it.table))
+        val session = packed.stage.newSession(jobs.session)
+        known(stage.id) =
+          packed.stage.open(session, tables, packed.earlier.map(inDriver(_, known)), "driver")
+        known(stage.id)
+      }
+    )
+
+  private def queryOf(sql: String, settings: Map[String, String] = Map.empty): SparkPlan =
+    jobs.plan(sql, settings).stages.asInstanceOf[LastStage].draft.get.executed
+
+  private def bytesOf(last: SparkPlan): Seq[Byte] = last.session.withActive {
+    jobs.newReference().fetch(new StageCutter("", _ => None).gather(last)).toSeq
+  }
+
+  private def sharing(
+      sql: String,
+      forecast: Seq[ForeseenScan],
+      settings: Map[String, String] = Map.empty
+  ) = {
+    val query = queryOf(sql, settings)
+    val sharing = ScanForecast.sharing(query, sql, forecast)
+    query.session.withActive(JobPlan.stagesOf(query, sql, sharing.shortcuts)) -> sharing.readers
+  }
+
+  @Test def theDriversStagesGiveTheScriptsBytes(): Unit = for {
+    settings <- Seq(
+      LocalJobs.SplitAll,
+      Map("spark.sql.session.timeZone" -> "Asia/Tokyo", "spark.sql.ansi.enabled" -> "false")
+    )
+    sql <- Seq(
+      Gaps,
+      "SELECT stop, count(DISTINCT bus), count(DISTINCT route), avg(fare), max(hour(at)) FROM trips GROUP BY ROLLUP (stop)",
+      "SELECT name, percentile(fare, 0.5), sort_array(collect_set(bus)) FROM trips JOIN stops USING (stop) GROUP BY name ORDER BY name",
+      "SELECT bus, sum(n) FROM trips LATERAL VIEW explode(transform(sequence(0, stop), x -> x * 2)) AS n WHERE route RLIKE '[1-5]$' GROUP BY bus",
+      "SELECT DISTINCT date_format(at, 'EEE'), regexp_replace(route, 'e', '') FROM trips WHERE fare > (SELECT avg(fare) FROM trips) AND bus IN (1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12)",
+      "SELECT * FROM (SELECT id, rank() OVER (PARTITION BY stop ORDER BY fare DESC) AS place FROM trips) WHERE place < 4",
+      "SELECT stop, max(from_json(to_json(struct(bus)), 'bus INT').bus) FROM trips WHERE stop NOT IN (SELECT stop FROM stops) GROUP BY stop UNION SELECT stop, 0 FROM stops"
+    )
+  } {
+    val last = AdaptivePlanner(jobs.plan(sql, settings).stages).await(jobs.newReference().fetch)
+    val whole = last.plan.session.withActive(new StageCutter("", _ => None).gather(last.plan))
+    assertArrayEquals(
+      jobs.newReference().fetch(whole),
+      jobs.newReference().fetch(inDriver(whole)),
+      sql
+    )
+  }
+
+  @Test def aSettingThatOnlyTasksReadKeepsStagesApart(): Unit = {
+    def idWith(settings: (String, String)*) = inDriver(
+      jobs.plan(Gaps, settings.toMap).stages.inputs.head
+    ).id
+    assertNotEquals(idWith(), idWith("spark.sql.mapKeyDedupPolicy" -> "LAST_WIN"))
+    assertEquals(idWith(), idWith("spark.sql.sources.partitionOverwriteMode" -> "dynamic"))
+  }
+
+  @Test def whatMayGiveOtherRowsTomorrowStaysCode(): Unit =
+    for (
+      key <- Seq("rand()", "to_timestamp(route)", "reflect('java.lang.System', 'getenv', route)")
+    ) {
+      val sql = s"SELECT k, count(*) FROM (SELECT $key AS k FROM trips) GROUP BY k"
+      val plan = jobs.plan(sql, Map(carpool.metadata.jobs.CodeInSql.SETTING -> "true"))
+      assertEquals(None, PortableStage.pack(plan.stages.inputs.head), key)
+    }
+
+  @Test def aPlanThatComesOutOtherwiseIsRefused(): Unit = {
+    val packed = PortableStage.pack(jobs.plan(Gaps).stages.inputs.head).get
+    val other = PortableStage.pack(jobs.plan(Takings).stages.inputs.head).get
+    val changed = packed.stage.copy(plan = other.stage.plan)
+    assertThrows(
+      classOf[IllegalArgumentException],
+      () => changed.open(jobs.session, packed.tables, Nil, "")
+    )
+    val foreign = PlanCodec.encode(Some(new java.io.File("x")))
+    assertThrows(classOf[java.io.InvalidClassException], () => PlanCodec.decode[AnyRef](foreign))
+  }
+
+  @Test def queriesThatArePlannedApartArriveAtOneStageAndKeepTheirBytes(): Unit = {
+    val forecast =
+      ScanForecast.of("gaps", queryOf(Gaps)) ++ ScanForecast.of("takings", queryOf(Takings))
+    val ids = for (sql <- Seq(Gaps, Takings)) yield {
+      val (last, readers) = sharing(sql, forecast)
+      assertEquals(Seq("gaps", "takings"), readers(last.inputs.head.id))
+      assertEquals(bytesOf(jobs.plan(sql, Map.empty).stages.plan), bytesOf(last.plan))
+      inDriver(last.inputs.head).id
+    }
+    assertEquals(ids.head, ids.last)
+  }
+
+  @Test def aQueryThatIsNotAsForeseenHasAStageOfItsOwn(): Unit = {
+    val forecast =
+      Seq(Gaps, Gaps.replace("> 1", "> 2")).flatMap(sql => ScanForecast.of(sql, queryOf(sql)))
+    def shares(sql: String, settings: (String, String)*) = {
+      val (last, readers) = sharing(sql, forecast, settings.toMap)
+      readers.contains(last.inputs.head.id)
+    }
+    assertTrue(shares(Gaps))
+    assertFalse(shares(Gaps.replace("> 1", "> 0")))
+    assertFalse(shares(Gaps.replace("SELECT id,", "SELECT route,")))
+    assertFalse(shares(Gaps, "spark.sql.shuffle.partitions" -> "3"))
+    assertFalse(shares(Gaps, "spark.sql.ansi.enabled" -> "false"))
+  }
+}
