@@ -135,7 +135,7 @@ class ResumedScriptTest {
     return process.isAlive() && process.info().commandLine().isPresent();
   }
 
-  private static List<ProcessHandle> processesOf(TestNode node, String mainClass) {
+  static List<ProcessHandle> processesOf(TestNode node, String mainClass) {
     return ProcessHandle.of(node.pgid())
         .orElseThrow()
         .descendants()

@@ -1,0 +1,160 @@
+package carpool.system.lake;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import carpool.system.harness.FileTree;
+import carpool.system.harness.Meanwhile;
+import carpool.system.harness.Outcome;
+import carpool.system.harness.Report;
+import carpool.system.harness.TestNode;
+import carpool.system.harness.TestPool;
+import com.fasterxml.jackson.databind.JsonNode;
+import java.nio.file.Files;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+
+/** Scripts on a cached table share their shuffles, with each other and with the next night. */
+class SharedScriptsTest {
+  private static final String TRIPS = " FROM trips WHERE day >= '${since}'";
+  private static final Map<String, String> QUERIES =
+      Map.of(
+          "gaps",
+              "SELECT id, fare - lag(fare) OVER (PARTITION BY bus ORDER BY id)"
+                  + TRIPS
+                  + " AND stop > 1",
+          "takings", "SELECT id, sum(fare) OVER (PARTITION BY bus ORDER BY id)" + TRIPS,
+          "stops", "SELECT stop, count(DISTINCT bus)" + TRIPS + " GROUP BY stop");
+
+  private final TestPool pool = new TestPool("shared-scripts");
+  private final FileTree holds = pool.folder().resolve("metastore");
+  private ThriftMetastore metastore;
+
+  @BeforeAll
+  void start() throws Exception {
+    pool.export("CARPOOL_DRIVER_OPTS", "-Dcarpool.kept.min.bytes=0");
+    var up = CompletableFuture.supplyAsync(() -> pool.carpool("up", "--nodes", "0,4,0"));
+    metastore = new ThriftMetastore(holds, "" + pool.folder().resolve("warehouse").root());
+    up.join().succeeds();
+  }
+
+  @AfterAll
+  void stop() {
+    metastore.close();
+    pool.close();
+  }
+
+  @Test
+  void theNextNightShufflesOnlyThePartitionsThatHaveChanged() {
+    createTrips("moving");
+    night("moving", "d0").succeeds();
+    assertThat(most(pool.report().job("gaps"), "shared_by")).isGreaterThanOrEqualTo(2);
+    assertAsReadInPlace("moving", "d0");
+
+    upstream(
+        """
+        USE moving;
+        INSERT OVERWRITE trips PARTITION (day = 'd2') SELECT -id, id % 40, 3, 1000 FROM range(1, 99, 1, 1);
+        INSERT INTO trips PARTITION (day = 'd3') VALUES (7000, 1, 5, 77);
+        ALTER TABLE trips DROP PARTITION (day = 'd4');
+        INSERT INTO trips PARTITION (day = 'd6') VALUES (7001, 2, 5, 88)
+        """);
+    night("moving", "d1").succeeds();
+    assertThat(most(pool.report().job("takings"), "kept_chunks")).isPositive();
+    assertAsReadInPlace("moving", "d1");
+
+    night("moving", "d1", "--no-share").succeeds();
+    assertThat(most(pool.report(), "shared_by")).isEqualTo(1);
+  }
+
+  @Test
+  void aLateScriptReadsTheSharedShuffleAfterANodeIsLost() {
+    createTrips("lost");
+    var night = withGapsHeldUntilTheOthersEnd("lost");
+    pool.nodes().stream().filter(node -> !node.runsDriver()).findFirst().orElseThrow().kill();
+    holds.resolve("held create lost.gaps").delete();
+
+    night.join().succeeds();
+    assertThat(most(pool.report().job("gaps"), "shared_by")).isGreaterThanOrEqualTo(2);
+    assertAsReadInPlace("lost", "d0");
+    pool.carpool("up").succeeds();
+  }
+
+  @Test
+  void aKilledScriptStartsAgainUnderTheSameDriver() {
+    createTrips("killed");
+    var night = withGapsHeldUntilTheOthersEnd("killed");
+    TestNode node = pool.nodes().stream().filter(TestNode::runsDriver).findFirst().orElseThrow();
+    List<ProcessHandle> driver = ResumedScriptTest.processesOf(node, "DriverMain");
+    assertThat(ResumedScriptTest.processesOf(node, "ApplicationMain"))
+        .isNotEmpty()
+        .allSatisfy(ProcessHandle::destroyForcibly);
+    holds.resolve("held create killed.gaps").delete();
+
+    assertThat(night.join().succeeds().err()).contains("gaps: it was resumed");
+    assertThat(ResumedScriptTest.processesOf(node, "DriverMain")).isNotEmpty().isEqualTo(driver);
+    assertAsReadInPlace("killed", "d0");
+  }
+
+  private CompletableFuture<Outcome> withGapsHeldUntilTheOthersEnd(String database) {
+    holds.write("hold create %s.gaps".formatted(database), "");
+    var night = CompletableFuture.supplyAsync(() -> night(database, "d0"));
+    FileTree held = holds.resolve("held create %s.gaps".formatted(database));
+    Meanwhile.await("gaps to be held", () -> Files.exists(held.root()));
+    for (String job : List.of("takings", "stops")) {
+      Meanwhile.await(
+          job + " to end", () -> pool.report().job(job).text("state").equals("complete"));
+    }
+    return night;
+  }
+
+  private void createTrips(String database) {
+    upstream(
+        """
+        CREATE DATABASE %s; USE %<s;
+        CREATE TABLE trips (id BIGINT, bus BIGINT, stop BIGINT, fare BIGINT) PARTITIONED BY (day STRING) STORED AS PARQUET;
+        INSERT INTO trips SELECT id, id %% 41, id %% 7, id %% 13, concat('d', id %% 6) FROM range(0, 6000, 1, 1)
+        """
+            .formatted(database));
+  }
+
+  /** Returns once the new files are old enough to be cached. */
+  private void upstream(String statements) {
+    pool.carpool("sql", metastore.options(), "-e", statements).succeeds();
+    long settledAtMillis = System.currentTimeMillis() + 2100;
+    Meanwhile.await("the files to age", () -> System.currentTimeMillis() > settledAtMillis);
+  }
+
+  private Outcome night(String database, String since, Object... options) {
+    String script =
+        "USE %s; CREATE TABLE IF NOT EXISTS %s (k BIGINT, v BIGINT) STORED AS ORC; INSERT OVERWRITE %<s %s";
+    Object[] jobs =
+        QUERIES.keySet().stream()
+            .map(job -> pool.job(job, script.formatted(database, job, QUERIES.get(job))))
+            .toArray();
+    Object[] own = {"--cache", database + ".trips", "--set", "since=" + since};
+    return pool.carpool("run", metastore.options(), own, options, jobs);
+  }
+
+  /** Without {@code --cache}, nothing is copied, shared or kept. */
+  private void assertAsReadInPlace(String database, String since) {
+    String counts =
+        QUERIES.keySet().stream()
+            .map(
+                job ->
+                    "SELECT count(*) FROM ((TABLE %1$s EXCEPT ALL %2$s) UNION ALL (%2$s EXCEPT ALL TABLE %1$s))"
+                        .formatted(job, QUERIES.get(job)))
+            .collect(
+                Collectors.joining(";", "USE %s; SET since=%s;".formatted(database, since), ""));
+    assertThat(pool.carpool("sql", metastore.options(), "-e", counts).succeeds().out().lines())
+        .containsExactly("0", "0", "0");
+  }
+
+  private static int most(Report report, String figure) {
+    return report.json().findValues(figure).stream().mapToInt(JsonNode::asInt).max().orElseThrow();
+  }
+}
