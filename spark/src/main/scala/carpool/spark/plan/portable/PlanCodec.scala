@@ -25,7 +25,7 @@ private object PlanCodec {
   private val Classes = Seq(
     "!org.apache.spark.sql.hive.**",
     "org.apache.spark.sql.**;org.apache.spark.unsafe.**;org.apache.spark.util.**",
-    "carpool.spark.**;scala.**",
+    "org.apache.spark.QueryContextType;carpool.spark.**;scala.**",
     "java.lang.*;java.lang.invoke.SerializedLambda;java.math.*;java.time.**",
     "java.util.*;java.util.concurrent.atomic.*;java.util.regex.*"
   ).mkString(";")
@@ -69,7 +69,12 @@ private object PlanCodec {
       }
     }
     val limits = s"maxarray=${4L * encoded.bytes.length};maxdepth=500"
-    in.setObjectInputFilter(ObjectInputFilter.Config.createFilter(s"$limits;$Classes;!*"))
+    val filter = ObjectInputFilter.Config.createFilter(s"$limits;$Classes;!*")
+    in.setObjectInputFilter { next =>
+      val status = filter.checkInput(next)
+      require(status != ObjectInputFilter.Status.REJECTED, s"its plan holds ${next.serialClass}")
+      status
+    }
     in.readObject().asInstanceOf[T]
   }
 }

@@ -14,6 +14,7 @@ import carpool.metadata.catalog.Table
 import carpool.metadata.common.{Json, Names}
 import carpool.metadata.jobs.{ApplicationSpec, Job, Output, ProgramReads, Redactor}
 import carpool.metadata.spec.StoredFile
+import carpool.spark.common.Failures
 import carpool.spark.plan.{BroadcastCost, Snapshot, Stage}
 import carpool.spark.program.protocol.Request._
 import carpool.spark.stream.ShippedFiles
@@ -163,7 +164,7 @@ final class ProgramService(
       portable.open(own, tables.map(tableOf), earlier.map(stages.get), peers.get.salt)
     }
     for (failure <- opened.failed)
-      host.log(redactor.redact(s"a stage is neither shared nor kept: $failure"))
+      host.log(redactor.redact(s"a stage is neither shared nor kept: ${Failures.explain(failure)}"))
     opened.toOption.map { stage =>
       if (readers.isEmpty) {
         stages.put(number, stage)
