@@ -117,6 +117,7 @@ mostly taken once, on a busy machine; [BENCHMARKS.md](../BENCHMARKS.md) has the 
 - [Resuming SQL scripts](resuming-scripts.md)
 - [Working on a Hive metastore](metastore.md)
 - [Caching a lake](lake-cache.md)
+- [Scripts that share their shuffles](scripts-that-share.md)
 - [Streaming jobs](streaming.md)
 - [A save to a path that is whole](saving-to-paths.md)
 - [Writes that last, and are repeated only when allowed](lasting-writes.md)
