@@ -177,7 +177,7 @@ object LakeCache {
 
   /** The session's settings that cannot change the rows in a file. Any other might. */
   private val NotOfReaders = ("spark\\.sql\\.(adaptive|autoBroadcastJoinThreshold|broadcastTimeout|" +
-    "catalog|cbo|cli|codegen|defaultCatalog|exchange|execution|files\\.m(ax|in)\\w+|join|optimizer|shuffle|" +
+    "binaryOutputStyle|catalog|cbo|cli|codegen|defaultCatalog|exchange|execution|files\\.m(ax|in)\\w+|join|optimizer|shuffle|" +
     "sources\\.(commitProtocolClass|partitionOverwriteMode)|statistics|\\w+\\.compression)(\\..*)?").r
 
   def mayChangeRows(sqlSetting: String): Boolean = !NotOfReaders.matches(sqlSetting)

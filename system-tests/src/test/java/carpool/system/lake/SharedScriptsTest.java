@@ -50,7 +50,7 @@ class SharedScriptsTest {
 
   @Test
   void theNextNightShufflesOnlyThePartitionsThatHaveChanged() {
-    createTrips("moving");
+    createTrips("moving", 18_000); // Smaller partitions would have their runs in common.
     night("moving", "d0").succeeds();
     assertThat(most(pool.report().job("gaps"), "shared_by")).isGreaterThanOrEqualTo(2);
     assertAsReadInPlace("moving", "d0");
@@ -73,7 +73,7 @@ class SharedScriptsTest {
 
   @Test
   void aLateScriptReadsTheSharedShuffleAfterANodeIsLost() {
-    createTrips("lost");
+    createTrips("lost", 6000);
     var night = withGapsHeldUntilTheOthersEnd("lost");
     pool.nodes().stream().filter(node -> !node.runsDriver()).findFirst().orElseThrow().kill();
     holds.resolve("held create lost.gaps").delete();
@@ -86,7 +86,7 @@ class SharedScriptsTest {
 
   @Test
   void aKilledScriptStartsAgainUnderTheSameDriver() {
-    createTrips("killed");
+    createTrips("killed", 6000);
     var night = withGapsHeldUntilTheOthersEnd("killed");
     TestNode node = pool.nodes().stream().filter(TestNode::runsDriver).findFirst().orElseThrow();
     List<ProcessHandle> driver = ResumedScriptTest.processesOf(node, "DriverMain");
@@ -112,14 +112,14 @@ class SharedScriptsTest {
     return night;
   }
 
-  private void createTrips(String database) {
+  private void createTrips(String database, int rows) {
     upstream(
         """
         CREATE DATABASE %s; USE %<s;
         CREATE TABLE trips (id BIGINT, bus BIGINT, stop BIGINT, fare BIGINT) PARTITIONED BY (day STRING) STORED AS PARQUET;
-        INSERT INTO trips SELECT id, id %% 41, id %% 7, id %% 13, concat('d', id %% 6) FROM range(0, 6000, 1, 1)
+        INSERT INTO trips SELECT id, id %% 41, id %% 7, id %% 13, concat('d', id %% 6) FROM range(0, %d, 1, 1)
         """
-            .formatted(database));
+            .formatted(database, rows));
   }
 
   /** Returns once the new files are old enough to be cached. */

@@ -5,6 +5,7 @@ import carpool.spark.plan.rules.UserFunctions
 import carpool.spark.plan.sandbox.SandboxedFunctions
 import org.apache.spark.carpool.SettingsRegistry
 import org.apache.spark.sql.SparkSession
+import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.plans.physical.Partitioning
 import org.apache.spark.sql.execution.SparkPlan
 import org.apache.spark.sql.internal.SQLConf
@@ -74,7 +75,7 @@ object PortableStage {
   /** Settings that are of no concern to a stage that is already planned, and that touches no files. */
   private val NotOfStages =
     ("spark\\.sql\\.(adaptive|autoBroadcastJoinThreshold|broadcastTimeout|" +
-      "catalog|cbo|cli|defaultCatalog|files|hive|legacy\\.parquet|orc|parquet|runSQLOnFiles|" +
+      "binaryOutputStyle|catalog|cbo|cli|defaultCatalog|files|hive|legacy\\.parquet|orc|parquet|runSQLOnFiles|" +
       "shuffle\\.partitions|sources|statistics|storeAssignmentPolicy|variable)(\\..*)?").r
 
   /**
@@ -101,5 +102,12 @@ object PortableStage {
     stage.getClass == classOf[Stage] && stage.partitioning.nonEmpty && stage.mayBeSampled &&
       !stage.mayReadTheDate && !UserFunctions.areIn(stage) &&
       stage.plan.collectLeaves().forall(_.isInstanceOf[Placeholder]) &&
-      !stage.plan.exists(_.expressions.exists(_.exists(SandboxedFunctions.mayNeedFiles)))
+      !stage.plan.exists(_.expressions.exists(_.exists(needsTheScript)))
+
+  /** Spark sets `binaryOutputStyle` as it prints a script's first result, so few scripts agree on it. */
+  private def needsTheScript(function: Expression): Boolean = function match {
+    case _: CsvToStructs | _: StructsToCsv | _: ToPrettyString => true
+    case _: XmlToStructs | _: StructsToXml => true
+    case _ => SandboxedFunctions.mayNeedFiles(function)
+  }
 }
