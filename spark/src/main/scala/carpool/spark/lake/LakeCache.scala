@@ -52,7 +52,10 @@ final class LakeCache(
       }
       def visit(operator: LogicalPlan): LogicalPlan = operator match {
         case filter @ Filter(condition, scan: LogicalRelation) =>
-          filter.withNewChildren(Seq(read(scan, splitConjunctivePredicates(condition), seesPlaces)))
+          val conditions = splitConjunctivePredicates(condition)
+          val rows = read(scan, conditions, seesPlaces)
+          if (rows eq scan) filter
+          else afterPruning(scan, conditions).reduceOption(And).fold(rows)(Filter(_, rows))
         case scan: LogicalRelation => read(scan, Nil, seesPlaces)
         case scan: HiveTableRelation =>
           if (isListed(scan.tableMeta)) noteInPlace(scan.tableMeta.qualifiedName, OtherFormat)
@@ -112,7 +115,7 @@ final class LakeCache(
   ) = {
     val conf = confOf(files)
     val folders = files.location
-      .listFiles(onPartitions(scan, files, conditions), Nil)
+      .listFiles(onPartitions(scan, conditions), Nil)
       .map(folder =>
         folder.copy(files = folder.files.filter(_.getLen > 0).sortBy(_.getPath.toString))
       )
@@ -149,9 +152,25 @@ final class LakeCache(
     }
   }
 
+  /**
+   * As in Spark, a condition on partition columns alone is not tested again on each row. One that
+   * might throw, as a cast may, would keep the scan from being shared.
+   */
+  private def afterPruning(scan: LogicalRelation, all: Seq[Expression]): Seq[Expression] = {
+    val columns = AttributeSet(partitionColumnsOf(scan))
+    all.filterNot(it =>
+      it.deterministic && it.references.nonEmpty && it.references.subsetOf(columns)
+    )
+  }
+
+  private def partitionColumnsOf(scan: LogicalRelation): Seq[Attribute] = {
+    val names = scan.relation.asInstanceOf[HadoopFsRelation].partitionSchema.names
+    scan.output.filter(column => names.contains(column.name))
+  }
+
   /** The conditions by which Spark would prune the partitions. */
-  private def onPartitions(scan: LogicalRelation, files: HadoopFsRelation, all: Seq[Expression]) = {
-    val columns = scan.output.filter(column => files.partitionSchema.names.contains(column.name))
+  private def onPartitions(scan: LogicalRelation, all: Seq[Expression]) = {
+    val columns = partitionColumnsOf(scan)
     val spelt = AttributeMap(columns.map(column => column -> column))
     val conditions = all
       .filter(_.deterministic)
