@@ -31,7 +31,12 @@ A query reads it only if its table's segments, its columns, keys, conditions, se
 
 ## Measurements
 
-MEASUREMENTS
+`benchmarks/bin/lake-night` measures the night as scripts, against a target of 0.4 of stock Spark's time at 294 Mbit/s. It has not been run at that size.
+
+## What went wrong
+
+- **At first nothing was shared, and each table was cached twice.** Spark sets `spark.sql.binaryOutputStyle` when it prints a script's first result, and a preview prints nothing. That setting was part of the cached table's name.
+- **A range of days kept a scan from being shared.** `ds BETWEEN date_sub(...)` casts a string, and a condition that can throw is never shared. A cached scan now drops the conditions that chose its partitions, as Spark's own scan does.
 
 ## Not built
 

@@ -92,7 +92,9 @@ private[plan] object SharedScans {
   /** By the job's position, the uses that would share a stage with `use` if no job had stripes. */
   def ridersBeside(job: JobPlan, use: ScanUse, jobs: Seq[JobPlan]): Map[Int, Seq[ScanUse]] = {
     val uses = jobs.map { other =>
-      ScanUse.in(other.prepared).filter(groupOf(other, _) == groupOf(job, use))
+      ScanUse
+        .in(other.prepared)
+        .filter(groupOf(other.decisions.salt, _) == groupOf(job.decisions.salt, use))
     }
     val riders = groupByKeys(use +: uses.flatten).head
     uses.indices
