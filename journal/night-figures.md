@@ -42,3 +42,19 @@ replica writers that listen, and compiling more kinds of code on a fresh pool. `
 
 **Jobs 04 and 23 had other bytes in each run,** and the other 38 had those of 24d70f09. The likely cause is that a job that ends with a reply writes one file for each chunk, and an append's cuts are seeded
 by the random id of the segment before it. [P1](../docs/guarantees.md#what-can-make-two-runs-differ) allows that, but these outputs were not compared with their references.
+
+## On 40 nodes in mirrored pairs (99ddba14)
+
+This night had 15M rows and nodes 6,26,8 in one pod, on the same host and link. Each node had an executor of its own, and together they claim 90 cores. All outputs equalled DuckDB's rows.
+
+| | 24d70f09 | 99ddba14 | Ratio of medians | Target |
+|---|---|---|--:|--:|
+| Load, seconds | 51.2, 51.2, 49.7 | 25.5, 25.0, 23.8 | 0.49 | 0.6 |
+| Night, seconds | 139.0, 119.4, 123.0 | 113.7, 111.6, 109.6 | 0.91 | |
+| Night, CPU seconds | 3,965, 3,435, 3,547 | 3,253, 3,171, 3,169 | 0.89 | 0.7 |
+| Night, MB on the link | 1,122, 1,090, 1,088 | 1,067, 1,273, 1,067 | 0.98 | |
+
+Half the rows cost more CPU than the whole night does on 15 nodes, so costs for each process and each task outweigh those for each row here.
+
+**The second run of 99ddba14 broke P6 with no fault injected.** It pulled 122 MB where the others pulled 6, and one stage sent 1.9 times its computed load.
+That looks like a node's shares being moved on an overloaded host. Its logs were not kept, so the cause is not known.
