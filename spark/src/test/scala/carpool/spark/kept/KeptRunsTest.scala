@@ -7,6 +7,7 @@ import scala.jdk.CollectionConverters._
 
 import carpool.metadata.jobs.JobRecord
 import carpool.node.TwoNodes
+import carpool.planner.Limits
 import carpool.spark.driver.LocalTaskLauncher
 import carpool.spark.scratch.Damage
 import org.junit.jupiter.api.Assertions.{assertEquals, assertTrue}
@@ -91,7 +92,8 @@ class KeptRunsTest extends NightAfterNight {
   @Test def theNextDriverChoosesTheSameStripesForAJobThatHadNotStarted(): Unit = {
     new Log("queued", days = 2)
     val window = "SELECT lag(ts) OVER (PARTITION BY parcel ORDER BY ts) AS x FROM queued"
-    val queries = "SELECT parcel, ts FROM queued ORDER BY parcel, ts" +: Seq.fill(13)(window)
+    val tooMany = Limits.jobsAtOnce(Runtime.getRuntime.maxMemory) + 1
+    val queries = "SELECT parcel, ts FROM queued ORDER BY parcel, ts" +: Seq.fill(tooMany)(window)
     val jobs = queries.zipWithIndex.map { case (query, at) =>
       s"queued$at" -> s"SET spark.carpool.stripes.minRows = 0; $query"
     }
