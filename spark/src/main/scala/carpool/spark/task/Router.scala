@@ -2,7 +2,8 @@ package carpool.spark.task
 
 import scala.jdk.CollectionConverters._
 
-import carpool.spark.columnar.{ColumnRouter, HashRouter, RangeRouter}
+import carpool.spark.columnar.ColumnRouter
+import carpool.spark.columnar.ColumnRouter.{HashRouter, RangeRouter}
 import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.expressions.codegen.GenerateOrdering
