@@ -30,7 +30,9 @@ class WideSchedulerTest {
     Using.resource(new WideDriver(Map("t" -> chunks), taskMillis, patience)) { driver =>
       import driver.{await, cores, kill, nodes, podContext, prices, simulated}
       import podContext.onLoop
-      val sql = "SELECT *, lag(at) OVER (PARTITION BY id ORDER BY at) FROM t"
+      // With a reply, the first input would no longer be the shuffle of the whole table.
+      val sql = "SET spark.carpool.replies.minRows = never; " +
+        "SELECT *, lag(at) OVER (PARTITION BY id ORDER BY at) FROM t"
       val stages = (0 until stageCount).map(driver.plan(sql, _).stages.inputs.head)
       val (first, second) = (nodes.size - 1, nodes.size - 4)
 
