@@ -58,3 +58,22 @@ Half the rows cost more CPU than the whole night does on 15 nodes, so costs for 
 
 **The second run of 99ddba14 broke P6 with no fault injected.** It pulled 122 MB where the others pulled 6, and one stage sent 1.9 times its computed load.
 That looks like a node's shares being moved on an overloaded host. Its logs were not kept, so the cause is not known.
+
+## With key stripes, kept requests and paged reducers (2381cf6c)
+
+This is the night of 30M rows on 15 nodes again, with a new seed. In each run of 2381cf6c the next night's 40 outputs equalled DuckDB's rows. The first night's outputs, and those of 24d70f09, were not checked.
+
+| | 24d70f09 | 2381cf6c | Ratio of medians | Target |
+|---|---|---|--:|--:|
+| Load, seconds | 64.0, 60.0, 61.4 | 36.4, 36.2, 36.9 | 0.59 | 0.6 |
+| First night, seconds | 118.9, 105.0, 114.3 | 77.6, 89.3, 89.8 | 0.78 | 0.6 |
+| First night, CPU seconds | 3,246, 2,872, 3,098 | 1,980, 2,109, 2,123 | 0.68 | 0.6 |
+| First night, MB on the link | 1,687, 1,648, 1,747 | 1,120, 1,091, 1,114 | 0.66 | 0.7 |
+| First night, GB read | 72.8, 73.3, 70.5 | 43.5, 44.4, 43.9 | 0.60 | |
+| First night, GB written | 21.7, 22.0, 21.6 | 18.0, 18.1, 18.0 | 0.83 | |
+| Append, seconds | 23.0, 22.3, 22.9 | 8.9, 9.0, 9.9 | 0.39 | |
+| Next night, seconds | 108.2, 115.3, 105.3 | 37.5, 39.3, 41.5 | 0.36 | 0.35 |
+| Next night, CPU seconds | 2,919, 2,718, 2,858 | 937, 1,007, 1,025 | 0.35 | |
+| Next night, MB on the link | 1,687, 1,697, 1,721 | 332, 333, 332 | 0.20 | 0.25 |
+
+The first night of 24d70f09 was a tenth slower than in the earlier comparison, which flatters those two ratios. The new first night keeps only 24 of 32 cores busy, where the old one kept 27, so it now also waits for something other than cores.
