@@ -59,6 +59,31 @@ a larger initial heap. What each input sets up anew did not stand out in the pro
 Not tried: compiler thread priorities, which need root, `-DontCompileHugeMethods`, and Spark's
 settings for splitting generated code.
 
+## Executors with several cores
+
+In a profile of the headline night on an idle host, tasks took 38.5 CPU seconds for each core of a four-core node, 32.4 on two cores and 29.9 on one, for equal shares of the rows.
+The excess was in generated code and the small methods that it calls: an aggregate's loop cost five times as much for each core, and `PageRow.isNullAt` ten times. Those ran in C1's profiling code,
+which counts calls and branches in memory that all threads share. We infer that the threads contend for those cache lines; no hardware counter confirmed it.
+
+Each column below is one night of 30M rows on eight four-core nodes, each node with other flags. Figures are an executor's CPU seconds, with its tasks' and C2's parts in brackets.
+The host had three to six runnable threads for each core, which hides some of the contention. Equal flags gave 133 and 132 in the first night, but one set gave 127 and 132 in the others, so take 3% for noise.
+
+| | First | Second | Third |
+|---|---|---|---|
+| The flags above | 133 (102, 14) | 130 (99, 14) | 124 (95, 12) |
+| Tier 4 thresholds at 15% | 126 (90, 19) | | |
+| `-C1ProfileBranches` | 128 (96, 15) | | |
+| No profile of inlined calls, casts or types | 132 (103, 13) | | |
+| Seven compiler threads | 126 (95, 14) | | |
+| Generated loops left to C1 | 140 (118, 5) | | |
+| No inlining in C1 | 121 (93, 12) | 126 (95, 14) | |
+| Thresholds at 10% for generated code | | 129 (93, 17) | |
+| Both | | 127 (91, 19) | 132 (96, 19) |
+| **Both, at 30%** | | | 120 (89, 14) |
+| Both, at 10%, and a thread waits for C2 | | | 121 (87, 18) |
+
+The choice takes about 6% off a large node's tasks, and 3% off its executor. Waiting for C2 does as well, but leaves a task's core idle on a machine that has compiler threads to spare.
+
 ## The driver and the daemons
 
 With C1 alone, the driver took 30 seconds in place of 67, though C2 itself had used only 11. The price

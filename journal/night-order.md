@@ -89,6 +89,17 @@ The waits include set-up, and in each night's first run DuckDB's check.
 
 Not measured: slower links, `--no-share`, and other workloads.
 
+## Large nodes fell behind on a shared host
+
+Once the night took 73 s, its last 16 s kept under half of the cores busy. We suspected admission, and the jobs that start late. But the three four-core executors were full to the end, while the other twelve nodes idled.
+In the busy part each had got only 2.3 cores, against 1.4 for a two-core node and 0.85 for a one-core node. `up` starts each node in a session of its own, and Linux's autogroups weigh all sessions alike.
+Their tasks also [cost more for each row](jvm-and-warm-up.md#executors-with-several-cores).
+
+`CpuWeight` now lowers the weight of the smaller nodes' sessions, in proportion to their cores, where the nodes crowd their host. It needs no privilege. **It gains nothing on separate machines,** or where autogroups are off.
+Stock Spark's executors in the benchmarks share one session, so they never had this handicap.
+
+Not tried: one session for all nodes, which a node that is restarted later could not join, and more stealing, which P6 bounds.
+
 ## Wrong guesses
 
 - **That twelve jobs at once were too few.** In the old order, 40 took 135.2 s against 148.0, but that machine was settling: its cores waited 103 and 276 s

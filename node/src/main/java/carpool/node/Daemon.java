@@ -16,6 +16,7 @@ import carpool.node.daemon.DiskWatchdog;
 import carpool.node.daemon.HeapShrinker;
 import carpool.node.daemon.Node;
 import carpool.node.daemon.Supervision;
+import carpool.node.process.CpuWeight;
 import carpool.node.process.ExitStatus;
 import carpool.node.process.Jvm;
 import carpool.node.process.LogFile;
@@ -26,6 +27,7 @@ import java.io.IOException;
 import java.io.PrintStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -54,6 +56,19 @@ public final class Daemon {
     new CountDownLatch(1).await();
   }
 
+  private static void takeShareOfHost(NodeSpec self, PoolSpec spec) {
+    List<Integer> coresOnHost =
+        spec.nodes().stream()
+            .filter(it -> it.host().equals(self.host()))
+            .map(NodeSpec::cores)
+            .toList();
+    int niceness =
+        CpuWeight.niceness(self.cores(), coresOnHost, Runtime.getRuntime().availableProcessors());
+    if (niceness > 0) {
+      Threads.start("cpu-weight", () -> CpuWeight.setForOwnSession(niceness));
+    }
+  }
+
   private static void start(String[] args, Resources resources, PrintStream console)
       throws IOException, InterruptedException {
     if (args.length != 2 || !args[1].matches("[0-9]{1,9}")) {
@@ -71,6 +86,7 @@ public final class Daemon {
     new NodeFolder(self).requireOwn(spec);
     PrivateFolders.ensure(Path.of(self.dir()));
     logToFile(self);
+    takeShareOfHost(self, spec);
 
     Node node = resources.add(Node.serve(poolDir, id, Timeouts.DEFAULT));
     node.retirement().thenRun(() -> Threads.start("retirement", Daemon::retire));

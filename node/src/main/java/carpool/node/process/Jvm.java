@@ -193,6 +193,12 @@ public final class Jvm {
         "-XX:Tier4MinInvocationThreshold=50",
         "-XX:Tier4CompileThreshold=200000",
         "-XX:Tier4BackEdgeThreshold=600000",
+        // Until then, threads that run one stage contend for its profile's counters. So generated
+        // code goes to C2 sooner, and C1 calls the helpers that C2 has already compiled.
+        "-XX:CompileCommand=quiet",
+        "-XX:CompileCommand=CompileThresholdScaling,*GeneratedClass*::*,0.3",
+        "-XX:C1MaxInlineSize=0",
+        "-XX:C1MaxTrivialSize=0",
         "-XX:+UnlockDiagnosticVMOptions",
         "-XX:CompilerDirectivesFile=" + home.resolve("lib/spark/executor.directives"));
     flags.add("-Djava.io.tmpdir=" + files.temp());
