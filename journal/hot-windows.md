@@ -33,7 +33,12 @@ We took the third. `adaptive.SplitWindows` decides, and `RangedRows` builds the 
 
 With ANSI on, one range's own sum of BIGINTs can overflow although no running sum does, and at first that failed the job. Decimals would have room, but Spark adds wide ones as `BigDecimal`s.
 A sum of doubles beside it could tell whether the result has wrapped, but not provably. So `CheckedSums` adds with wrapping, and also adds the values without their lowest eight bits. The two agree to within the number of rows unless the result has wrapped.
-A range's own sum of decimals can still overflow 38 digits where the running sum would not. That fails the job, and never gives another number.
+
+A sum of decimals has ten digits more than its values, but never over 38. Spark's window adds with any number of digits, and checks only each row's result. So where the sum has all 38, `UnboundedSum` does the same for a range,
+and passes its result on as bytes, since no row could hold it. Keeping such windows whole was the other option, but `DECIMAL(38, 18)` is what Python's and Scala's decimals become. Cutting each value in two would cost a division for each row.
+
+The reverse happened too. A split window's sum was finished in a projection, which Spark evaluates only for the rows that a later filter keeps. So a job gave right numbers where stock Spark fails on a row that it then drops.
+A filter that is always true now reads each sum.
 
 ## The least size
 
@@ -89,6 +94,8 @@ the hot map still took 3.2 s against 1.5. What was left was the router, which ha
 
 - The first `EdgeRowsExec` gave only the last range of each partition its edge rows. A `for` over a Scala `Range` is strict, and all its elements were one reused row. The differential test showed it at once.
 - Spark drops an `ORDER BY` whose rows a window with no `PARTITION BY` has sorted already. A split would have lost that order, so `AskedLayouts` now covers global sorts, and such a window stays whole.
+- A later window takes its totals straight from the shuffle if no filter lies between. The search for a filter stopped at the *nearest* split window, and not at the first. So a third window counted rows that had been dropped before the second.
+  The test of three windows missed it, because Spark had merged two of them. It takes `PARTITION BY k, g` and then `g, k` to keep them apart.
 
 ## Not done
 
@@ -97,7 +104,6 @@ the hot map still took 3.2 s against 1.5. What was left was the router, which ha
 - `lag ... IGNORE NULLS` can reach any distance. `last(...) IGNORE NULLS` over the earlier rows is split.
 - Pandas window functions are never split.
 - Edge rows are still found by a sort, which is a tenth of a `lag` job. A heap would do.
-- A window whose rows are in its partitions already, as after `DISTRIBUTE BY`, is not sampled, and so gives no warning.
 
 ## Which windows are split
 
@@ -111,5 +117,5 @@ the hot map still took 3.2 s against 1.5. What was left was the router, which ha
 Any other function keeps the key in one task. The report says why, and `carpool explain` warns of it beforehand. The usual one is a running or whole-partition `sum` or `avg` of doubles, which ranges would round differently: sum a `DECIMAL`, and divide by a `count`.
 Collated and nested keys stay whole too, and so do the rows that tie in `ORDER BY`, if there is a rank or a `RANGE` frame.
 
-A window also stays whole, and says so, if it calls a Python function or if a later step relies on its order, as an `ORDER BY` does that repeats the window's own.
+A window also stays whole, and says so, if it calls a Python function, if it follows a `DISTRIBUTE BY` of its keys, or if a later step relies on its order, as an `ORDER BY` does that repeats the window's own.
 A split window shares no shuffle with other jobs, and its rows come out in another order. What follows it on the same key is shuffled again, except for a window over whole partitions.

@@ -48,6 +48,11 @@ private final class RangeTotals(order: Seq[SortOrder], isHot: Expression) {
       Divide(toDouble(plus(before(Rows), local(Rows, frameOf(call)))), toDouble(size))
     case NTile(buckets) => Cast(bucket(position(RowNumber()) - 1L, toLong(buckets)), IntegerType)
     case sum: Sum if CheckedSums.isOne(sum) => CheckedSums.fromParts(sum, aggregate(_, call))
+    case sum: Sum if lacksSpareDigits(sum) =>
+      val unbounded = UnboundedSum(sum.child)
+      def value(column: Expression) = unbounded.decoded(column)
+      if (isWhole(call)) fitted(value(whole(unbounded)), sum)
+      else added(value(before(unbounded)), value(local(unbounded, frameOf(call))), sum)
     case function => aggregate(function, call)
   }
 
@@ -83,12 +88,15 @@ private final class RangeTotals(order: Seq[SortOrder], isHot: Expression) {
     case Last(_, false) => own
     case sum: Sum =>
       val earlier = before(sum)
-      val later = if (own.dataType == earlier.dataType) own else Cast(own, earlier.dataType)
-      val added = earlier.dataType match {
-        case decimal: DecimalType => DecimalAddNoOverflowCheck(earlier, later, decimal)
-        case _ => Add(earlier, later, sum.evalContext)
-      }
-      fitted(Coalesce(Seq(added, earlier, later)), sum)
+      added(earlier, if (own.dataType == earlier.dataType) own else Cast(own, earlier.dataType), sum)
+  }
+
+  private def added(earlier: Expression, later: Expression, sum: Sum): Expression = {
+    val both = earlier.dataType match {
+      case decimal: DecimalType => DecimalAddNoOverflowCheck(earlier, later, decimal)
+      case _ => Add(earlier, later, sum.evalContext)
+    }
+    fitted(Coalesce(Seq(both, earlier, later)), sum)
   }
 
   /** A sum of sums of decimals has more digits than the function's result. */
@@ -108,6 +116,7 @@ private final class RangeTotals(order: Seq[SortOrder], isHot: Expression) {
     val total = column(totalColumns, function, RunningRows)
     val overTotals = function match {
       case _: Count | _: DenseRank => Sum(toLong(total))
+      case sum: UnboundedSum => UnboundedSum(sum.decoded(total))
       case _ => function.withNewChildren(Seq(total))
     }
     column(combinedColumns, overTotals, frame).withNullability(true)
@@ -141,10 +150,15 @@ private object RangeTotals {
     Alias(WindowExpression(call, spec), function.prettyName)()
   }
 
-  /** Of equal doubles or collated strings, `min` keeps the first. Decimals can overflow half way. */
+  /** Other sums of decimals have ten digits more than their values: enough for 10^10 rows a range. */
+  private def lacksSpareDigits(sum: Sum) = sum.dataType match {
+    case decimal: DecimalType => decimal.precision == DecimalType.MAX_PRECISION
+    case _ => false
+  }
+
+  /** Of equal doubles or collated strings, `min` keeps the first. */
   private def ignoresOrder(function: AggregateFunction) = (function, function.dataType) match {
-    case (_: Count | _: Sum, LongType) => true
-    case (_: Sum, decimal: DecimalType) => decimal.precision < DecimalType.MAX_PRECISION
+    case (_: Count | _: Sum, _) => true
     case (_: Min | _: Max, kind) => ColumnKind.of(kind) == ColumnKind.INTEGER
     case _ => false
   }

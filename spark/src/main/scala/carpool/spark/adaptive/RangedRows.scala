@@ -3,7 +3,7 @@ package carpool.spark.adaptive
 import carpool.spark.adaptive.RangeTotals.{over, Rows, RunningRows, Whole}
 import carpool.spark.window.{EdgeRowsExec, RouteToRangesExec, WindowRanges}
 import org.apache.spark.sql.catalyst.expressions._
-import org.apache.spark.sql.catalyst.expressions.aggregate.AggregateExpression
+import org.apache.spark.sql.catalyst.expressions.aggregate.{AggregateExpression, Sum}
 import org.apache.spark.sql.catalyst.optimizer.BuildRight
 import org.apache.spark.sql.catalyst.plans.LeftOuter
 import org.apache.spark.sql.catalyst.plans.physical._
@@ -42,7 +42,9 @@ private final class RangedRows(
     val rows =
       if (near.isEmpty) shuffled
       else FilterExec(Not(isCopy), byRange(near, order, withEdgeRows(needs)))
-    finish(window, needs, rows, hotRows, needs.bounded.zip(near.map(_.toAttribute)))
+    val result = finish(window, needs, rows, hotRows, needs.bounded.zip(near.map(_.toAttribute)))
+    result.setTagValue(RangedRows.HasAllRows, ())
+    result
   }
 
   /**
@@ -53,7 +55,7 @@ private final class RangedRows(
   def planLater(window: WindowExec, needs: WindowNeeds, rows: SparkPlan): SparkPlan = {
     val isFiltered = rows.collectFirst {
       case _: FilterExec => true
-      case window if window.getTagValue(RangedRows.Tag).contains(this) => false
+      case window if window.getTagValue(RangedRows.HasAllRows).nonEmpty => false
     }
     val inputs = AttributeSet(needs.calls.flatMap(_.windowFunction.references))
     val skipsWindows = isFiltered.contains(false) && inputs.subsetOf(input.outputSet)
@@ -83,7 +85,14 @@ private final class RangedRows(
       }
       replaced.asInstanceOf[NamedExpression]
     }
-    val result = ProjectExec(window.child.output ++ columns, joined)
+    // A projection computes only what is used, but a window fails if any row's sum overflows.
+    val checks = window.windowExpression.zip(columns).collect {
+      case (asked, column) if asked.exists(_.isInstanceOf[Sum]) && needs.unbounded.nonEmpty =>
+        Or(IsNotNull(column.toAttribute), IsNull(column.toAttribute)): Expression
+    }
+    val withValues: SparkPlan = ProjectExec(window.child.output ++ columns :+ range, joined)
+    val checked = checks.reduceOption(And).foldRight(withValues)(FilterExec(_, _))
+    val result = ProjectExec(withValues.output.init, checked)
     result.setTagValue(RangedRows.Tag, this)
     EnsureRequirements(optimizeOutRepartition = false)(result)
   }
@@ -151,13 +160,16 @@ private object RangedRows {
   /** Marks the operator that ends a split window, and drops the column of ranges. */
   private val Tag = TreeNodeTag[RangedRows]("rangedRows")
 
+  /** Marks it too if that window is the first. A filter may lie beneath a later one. */
+  private val HasAllRows = TreeNodeTag[Unit]("hasAllRows")
+
   /** If these rows are still in the ranges of a split window: those, and the rows with their range. */
   def beneath(rows: SparkPlan): Option[(RangedRows, SparkPlan)] = rows match {
     case ProjectExec(list, child) if list.forall(_.deterministic) =>
       val tagged = rows.getTagValue(Tag).filter(it => child.outputSet.contains(it.range))
       tagged.map(_ -> child).orElse(beneath(child)).map { case (ranged, below) =>
         val widened = ProjectExec(list :+ ranged.range, below)
-        tagged.foreach(widened.setTagValue(Tag, _))
+        if (tagged.nonEmpty) widened.copyTagsFrom(rows)
         ranged -> widened
       }
     case FilterExec(test, child) if test.deterministic =>

@@ -7,9 +7,10 @@ import carpool.spark.task.{Choice, KeySampleExec}
 import carpool.spark.window.WindowKeys
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.plans.physical.SinglePartition
-import org.apache.spark.sql.execution.exchange.ShuffleExchangeExec
-import org.apache.spark.sql.execution.{ProjectExec, SparkPlan}
-import org.apache.spark.sql.execution.window.{WindowExec, WindowExecBase}
+import org.apache.spark.sql.execution._
+import org.apache.spark.sql.execution.exchange._
+import org.apache.spark.sql.execution.joins.BroadcastHashJoinExec
+import org.apache.spark.sql.execution.window.{WindowExec, WindowExecBase, WindowGroupLimitExec}
 import org.apache.spark.sql.types.{BinaryType, DoubleType, StringType}
 
 /**
@@ -43,10 +44,32 @@ private object SplitWindows extends AdaptiveRule {
 
   /** Gives the operator itself. If that is a window with hot keys, it records why they stay whole. */
   def leaveWhole(operator: SparkPlan, context: AdaptiveContext): Decision[SparkPlan] =
-    (operator, operator.children.map(context.shuffledRows)) match {
-      case (window: WindowExecBase, Seq(Some(rows))) =>
-        splitIfHot(window, new WindowNeeds(window, keepsLayout = true), rows, context)
+    operator match {
+      case window: WindowExecBase =>
+        context
+          .shuffledRows(window.child)
+          .map(_ -> "leaves its rows in an order or in partitions that a later step relies on")
+          .orElse(
+            beforeAskedShuffle(window.child, context)
+              .map(_ -> "keeps the partitions that DISTRIBUTE BY or repartition() has asked for")
+          )
+          .fold[Decision[SparkPlan]](Made(window)) { case (rows, why) =>
+            splitIfHot(window, new WindowNeeds(window, Some(why)), rows, context)
+          }
       case _ => Made(operator)
+    }
+
+  /** If the job itself has these rows shuffled: rows with the same keys, which need no shuffle. */
+  private def beforeAskedShuffle(rows: SparkPlan, context: AdaptiveContext): Option[SparkPlan] =
+    rows match {
+      case exchange: ShuffleExchangeExec if exchange.shuffleOrigin != ENSURE_REQUIREMENTS =>
+        Some(if (context.draft.isFixed(exchange)) exchange else exchange.child)
+      case _: SortExec | _: WindowGroupLimitExec => beforeAskedShuffle(rows.children.head, context)
+      case _: ProjectExec | _: FilterExec | _: GenerateExec | _: BroadcastHashJoinExec =>
+        val streamed = rows.children.indexWhere(!_.isInstanceOf[BroadcastExchangeExec])
+        beforeAskedShuffle(rows.children(streamed), context)
+          .map(child => rows.withNewChildren(rows.children.updated(streamed, child)))
+      case _ => None
     }
 
   private def keysOf(window: WindowExecBase) = window.partitionSpec.filterNot(_.foldable)

@@ -13,9 +13,9 @@ import org.apache.spark.sql.types._
 /**
  * Says what a window's functions need from the other ranges of a key that is cut into ranges.
  *
- * @param keepsLayout whether something relies on the partitions or the order of the window's rows
+ * @param fixedLayout why the window's rows must keep their partitions and their order, if they must
  */
-private final class WindowNeeds(window: WindowExecBase, keepsLayout: Boolean = false) {
+private final class WindowNeeds(window: WindowExecBase, fixedLayout: Option[String] = None) {
   import WindowNeeds._
 
   val calls: Seq[WindowExpression] =
@@ -49,8 +49,7 @@ private final class WindowNeeds(window: WindowExecBase, keepsLayout: Boolean = f
   /** Why no split would give exactly the same rows. */
   val obstacle: Option[String] =
     if (!window.isInstanceOf[WindowExec]) Some("calls a Python function")
-    else if (keepsLayout)
-      Some("leaves its rows in an order or in partitions that a later step relies on")
+    else if (fixedLayout.nonEmpty) fixedLayout
     else if (!window.expressions.forall(_.deterministic)) Some("is not deterministic")
     else if (!window.partitionSpec.map(_.dataType).forall(isEqualByBytes))
       Some("has a key that is collated or nested")

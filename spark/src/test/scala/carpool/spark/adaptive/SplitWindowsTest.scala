@@ -102,6 +102,14 @@ class SplitWindowsTest {
     ).foreach(sql => assertThat(rangeShuffles(jobs.checked(sql))).as(sql).isOne)
   }
 
+  @Test def aThirdWindowDoesNotCountRowsThatWereDroppedBeforeTheSecond(): Unit = {
+    val sql = """SELECT id, total, count(l) OVER (PARTITION BY g, k) FROM (
+                |  SELECT *, count(*) OVER (PARTITION BY k, g) total FROM (
+                |    SELECT *, row_number() OVER (PARTITION BY k, g ORDER BY id) n FROM t)
+                |  WHERE n > 30)""".stripMargin
+    assertThat(rangeShuffles(jobs.checked(sql))).isOne
+  }
+
   /** Spark drops a sort that finds its rows in order already. */
   @Test def anOrderByAboveTheWindowIsKept(): Unit =
     for (keys <- Seq("", "PARTITION BY k"); limit <- Seq("", "LIMIT 50")) {
@@ -150,6 +158,42 @@ class SplitWindowsTest {
       val sql = s"SELECT id, sum(x) $over, $other $over FROM swings"
       assert(isSplit(jobs.checked(sql, SplitAll, partitions)), sql)
     }
+  }
+
+  /** As above, between the least and the greatest number of 38 digits. */
+  @Test def aSumOfDecimalsDoesNotFailBecauseOneRangesOwnSumOverflows(): Unit = {
+    val step = s"3${"9" * 33}.999BD"
+    val value = s"if(id % 100 IN (3, 53), NULL, if((id + 25) % 100 < 50, -$step, $step))"
+    jobs.load("wide_swings", s"SELECT id, $value x FROM range(600) ORDER BY x, id")
+    val frames = Seq("CURRENT ROW", "1 PRECEDING", "UNBOUNDED FOLLOWING")
+    for (end <- frames; partitions <- 3 to 4; isGenerated <- Seq("true", "false")) {
+      val over = s"OVER (ORDER BY id ROWS BETWEEN UNBOUNDED PRECEDING AND $end)"
+      val sql = s"SELECT id, sum(x) $over FROM wide_swings"
+      val settings = SplitAll + ("spark.sql.codegen.wholeStage" -> isGenerated)
+      assert(isSplit(jobs.checked(sql, settings, partitions)), sql)
+    }
+  }
+
+  /** The running sum overflows half way, in no range by itself, and is back at zero in the last row. */
+  @Test def aSumThatOverflowsFailsAlsoInRowsThatAreDropped(): Unit =
+    Seq(
+      s"5${"0" * 32}.000BD" -> "NUMERIC_VALUE_OUT_OF_RANGE",
+      s"${Long.MaxValue / 200}" -> "ARITHMETIC_OVERFLOW"
+    ).foreach { case (step, error) =>
+      val sums = s"SELECT id, sum(if(id < 300, $step, -$step)) OVER (ORDER BY id) s FROM t"
+      for (sql <- Seq(sums, s"SELECT s FROM ($sums) WHERE id = 599")) {
+        assertThat(Try(jobs.onStockSpark(sql)).failed.get).hasStackTraceContaining(error)
+        assertThat(Try(jobs.run(sql)).failed.get).hasStackTraceContaining(error)
+      }
+    }
+
+  @Test def aWindowAfterDistributeBySaysWhyItStaysWhole(): Unit = {
+    def reasons(key: String) = jobs
+      .checked(s"""SELECT id, rank() OVER (PARTITION BY $key ORDER BY l + 1)
+                  |FROM (SELECT *, id % 50 even FROM t DISTRIBUTE BY $key)""".stripMargin)
+      .choices(Choice.Unsplit)
+    assertThat(reasons("k").map(_.place).mkString).contains("the window by k", "DISTRIBUTE BY")
+    assert(reasons("even").isEmpty)
   }
 
   @Test def aWindowWhoseOrderIsReliedOnSaysSo(): Unit = {
