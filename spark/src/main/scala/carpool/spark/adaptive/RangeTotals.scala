@@ -88,7 +88,11 @@ private final class RangeTotals(order: Seq[SortOrder], isHot: Expression) {
     case Last(_, false) => own
     case sum: Sum =>
       val earlier = before(sum)
-      added(earlier, if (own.dataType == earlier.dataType) own else Cast(own, earlier.dataType), sum)
+      added(
+        earlier,
+        if (own.dataType == earlier.dataType) own else Cast(own, earlier.dataType),
+        sum
+      )
   }
 
   private def added(earlier: Expression, later: Expression, sum: Sum): Expression = {
