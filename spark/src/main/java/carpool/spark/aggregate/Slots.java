@@ -8,6 +8,9 @@ final class Slots {
   private static final long MULTIPLIER = 0x9e3779b97f4a7c15L;
   private static final int FIRST_BITS = 8;
 
+  /** Most keys have no more words than this, and entering a loop would cost more than they do. */
+  private static final int UNROLLED_WORDS = 3;
+
   /** Below this a table stays in the processor's cache, and needs no loads ahead of time. */
   private static final int CACHED_SLOTS = 16 << 10;
 
@@ -15,17 +18,25 @@ final class Slots {
   private int shift = Integer.SIZE - FIRST_BITS;
 
   static int hash(long[] words, int from, int count) {
-    long hash = 0;
-    for (int i = 0; i < count; i++) {
-      hash = (hash ^ words[from + i]) * MULTIPLIER;
-      hash ^= hash >>> 32;
+    long hash = count > 0 ? mix(words[from]) : 0;
+    hash = count > 1 ? mix(hash ^ words[from + 1]) : hash;
+    hash = count > 2 ? mix(hash ^ words[from + 2]) : hash;
+    for (int i = UNROLLED_WORDS; i < count; i++) {
+      hash = mix(hash ^ words[from + i]);
     }
     return (int) (hash * MULTIPLIER >>> 32);
   }
 
+  private static long mix(long word) {
+    long product = word * MULTIPLIER;
+    return product ^ product >>> 32;
+  }
+
   static boolean areEqual(long[] a, int aFrom, long[] b, int bFrom, int count) {
-    long differences = 0;
-    for (int i = 0; i < count; i++) {
+    long differences = count > 0 ? a[aFrom] ^ b[bFrom] : 0;
+    differences |= count > 1 ? a[aFrom + 1] ^ b[bFrom + 1] : 0;
+    differences |= count > 2 ? a[aFrom + 2] ^ b[bFrom + 2] : 0;
+    for (int i = UNROLLED_WORDS; i < count; i++) {
       differences |= a[aFrom + i] ^ b[bFrom + i];
     }
     return differences == 0;
@@ -73,15 +84,23 @@ final class Slots {
     long[] old = slots;
     slots = new long[Math.toIntExact(slotsFor(entries))];
     shift = Integer.numberOfLeadingZeros(slots.length) + 1;
-    for (long filled : old) {
-      if (filled != 0) {
-        int slot = first((int) (filled >>> 32));
-        while (slots[slot] != 0) {
-          slot = after(slot);
-        }
-        slots[slot] = filled;
+    for (int i = 0, count = closeGaps(old); i < count; i++) {
+      int slot = first((int) (old[i] >>> 32));
+      while (slots[slot] != 0) {
+        slot = after(slot);
       }
+      slots[slot] = old[i];
     }
+  }
+
+  /** Moves the filled slots to the front and counts them, without a branch to mispredict. */
+  private static int closeGaps(long[] slots) {
+    int count = 0;
+    for (long slot : slots) {
+      slots[count] = slot;
+      count += (int) ((slot | -slot) >>> 63);
+    }
+    return count;
   }
 
   static long bytesFor(int entries) {

@@ -5,7 +5,6 @@ import java.util.Objects;
 import org.apache.spark.sql.catalyst.InternalRow;
 import org.apache.spark.sql.catalyst.expressions.SpecializedGettersReader;
 import org.apache.spark.sql.catalyst.expressions.UnsafeProjection;
-import org.apache.spark.sql.catalyst.expressions.UnsafeRow;
 import org.apache.spark.sql.catalyst.expressions.codegen.CodeGenerator;
 import org.apache.spark.sql.catalyst.util.ArrayData;
 import org.apache.spark.sql.catalyst.util.MapData;
@@ -26,7 +25,7 @@ import org.apache.spark.unsafe.types.VariantVal;
 
 /**
  * A read-only view of one row after another. Some of its fields are <em>copied</em> unchanged from
- * a row of a batch, and the others were <em>computed</em> into an unsafe row. To any reader it is
+ * a row of a batch, and the others were <em>computed</em> into an unsafe row or a page. To any reader it is
  * an ordinary row, but a {@link PartitionedEncoder} takes the copied fields column by column.
  */
 public final class BatchRow extends InternalRow {
@@ -49,7 +48,8 @@ public final class BatchRow extends InternalRow {
   private boolean isDecoded;
   private int batchRows;
   private int row;
-  private UnsafeRow computed;
+  private InternalRow computed;
+  private int[] rowsOfPage;
 
   /**
    * @param batchColumns by field, the column of the batches that it copies, or {@link #COMPUTED}
@@ -90,12 +90,22 @@ public final class BatchRow extends InternalRow {
   }
 
   /**
-   * @param computed begins with the computed fields, in their order. It may be null if there are
+   * @param computed an unsafe row that begins with the computed fields, in their order. It may be null if there are
    *     none.
    */
-  public void moveTo(int rowInBatch, UnsafeRow computed) {
+  public void moveTo(int rowInBatch, InternalRow computed) {
     this.row = Objects.checkIndex(rowInBatch, batchRows);
     this.computed = computed;
+  }
+
+  /**
+   * The same for computed fields that are in a page.
+   *
+   * @param rowsOfPage by row of that page, its row in the batch
+   */
+  public <R extends InternalRow & PagedRow> void moveInPage(int[] rowsOfPage, R computed) {
+    this.rowsOfPage = rowsOfPage;
+    moveTo(rowsOfPage[computed.index()], computed);
   }
 
   /**
@@ -111,7 +121,7 @@ public final class BatchRow extends InternalRow {
   }
 
   /** Whether the batch came from a {@link BlockDecoder}. */
-  boolean isDecoded() {
+  public boolean isDecoded() {
     return isDecoded;
   }
 
@@ -127,7 +137,16 @@ public final class BatchRow extends InternalRow {
     return row;
   }
 
-  UnsafeRow computed() {
+  /** Its row in the page of computed fields, or in the batch if it has no such page. */
+  int position() {
+    return computed instanceof PagedRow paged ? paged.index() : row;
+  }
+
+  int[] rowsOfPage() {
+    return rowsOfPage;
+  }
+
+  InternalRow computed() {
     return computed;
   }
 

@@ -2,6 +2,7 @@ package carpool.spark.columnar;
 
 import java.util.Arrays;
 import java.util.stream.IntStream;
+import org.apache.spark.sql.catalyst.expressions.UnsafeRow;
 
 /**
  * Moves the rows that one {@link BatchRow} stands for into a {@link ColumnBuffer}. It notes only
@@ -12,6 +13,7 @@ final class BatchSelection {
   private final BatchRow source;
   private final int[] copiedFields;
   private final RowTile computed;
+  private final PageTile paged;
   private final boolean hasComputed;
   private final Runnable release = this::release;
   private int[] rows = new int[0];
@@ -21,6 +23,9 @@ final class BatchSelection {
   /** By row of the batch, the bytes that its copied fields' spans cover. */
   private long[] spanBytes = new long[0];
 
+  /** By row of the page of computed fields, the bytes that all its fields' spans cover. */
+  private long[] spanBytesOfPage = new long[0];
+
   private boolean isBorrowing;
 
   BatchSelection(ColumnBuffer columns, BatchRow source) {
@@ -29,6 +34,7 @@ final class BatchSelection {
     copiedFields = IntStream.range(0, columns.fields()).filter(source::isCopied).toArray();
     int[] others = IntStream.range(0, columns.fields()).filter(i -> !source.isCopied(i)).toArray();
     computed = new RowTile(columns, others);
+    paged = new PageTile(columns, others);
     hasComputed = others.length > 0;
   }
 
@@ -47,35 +53,63 @@ final class BatchSelection {
     if (count == 0) {
       firstRow = index;
     }
-    long computedBytes = hasComputed ? computed.add(index, source.computed()) : 0;
+    long computedBytes = hasComputed ? addComputed(index) : 0;
     rows[count++] = source.rowInBatch();
     return computedBytes + spanBytes[source.rowInBatch()];
   }
 
-  /** By row of the source's batch, the bytes that its copied fields' spans cover. */
+  private long addComputed(int index) {
+    return source.computed() instanceof UnsafeRow row
+        ? computed.add(index, row)
+        : paged.add(index, (PagedRow) source.computed());
+  }
+
+  /**
+   * The bytes that each row's spans cover. Rows are those of the page of computed fields, or of the
+   * batch if there is no such page.
+   */
   long[] spanBytes() {
     if (!isBorrowing) {
       borrow();
     }
-    return spanBytes;
+    if (!(source.computed() instanceof PagedRow row)) {
+      return spanBytes;
+    }
+    int size = row.page().size();
+    long[] ofComputed = paged.spanBytes(row.page());
+    int[] rowsOfPage = source.rowsOfPage();
+    long[] sums = spanBytesOfPage = Buffers.atLeast(spanBytesOfPage, size);
+    for (int i = 0; i < size; i++) {
+      sums[i] = ofComputed[i] + spanBytes[rowsOfPage[i]];
+    }
+    return sums;
   }
 
-  /** Adds consecutive rows of the batch, after {@link #spanBytes}. No field may be computed. */
+  /** Adds some consecutive ones of the rows that {@link #spanBytes} has just measured. */
   void addRange(int index, int from, int to) {
-    if (hasComputed) {
-      throw new IllegalStateException("rows with computed fields come one at a time");
+    if (count + to - from > rows.length || index != firstRow + count) {
+      drainCopied();
+      firstRow = index;
+      // A join may give more rows than the batch has.
+      rows = Buffers.atLeast(rows, to - from);
     }
-    drainCopied();
-    firstRow = index;
-    count = to - from;
-    for (int i = 0; i < count; i++) {
-      rows[i] = from + i;
+    if (source.computed() instanceof PagedRow) {
+      paged.addRange(index, from, to);
+      System.arraycopy(source.rowsOfPage(), from, rows, count, to - from);
+    } else if (hasComputed) {
+      throw new IllegalStateException("unsafe rows come one at a time");
+    } else {
+      for (int row = from; row < to; row++) {
+        rows[count + row - from] = row;
+      }
     }
+    count += to - from;
   }
 
   /** It may be called again if it has failed. */
   void drain() {
     computed.drain();
+    paged.release();
     drainCopied();
   }
 

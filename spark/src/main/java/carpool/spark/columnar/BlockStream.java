@@ -10,10 +10,19 @@ final class BlockStream {
 
   private static final int MAX_VARINT_BYTES = 5;
 
-  private byte[] buffer = new byte[READ_AHEAD_BYTES + Buffers.SLACK];
+  private byte[] buffer;
   private InputStream in;
   private int position;
   private int limit;
+
+  BlockStream() {
+    this(0);
+  }
+
+  /** With room from the start for a section of this size. */
+  BlockStream(int sectionBytes) {
+    buffer = Buffers.atLeast(new byte[0], Math.max(READ_AHEAD_BYTES, sectionBytes));
+  }
 
   void reset(InputStream in) {
     this.in = in;

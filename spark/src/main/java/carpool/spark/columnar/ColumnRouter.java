@@ -123,6 +123,32 @@ public abstract class ColumnRouter {
     }
   }
 
+  /** Gives the partitions {@code pmod(key >> shift, partitions)}, and 0 for a null. */
+  public static final class StripeRouter extends ColumnRouter {
+    private final int field;
+    private final int shift;
+    private final int partitionCount;
+
+    /**
+     * @param field the key, which is an integer
+     */
+    public StripeRouter(int field, int shift, int partitionCount) {
+      this.field = field;
+      this.shift = shift;
+      this.partitionCount = partitionCount;
+    }
+
+    @Override
+    void route(ColumnBuffer rows, int count, int[] partitions) {
+      long[] values = rows.values();
+      int start = rows.start(field);
+      for (int i = 0; i < count; i++) {
+        int remainder = (int) ((values[start + i] >> shift) % partitionCount);
+        partitions[i] = remainder + (remainder >> 31 & partitionCount);
+      }
+    }
+  }
+
   /** Sends to partition p the keys above bound p - 1, up to and including bound p. */
   public static final class RangeRouter extends ColumnRouter {
     /** A field of the rows, whose type must pass {@link #canRouteBy}. */

@@ -57,7 +57,7 @@ public final class ColumnSplit {
         Arrays.stream(parts)
             .map(it -> it == null ? null : streamOf(it))
             .toArray(BlockStream[]::new);
-    Output blocks = new Output();
+    Output blocks = new Output(Stream.of(parts).mapToInt(it -> it == null ? 0 : it.length).sum());
     while (in[0].hasMore()) {
       if (copyHeader(in[0], blocks)) {
         for (int field = 0; field < fields; field++) {
@@ -88,7 +88,7 @@ public final class ColumnSplit {
   }
 
   private static BlockStream streamOf(byte[] bytes) {
-    BlockStream stream = new BlockStream();
+    BlockStream stream = new BlockStream(bytes.length);
     stream.reset(new ByteArrayInputStream(bytes));
     return stream;
   }

@@ -4,6 +4,7 @@ import static carpool.spark.columnar.Spans.length;
 import static carpool.spark.columnar.Spans.offset;
 
 import carpool.spark.columnar.codebook.ColumnValues;
+import carpool.spark.columnar.text.StringViews;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.Arrays;
@@ -232,10 +233,10 @@ public final class DecodedColumn extends ColumnVector {
   /** Moves the values that were read end to end out to their rows, with zeros in the gaps. */
   private void spreadValues(byte[] gaps, int rows, int present) {
     long[] values = this.values;
-    for (int row = rows - 1, next = present - 1; next < row; row--) {
-      int isGap = gaps[row];
-      values[row] = values[Math.max(next, 0)] & (isGap - 1L);
-      next -= 1 - isGap;
+    for (int row = rows - 1, next = present; row >= 0; row--) {
+      int mask = gaps[row] - 1;
+      next += mask;
+      values[row] = values[next] & mask;
     }
     if (hasFields()) {
       for (DecodedColumn field : children) {

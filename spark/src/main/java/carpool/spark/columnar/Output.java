@@ -2,9 +2,19 @@ package carpool.spark.columnar;
 
 /** A block or a section that is being written. */
 final class Output {
-  private byte[] bytes = new byte[256];
+  private static final int MIN_BYTES = 256;
+
+  private byte[] bytes;
   private int size;
   private long largestClaim;
+
+  Output() {
+    this(0);
+  }
+
+  Output(int expectedBytes) {
+    bytes = new byte[Math.addExact(MIN_BYTES, expectedBytes)];
+  }
 
   byte[] bytes() {
     return bytes;

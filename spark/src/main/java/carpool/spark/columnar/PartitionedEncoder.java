@@ -20,7 +20,7 @@ import org.apache.spark.sql.types.StructType;
  *
  * <p>The bytes depend on nothing but the rows added since the last {@link #flush}: not on memory,
  * on what was encoded before, on the padding in the rows, or on whether they came as {@link
- * BatchRow}s. That is what lets the holders of a chunk cancel each other's map output. Not
+ * BatchRow}s or {@link PagedRow}s. That is what lets the holders of a chunk cancel each other's map output. Not
  * thread-safe.
  */
 public final class PartitionedEncoder implements AutoCloseable {
@@ -63,13 +63,17 @@ public final class PartitionedEncoder implements AutoCloseable {
   /** Null if each row comes with its partition. */
   private ColumnRouter router;
 
-  // Rows reach the columns through one of the last two, each of which may hold some back.
+  // Rows reach the columns through one of the last three, each of which may hold some back.
   private ColumnBuffer columns;
   private RowOrder order;
   private RowTile unsafeRows;
+  private PageTile pagedRows;
   private BatchSelection batchRows;
   private long contentBytes;
   private long hugeRowsBytes;
+
+  /** A little more than an encoded row took in the last flush. It only sizes buffers. */
+  private int expectedRowBytes;
 
   /** With a share for each partition. */
   public PartitionedEncoder(StructType schema, int partitions, BlockSink sink) {
@@ -101,6 +105,7 @@ public final class PartitionedEncoder implements AutoCloseable {
     columns.reset(shapes, maxBufferedRows);
     order.clear();
     unsafeRows = new RowTile(columns, IntStream.range(0, fields).toArray());
+    pagedRows = new PageTile(columns, IntStream.range(0, fields).toArray());
     batchRows = null;
   }
 
@@ -140,24 +145,37 @@ public final class PartitionedEncoder implements AutoCloseable {
     flushIfFull();
   }
 
-  /** The same for the row that the view stands for, and all later rows of its batch. */
-  public void addRestOfBatch(BatchRow view) {
-    Objects.requireNonNull(router);
-    requireFit(view);
-    for (int row = view.rowInBatch(); row < view.batchRows(); ) {
-      if (view.isDecoded()) {
-        BatchSelection selection = selectionOf(view);
-        int room = Math.min(view.batchRows() - row, maxBufferedRows - order.count());
-        int end = countUntilFull(selection.spanBytes(), row, row + room);
-        selection.addRange(order.count(), row, end);
-        order.appendUnrouted(end - row);
-        row = end;
-        flushIfFull();
-      } else {
-        view.moveTo(row++, null);
-        addUnrouted(view);
-      }
+  /**
+   * The same for this row and those after it, {@code count} in all. If that is more than one, it
+   * must be a {@link PagedRow} or a decoded {@link BatchRow}. The latter goes on in its page of
+   * computed fields, or in its batch if it has no such page.
+   */
+  public void addConsecutive(InternalRow first, int count) {
+    if (count == 1) {
+      addUnrouted(first);
+      return;
     }
+    Objects.requireNonNull(router);
+    requireFit(first);
+    int from = first instanceof BatchRow view ? view.position() : ((PagedRow) first).index();
+    for (int to = from + count; from < to; flushIfFull()) {
+      int end = addUntilFull(first, from, Math.min(to, from + maxBufferedRows - order.count()));
+      order.appendUnrouted(end - from);
+      from = end;
+    }
+  }
+
+  /** Returns the row after the last one that it has added. */
+  private int addUntilFull(InternalRow first, int from, int to) {
+    if (first instanceof BatchRow view) {
+      BatchSelection selection = selectionOf(view);
+      int end = countUntilFull(selection.spanBytes(), from, to);
+      selection.addRange(order.count(), from, end);
+      return end;
+    }
+    int end = countUntilFull(pagedRows.spanBytes(((PagedRow) first).page()), from, to);
+    pagedRows.addRange(order.count(), from, end);
+    return end;
   }
 
   /** Returns the row after the last one that it has counted. */
@@ -178,10 +196,15 @@ public final class PartitionedEncoder implements AutoCloseable {
 
   private void buffer(InternalRow row) {
     requireFit(row);
-    count(
-        row instanceof BatchRow view && view.isDecoded()
-            ? selectionOf(view).add(order.count())
-            : unsafeRows.add(order.count(), row instanceof UnsafeRow given ? given : project(row)));
+    if (row instanceof UnsafeRow unsafe) {
+      count(unsafeRows.add(order.count(), unsafe));
+    } else if (row instanceof BatchRow view && view.isDecoded()) {
+      count(selectionOf(view).add(order.count()));
+    } else if (row instanceof PagedRow paged) {
+      count(pagedRows.add(order.count(), paged));
+    } else {
+      count(unsafeRows.add(order.count(), project(row)));
+    }
   }
 
   private void count(long spanBytes) {
@@ -205,6 +228,7 @@ public final class PartitionedEncoder implements AutoCloseable {
 
   private void drain() {
     unsafeRows.drain();
+    pagedRows.release();
     if (batchRows != null) {
       batchRows.drain();
     }
@@ -274,13 +298,14 @@ public final class PartitionedEncoder implements AutoCloseable {
   /** A field's values and strings stay in the cache from being moved until all are encoded. */
   private void writeFieldByField(List<Cut> cuts, int count) {
     Queue<BlockWriter.Draft> drafts = new ArrayDeque<>();
-    cuts.forEach(cut -> drafts.add(begin(cut, new Output())));
+    cuts.forEach(cut -> drafts.add(begin(cut, new Output(cut.count * expectedRowBytes))));
     for (int field = 0; field < fields; field++) {
       columns.moveRows(field, order.places(), count);
       for (BlockWriter.Draft draft : drafts) {
         writer.writeField(draft, columns, field);
       }
     }
+    expectedRowBytes = drafts.stream().mapToInt(draft -> draft.block.size()).sum() / count + 2;
     cuts.forEach(cut -> send(cut, drafts.remove().block));
   }
 

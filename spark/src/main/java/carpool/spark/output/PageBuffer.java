@@ -1,6 +1,6 @@
 package carpool.spark.output;
 
-import carpool.spark.columnar.ShortCopies;
+import carpool.spark.columnar.text.ShortCopies;
 import carpool.spark.columnar.Spans;
 import java.util.Arrays;
 import org.apache.spark.unsafe.Platform;

@@ -3,7 +3,6 @@ package carpool.spark.sort;
 import carpool.spark.columnar.BlockDecoder;
 import carpool.spark.columnar.DecodedColumn;
 import carpool.spark.columnar.PartitionedEncoder;
-import carpool.spark.columnar.Spans;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.util.Arrays;
@@ -108,28 +107,12 @@ public final class Batches extends AbstractIterator<ColumnarBatch> implements Au
       byte[] bytes = text == null ? new byte[0] : text.slab(0);
       if (text != null && !text.hasOneSlab()) {
         values = values.clone();
-        bytes = inOneBuffer(text, values, page.size);
+        bytes = text.inOneBuffer(values, 0, page.size);
       }
       ((DecodedColumn) flatBatch.column(column)).show(values, page.nulls[column], bytes, page.size);
     }
     flatBatch.setNumRows(page.size);
     return flatBatch;
-  }
-
-  /** Copies the values end to end, and changes the spans to those of the result. */
-  private static byte[] inOneBuffer(Text text, long[] spans, int count) {
-    long totalBytes = 0;
-    for (int i = 0; i < count; i++) {
-      totalBytes += Spans.length(spans[i]);
-    }
-    byte[] buffer = new byte[Math.toIntExact(totalBytes + Spans.SLACK)];
-    for (int i = 0, at = 0; i < count; i++) {
-      int length = Spans.length(spans[i]);
-      text.appendTo(spans[i], buffer, at);
-      spans[i] = Spans.span(at, length);
-      at += length;
-    }
-    return buffer;
   }
 
   private Iterator<ColumnarBatch> takeApart(Page page) {

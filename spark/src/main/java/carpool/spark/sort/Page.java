@@ -1,10 +1,12 @@
 package carpool.spark.sort;
 
+import carpool.spark.columnar.PagedRow;
+
 /**
  * Up to {@link #MAX_ROWS} rows, in columns. A page that has been handed out never changes, so a
  * reader may keep it, and any string or row that points into it. Read it with a {@link PageRow}.
  */
-public final class Page {
+public final class Page implements PagedRow.Columns {
   static final int ROW_BITS = 11;
 
   /** A dozen columns of so many rows stay in a core's own cache. */
@@ -27,18 +29,26 @@ public final class Page {
     nulls = new byte[texts.length][];
   }
 
+  @Override
   public int size() {
     return size;
   }
 
   /** By row: a number, or a span of {@link #text}, or 0 for a null. Only to be read. */
+  @Override
   public long[] valuesOf(int column) {
     return values[column];
   }
 
   /** By row: 1 for a null. It may be null if there is none. Only to be read. */
+  @Override
   public byte[] nullsOf(int column) {
     return nulls[column];
+  }
+
+  @Override
+  public byte[] inOneBuffer(int column, long[] spans, int from, int to) {
+    return texts[column].inOneBuffer(spans, from, to);
   }
 
   public Text text(int column) {

@@ -1,6 +1,7 @@
 package carpool.spark.sort;
 
-import carpool.spark.columnar.StringViews;
+import carpool.spark.columnar.PagedRow;
+import carpool.spark.columnar.text.StringViews;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.Arrays;
@@ -24,7 +25,7 @@ import org.apache.spark.unsafe.types.VariantVal;
  * Points at one row of a {@link Page}. Its getters give what those of the same {@code UnsafeRow}
  * would. Their results stay valid when it moves on.
  */
-public final class PageRow extends InternalRow {
+public final class PageRow extends InternalRow implements PagedRow {
   private final StructType schema;
   private Page page;
   private long[][] values;
@@ -55,10 +56,12 @@ public final class PageRow extends InternalRow {
     return this;
   }
 
+  @Override
   public Page page() {
     return page;
   }
 
+  @Override
   public int index() {
     return index;
   }

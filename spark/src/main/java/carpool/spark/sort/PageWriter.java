@@ -1,6 +1,7 @@
 package carpool.spark.sort;
 
 import org.apache.spark.sql.catalyst.expressions.UnsafeRow;
+import org.apache.spark.sql.types.Decimal;
 import org.apache.spark.unsafe.types.UTF8String;
 
 /**
@@ -36,6 +37,15 @@ public final class PageWriter {
 
   public void setNumber(int column, long value) {
     values[column][index] = value;
+  }
+
+  /** For up to 18 digits. As in an unsafe row, a value with too many becomes a null. */
+  public void setDecimal(int column, Decimal value, int precision, int scale) {
+    if (value != null && value.changePrecision(precision, scale)) {
+      setNumber(column, value.toUnscaledLong());
+    } else {
+      setNull(column);
+    }
   }
 
   public void setString(int column, UTF8String value) {

@@ -1,6 +1,6 @@
 package carpool.spark.sort;
 
-import carpool.spark.columnar.ShortCopies;
+import carpool.spark.columnar.text.ShortCopies;
 import carpool.spark.columnar.Spans;
 import java.util.Arrays;
 import org.apache.spark.unsafe.Platform;
@@ -62,6 +62,25 @@ public final class Text {
   /** Copies a value to the end of what a buffer holds, as {@link ShortCopies#append} does. */
   public void appendTo(long span, byte[] target, int at) {
     ShortCopies.append(slab(span), offset(span), target, at, (int) span);
+  }
+
+  /** Changes these spans to {@link Spans} of the buffer returned, which may be a copy. */
+  byte[] inOneBuffer(long[] spans, int from, int to) {
+    if (hasOneSlab()) {
+      return slabs[0];
+    }
+    long totalBytes = 0;
+    for (int i = from; i < to; i++) {
+      totalBytes += Spans.length(spans[i]);
+    }
+    byte[] buffer = new byte[Math.toIntExact(totalBytes + Spans.SLACK)];
+    for (int i = from, at = 0; i < to; i++) {
+      int length = Spans.length(spans[i]);
+      appendTo(spans[i], buffer, at);
+      spans[i] = Spans.span(at, length);
+      at += length;
+    }
+    return buffer;
   }
 
   /** Whether two values have the same bytes. */

@@ -3,7 +3,7 @@ package carpool.spark.aggregate
 import scala.collection.mutable
 import scala.jdk.CollectionConverters._
 
-import carpool.spark.plan.rules.{FloatExtreme, UtcArithmetic}
+import carpool.spark.plan.rules.{CheaperExpressions, FloatExtreme}
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.expressions.BindReferences.{bindReference, bindReferences}
 import org.apache.spark.sql.catalyst.expressions.aggregate._
@@ -27,7 +27,7 @@ private final class FoldPlan(
   private val found = mutable.ArrayBuffer.empty[Expression]
 
   /** Bound to the input. */
-  val keys: Seq[Expression] = bindReferences(groupingKeys, input).map(UtcArithmetic.in)
+  val keys: Seq[Expression] = bindReferences(groupingKeys, input).map(CheaperExpressions.in)
 
   val steps: Seq[Step] = {
     val merged = calls.lazyZip(functions).map { (call, function) =>
@@ -44,12 +44,12 @@ private final class FoldPlan(
         if (takesRows(call)) updatesOf(function, call.filter, bindBuffers)
         else mergesOf(function, firstMerged(i), bindBuffers)
       val result = function.evaluateExpression.transform(bindBuffers)
-      Step(own, function.initialValues, updates.map(CompactArithmetic.in), result)
+      Step(own, function.initialValues, updates.map(cheaper), result)
     }
   }
 
   /** Bound to the input. */
-  val arguments: Seq[Expression] = found.toVector.map(UtcArithmetic.in).map(CompactArithmetic.in)
+  val arguments: Seq[Expression] = found.toVector.map(cheaper)
 
   /** Whether a group gives its buffers, for another aggregate to merge, and not results. */
   val isPartial: Boolean = calls.exists(call => call.mode == Partial || call.mode == PartialMerge)
@@ -129,6 +129,8 @@ private object FoldPlan {
       updates: Seq[Expression],
       result: Expression
   )
+
+  private def cheaper(bound: Expression) = CompactArithmetic.in(CheaperExpressions.in(bound))
 
   private def takesRows(call: AggregateExpression) = call.mode == Partial || call.mode == Complete
 

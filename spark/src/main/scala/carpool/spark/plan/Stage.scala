@@ -9,6 +9,7 @@ import carpool.shuffle.tasks.Reruns
 import carpool.spark.aggregate.BatchedAggregates
 import carpool.spark.common.{Identified, Settings}
 import carpool.spark.plan.rules.{
+  CheaperExpressions,
   ColumnarMaps,
   GroupSizeLimits,
   HiddenRandomness,
@@ -16,8 +17,7 @@ import carpool.spark.plan.rules.{
   PagedRows,
   RedundantSteps,
   SortInputs,
-  TodaysDate,
-  UtcArithmetic
+  TodaysDate
 }
 import carpool.spark.task._
 import carpool.spark.window.{CompiledMergeJoins, CompiledWindows}
@@ -222,13 +222,16 @@ class Stage(
     }
     // These change no row, which is why the id need not know of them.
     val aggregated = BatchedAggregates(RedundantSteps(bound))
-    val faster = SortInputs(UtcArithmetic(GroupSizeLimits(CompiledWindows(aggregated))))
+    val faster = SortInputs(CheaperExpressions(GroupSizeLimits(CompiledWindows(aggregated))))
     val transitions = ApplyColumnarRulesAndInsertTransitions(Nil, outputsColumnar = false)
     val withRows =
       if (partitioning.isEmpty) transitions(faster) else ColumnarMaps(faster, transitions(_))
     val joined = CompiledMergeJoins(PagedRows.ofReplies(withRows))
-    val isToFile = partitioning.isEmpty && binder.writesFiles
-    val compiled = CollapseCodegenStages()(if (isToFile) PagedRows.intoFile(joined) else joined)
+    val compiled = CollapseCodegenStages()(
+      if (partitioning.nonEmpty) PagedRows.intoShuffle(joined)
+      else if (binder.writesFiles) PagedRows.intoFile(joined)
+      else joined
+    )
     // Metrics are created lazily and need the session, which a task does not have. Some operators,
     // such as that of MERGE, first use theirs in a task.
     compiled.foreach(_.metrics)
@@ -257,7 +260,7 @@ class Stage(
     keys match {
       case Some(hash: HashPartitioning) =>
         val id = BindReferences.bindReference(hash.partitionIdExpression, plan.output)
-        Router.ByExpression(partitions, id.transformUp(UtcArithmetic.replacements))
+        Router.ByExpression(partitions, CheaperExpressions.in(id))
       case Some(direct: ShufflePartitionIdPassThrough) =>
         val id = BindReferences.bindReference(direct.partitionIdExpression, plan.output)
         Router.ByExpression(partitions, id)

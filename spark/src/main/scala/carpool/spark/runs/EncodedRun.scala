@@ -6,10 +6,9 @@ import java.util.concurrent.ThreadLocalRandom
 import scala.collection.mutable
 import scala.util.Using
 
-import carpool.spark.columnar.{BatchRow, BlockSink, ColumnSplit, DecodedColumn, PartitionedEncoder}
+import carpool.spark.columnar.{BlockSink, ColumnRouter, ColumnSplit, PartitionedEncoder}
 import carpool.spark.scratch.CheckedRecords
-import carpool.spark.sort.{Batches, PageRow, PageSource}
-import org.apache.spark.sql.catalyst.InternalRow
+import carpool.spark.sort.{PageRow, PageSource}
 import org.apache.spark.sql.types.StructType
 
 /**
@@ -41,36 +40,23 @@ private object EncodedRun {
     }
     val blockRows = (BlockBytes / rowBytes.max(1)).min(MaxBlockRows).max(1).toInt
     Using.resource(new PartitionedEncoder(schema, 1, sink)) { encoder =>
-      var rows = 0
-      forEachRow(schema, pages) { row =>
-        encoder.add(0, row)
-        rows += 1
-        if (rows == blockRows) {
-          encoder.flush()
-          rows = 0
+      encoder.routeBy(ColumnRouter.SINGLE)
+      val row = new PageRow(schema)
+      var room = blockRows
+      for (page <- Iterator.continually(pages.next()).takeWhile(_ != null)) {
+        var from = 0
+        while (from < page.size) {
+          val count = room.min(page.size - from)
+          encoder.addConsecutive(row.at(page, from), count)
+          from += count
+          room -= count
+          if (room == 0) {
+            encoder.flush()
+            room = blockRows
+          }
         }
       }
     }
     new EncodedRun(seed, parts.map(_.toSeq))
   }
-
-  /** Flat columns are shown as a batch's, which the encoder takes without making rows of them. */
-  private def forEachRow(schema: StructType, pages: PageSource)(take: InternalRow => Unit): Unit =
-    if (schema.map(_.dataType).forall(it => DecodedColumn.isFlat(it) && BatchRow.canCopy(it))) {
-      val row = new BatchRow(schema, schema.indices.toArray)
-      for (batch <- Batches.fromPages(schema, pages)) {
-        row.setBatch(batch)
-        for (index <- 0 until batch.numRows) {
-          row.moveTo(index, null)
-          take(row)
-        }
-        row.releaseBatch()
-      }
-    } else {
-      val row = new PageRow(schema)
-      for (
-        page <- Iterator.continually(pages.next()).takeWhile(_ != null); index <- 0 until page.size
-      )
-        take(row.at(page, index))
-    }
 }

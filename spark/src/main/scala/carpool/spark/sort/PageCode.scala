@@ -40,6 +40,8 @@ object PageCode {
   private def setter(kind: DataType, column: Int, value: ExprValue): Option[String] = kind match {
     case _: UserDefinedType[_] => None
     case _: StringType => Some(s"setString($column, $value)")
+    case narrow: DecimalType if narrow.precision <= Decimal.MAX_LONG_DIGITS =>
+      Some(s"setDecimal($column, $value, ${narrow.precision}, ${narrow.scale})")
     case BooleanType => Some(s"setNumber($column, $value ? 1L : 0L)")
     case FloatType => Some(s"setNumber($column, Float.floatToRawIntBits($value))")
     case DoubleType => Some(s"setNumber($column, Double.doubleToRawLongBits($value))")

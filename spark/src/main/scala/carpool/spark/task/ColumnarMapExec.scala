@@ -1,10 +1,11 @@
 package carpool.spark.task
 
-import carpool.spark.columnar.BatchRow
+import carpool.spark.columnar.{BatchRow, PartitionedEncoder}
+import carpool.spark.sort.{Page, PageRow}
 import org.apache.spark.{Partition, TaskContext}
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.InternalRow
-import org.apache.spark.sql.catalyst.expressions.{Attribute, UnsafeRow}
+import org.apache.spark.sql.catalyst.expressions.Attribute
 import org.apache.spark.sql.execution.{SparkPlan, UnaryExecNode}
 import org.apache.spark.sql.types.{LongType, StructType}
 import org.apache.spark.sql.vectorized._
@@ -16,7 +17,7 @@ import org.apache.spark.sql.execution.vectorized.OnHeapColumnVector
  *
  * @param batchColumns by field, the scan's column that it copies, or `BatchRow.COMPUTED`
  * @param child the scan itself, or else operators over a [[NumberedBatchesExec]] that give the
- *   computed fields and then the row's number. None of them may read ahead.
+ *   computed fields and then the row's number. None of them may read a batch ahead.
  */
 final case class ColumnarMapExec(output: Seq[Attribute], batchColumns: Seq[Int], child: SparkPlan)
     extends UnaryExecNode {
@@ -63,8 +64,14 @@ object ColumnarMapExec {
     val row = new BatchRow(schema, batchColumns)
 
     /** The number of the current batch's first row. */
-    var firstNumber = 0L
+    private var firstNumber = 0L
     var batchRows = 0
+
+    def rowInBatch(number: Long): Int = {
+      val row = number - firstNumber
+      if (row < 0 || row >= batchRows) throw new IllegalStateException("a map has read ahead")
+      row.toInt
+    }
 
     def follow(batches: Iterator[ColumnarBatch]): Iterator[ColumnarBatch] =
       new Iterator[ColumnarBatch] {
@@ -98,11 +105,11 @@ object ColumnarMapExec {
     }
   }
 
-  private[task] final class AllRows(
+  private final class AllRows(
       schema: StructType,
       batchColumns: Array[Int],
       scan: Iterator[ColumnarBatch]
-  ) extends Iterator[InternalRow] {
+  ) extends RowsInColumns {
     private val cursor = new Cursor(schema, batchColumns)
     private val batches = cursor.follow(scan)
     private var nextRow = 0
@@ -122,11 +129,11 @@ object ColumnarMapExec {
       cursor.row
     }
 
-    /** The next row, for a caller that takes the rest of its batch too. */
-    def nextBatch(): BatchRow = {
-      next()
-      nextRow = cursor.batchRows
-      cursor.row
+    override def addSomeTo(encoder: PartitionedEncoder): Unit = {
+      val first = next()
+      val later = if (cursor.row.isDecoded) cursor.batchRows - nextRow else 0
+      encoder.addConsecutive(first, 1 + later)
+      nextRow += later
     }
   }
 
@@ -143,16 +150,51 @@ object ColumnarMapExec {
       val rows =
         try firstParent[InternalRow].iterator(split, task)
         finally opening.remove()
-      val numberField = batchColumns.count(_ == BatchRow.COMPUTED)
-      new Iterator[InternalRow] {
-        override def hasNext: Boolean = rows.hasNext
+      new NumberedRows(rows, cursor, batchColumns.count(_ == BatchRow.COMPUTED))
+    }
+  }
 
-        override def next(): InternalRow = {
-          val row = rows.next().asInstanceOf[UnsafeRow]
-          cursor.row.moveTo(Math.toIntExact(row.getLong(numberField) - cursor.firstNumber), row)
-          cursor.row
+  /** @param input unsafe rows, or else the first row of each page */
+  private final class NumberedRows(input: Iterator[InternalRow], cursor: Cursor, numberField: Int)
+      extends RowsInColumns {
+    private val rowsInBatch = new Array[Int](Page.MAX_ROWS)
+    private var paged: PageRow = _
+    private var index, end = 0
+
+    override def hasNext: Boolean = index < end || input.hasNext
+
+    override def next(): InternalRow =
+      if (index < end) {
+        cursor.row.moveInPage(rowsInBatch, paged.at(index))
+        index += 1
+        cursor.row
+      } else
+        input.next() match {
+          case first: PageRow =>
+            turnTo(first)
+            next()
+          case row =>
+            cursor.row.moveTo(cursor.rowInBatch(row.getLong(numberField)), row)
+            cursor.row
         }
+
+    private def turnTo(first: PageRow): Unit = {
+      val numbers = first.page.valuesOf(numberField)
+      paged = first
+      index = 0
+      end = first.page.size
+      var i = 0
+      while (i < end) {
+        rowsInBatch(i) = cursor.rowInBatch(numbers(i))
+        i += 1
       }
+    }
+
+    override def addSomeTo(encoder: PartitionedEncoder): Unit = {
+      val first = next()
+      val later = if (cursor.row.isDecoded) end - index else 0
+      encoder.addConsecutive(first, 1 + later)
+      index += later
     }
   }
 }

@@ -5,8 +5,7 @@ import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.catalyst.expressions.{
   Attribute,
   AttributeReference,
-  AttributeSet,
-  UnsafeProjection
+  AttributeSet
 }
 import org.apache.spark.sql.execution.{SparkPlan, UnaryExecNode}
 import org.apache.spark.sql.types.LongType
@@ -22,7 +21,7 @@ final case class CountExec(
   override protected def doExecute(): RDD[InternalRow] = {
     val columns = schema
     child.execute().mapPartitions { rows =>
-      Iterator(UnsafeProjection.create(columns)(InternalRow(rows.foldLeft(0L)((n, _) => n + 1))))
+      Iterator(Sampler.toUnsafe(columns)(InternalRow(rows.foldLeft(0L)((n, _) => n + 1))))
     }
   }
 

@@ -21,7 +21,7 @@ final case class KeySampleExec(total: Int, weight: Attribute, child: SparkPlan)
   override protected def doExecute(): RDD[InternalRow] = {
     val rows = child.execute()
     val each = total / math.max(1, rows.getNumPartitions) + 1
-    val columns = output
+    val columns = schema
     rows.mapPartitionsWithIndex { (input, all) =>
       val random = new java.util.SplittableRandom(input)
       val drawn = mutable.ArrayBuffer.empty[InternalRow]
@@ -31,7 +31,7 @@ final case class KeySampleExec(total: Int, weight: Attribute, child: SparkPlan)
         val slot = if (seen <= each) drawn.size.toLong else random.nextLong(seen)
         if (seen <= each) drawn += row.copy() else if (slot < each) drawn(slot.toInt) = row.copy()
       }
-      val toUnsafe = UnsafeProjection.create(columns, columns)
+      val toUnsafe = Sampler.toUnsafe(columns)
       val standsFor = InternalRow(seen.toDouble / drawn.size)
       drawn.iterator.map(row => toUnsafe(new JoinedRow(row, standsFor)))
     }

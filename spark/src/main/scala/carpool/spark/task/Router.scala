@@ -31,7 +31,7 @@ object Router {
         case Pmod(CollationAwareMurmur3Hash(keys, seed), Literal(count: Int, _), _)
             if count == partitions =>
           plainFields(keys).map(fields => new HashRouter(fields.toArray, seed, count))
-        case _ => None
+        case _ => Stripes.routerOf(id)
       }
       private lazy val project = UnsafeProjection.create(Seq(id))
       override def begin(input: Int): Unit = project.initialize(input)

@@ -24,7 +24,8 @@ final case class RowNumbersExec(
     number: Attribute = AttributeReference("row", LongType, nullable = false)(),
     tags: Option[ChunkTags] = None
 ) extends UnaryExecNode
-    with CodegenSupport {
+    with CodegenSupport
+    with StreamsRows {
   override def output: Seq[Attribute] = child.output :+ input :+ number
 
   override def outputOrdering: Seq[SortOrder] = child.outputOrdering

@@ -3,11 +3,21 @@ package carpool.spark.task
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.catalyst.expressions._
+import org.apache.spark.sql.catalyst.types.DataTypeUtils
 import org.apache.spark.sql.execution.{BinaryExecNode, SparkPlan, UnaryExecNode}
-import org.apache.spark.sql.types.{IntegerType, LongType}
+import org.apache.spark.sql.types.{IntegerType, LongType, StructType}
 
 /** Heads a stage that only looks at rows, which another stage then computes again. */
 trait Sampler extends SparkPlan
+
+object Sampler {
+
+  /** An input gives so few rows that generating code for them would cost more than it saves. */
+  def toUnsafe(columns: StructType): UnsafeProjection =
+    InterpretedUnsafeProjection.createProjection(columns.zipWithIndex.map { case (field, i) =>
+      BoundReference(i, field.dataType, nullable = true)
+    })
+}
 
 /**
  * Draws `total` of the child's rows by their numbers, counted over all its inputs. So the same rows
@@ -77,7 +87,7 @@ final case class InputCountExec(
     val columns = schema
     child.execute().mapPartitionsWithIndex { (input, rows) =>
       val count = rows.foldLeft(0L)((n, _) => n + 1)
-      Iterator(UnsafeProjection.create(columns)(InternalRow(input, count)))
+      Iterator(Sampler.toUnsafe(columns)(InternalRow(input, count)))
     }
   }
 
@@ -112,7 +122,7 @@ private[spark] object RowSample {
     val each = counts()
     val from = each.iterator.take(input).sum
     val wanted = numbers(each.sum, total, from, from + each(input)).buffered
-    val toUnsafe = UnsafeProjection.create(columns, columns)
+    val toUnsafe = Sampler.toUnsafe(DataTypeUtils.fromAttributes(columns))
     val weight = InternalRow(1.0)
     var number = from - 1
     all

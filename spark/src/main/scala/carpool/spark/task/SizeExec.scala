@@ -27,7 +27,7 @@ final case class SizeExec(
       val toUnsafe = UnsafeProjection.create(read)
       var total = 0L
       while (total <= limit && rows.hasNext) total += toUnsafe(rows.next()).getSizeInBytes.max(1)
-      Iterator(UnsafeProjection.create(columns)(InternalRow(total.min(limit + 1))))
+      Iterator(Sampler.toUnsafe(columns)(InternalRow(total.min(limit + 1))))
     }
   }
 

@@ -1,10 +1,11 @@
 package carpool.spark.task
 
+import carpool.spark.columnar.ColumnRouter.StripeRouter
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.execution.{SparkPlan, UnaryExecNode}
-import org.apache.spark.sql.types.{BooleanType, IntegerType, LongType}
+import org.apache.spark.sql.types._
 
 /**
  * Cuts integer keys into stripes of 2^`shift` consecutive values, which are dealt to the partitions in
@@ -32,6 +33,19 @@ object Stripes {
   val SamplesPerPartition = 64
 
   private val MaxOverMeanPartition = 2.5
+
+  /** Recognises what [[Stripes.partitionOf]] gives for a plain column. */
+  def routerOf(partitionId: Expression): Option[StripeRouter] = Some(partitionId).collect {
+    case Cast(Pmod(StripeOfField(field, shift), LongLiteral(partitions), _), IntegerType, _, _) =>
+      new StripeRouter(field, shift, Math.toIntExact(partitions))
+  }
+
+  private object StripeOfField {
+    def unapply(stripe: Expression): Option[(Int, Int)] = Some(stripe).collect {
+      case Coalesce(Seq(ShiftRight(Cast(key: BoundReference, LongType, _, _), IntegerLiteral(shift)), LongLiteral(0))) if Seq(ByteType, ShortType, IntegerType, LongType).contains(key.dataType) =>
+        key.ordinal -> shift
+    }
+  }
 
   /**
    * The stripes for a column, unless they would fill the partitions unevenly. Their width is a power of
@@ -76,7 +90,7 @@ final case class KeySpanExec(
     val (firstRows, size, columns) = (counts.scanLeft(0L)(_ + _).toArray, total, schema)
     child.execute().mapPartitionsWithIndex { (input, rows) =>
       val wanted = RowSample.numbers(firstRows.last, size, firstRows(input), firstRows(input + 1))
-      KeySpanExec.draw(rows, firstRows(input), wanted).map(UnsafeProjection.create(columns))
+      KeySpanExec.draw(rows, firstRows(input), wanted).map(Sampler.toUnsafe(columns))
     }
   }
 

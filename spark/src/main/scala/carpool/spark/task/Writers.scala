@@ -52,6 +52,13 @@ trait RowsWithMemo extends Iterator[InternalRow] {
   def memo: Option[Array[Byte]]
 }
 
+/** Rows that lie in batches or pages, from which an encoder can take many at once. */
+trait RowsInColumns extends Iterator[InternalRow] {
+
+  /** In place of `next`, adds one row or more to an encoder that has a router. */
+  def addSomeTo(encoder: PartitionedEncoder): Unit
+}
+
 /** Turns an input's rows into blocks for their partitions' shares. For one thread. */
 final class RoutedEncoder(
     schema: StructType,
@@ -74,8 +81,7 @@ final class RoutedEncoder(
     route.byColumns.foreach(encoder.routeBy)
     rows match {
       case _ if route.byColumns.isEmpty => routeEach(input, rows)
-      case batches: ColumnarMapExec.AllRows =>
-        while (batches.hasNext) encoder.addRestOfBatch(batches.nextBatch())
+      case many: RowsInColumns => while (many.hasNext) many.addSomeTo(encoder)
       case _ => addEach(rows)
     }
     encoder.flush()

@@ -1,6 +1,7 @@
 package carpool.spark.window
 
 import carpool.metadata.common.UserError
+import carpool.spark.plan.rules.CheaperExpressions
 import carpool.spark.sort.PageRow
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.expressions.codegen._
@@ -58,7 +59,8 @@ private final class PartitionCode(val ctx: CodegenContext, val input: Seq[Attrib
   ): ExprCode = {
     ctx.INPUT_ROW = row
     ctx.currentVars = input.map(_ => null) ++ variables.map(_._2)
-    BindReferences.bindReference(expression, input ++ variables.map(_._1)).genCode(ctx)
+    val bound = BindReferences.bindReference(expression, input ++ variables.map(_._1))
+    CheaperExpressions.in(bound).genCode(ctx)
   }
 
   /**

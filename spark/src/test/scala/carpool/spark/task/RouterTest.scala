@@ -38,6 +38,13 @@ class RouterTest {
       assertSamePieces(StructType.fromDDL("id bigint"), byRange(Seq(key), partitions, rows), rows)
   }
 
+  @Test def stripesOfEveryIntegerTypeGoWhereTheirExpressionSendsThem(): Unit =
+    for (seed <- 1 to 8; key <- columns if key.dataType.sql.endsWith("INT")) {
+      val (partitions, stripes) = (1 + seed * 5, Stripes(seed * seed / 2 + 1))
+      val router = Router.ByExpression(partitions, stripes.partitionOf(key, partitions))
+      assertSamePieces(schema, router, RandomRows(schema, 400, seed))
+    }
+
   @Test def floatsCollationsAndNestedOrComputedKeysAreLeftToSpark(): Unit = {
     val names = Seq("ratio", "real", "folded", "wide", "stop", "point", "nothing")
     for (key <- names.map(name => columns(schema.fieldIndex(name))) :+ IsNull(plain.head))

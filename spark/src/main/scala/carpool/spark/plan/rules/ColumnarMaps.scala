@@ -26,7 +26,9 @@ object ColumnarMaps {
       val computed = plan.output.zip(copied).collect { case (field, BatchRow.COMPUTED) => field }
       val child = onlyRenamed(plan).filter(_ => computed.isEmpty).getOrElse {
         val number = AttributeReference("row_number_in_scan", LongType, nullable = false)()
-        transitions(ProjectExec(computed :+ number, narrowed(plan, AttributeSet(computed), number)))
+        val rows = ProjectExec(computed :+ number, narrowed(plan, AttributeSet(computed), number))
+        val isFlat = computed.forall(it => BatchRow.canCopy(it.dataType))
+        transitions(if (isFlat) PagesOfBatchesExec(rows) else rows)
       }
       ColumnarMapExec(plan.output, copied, child)
     }

@@ -1,7 +1,8 @@
 package carpool.spark.plan.rules
 
+import carpool.spark.columnar.{BatchRow, PartitionedEncoder}
 import carpool.spark.sort._
-import carpool.spark.task.AttachExec
+import carpool.spark.task.{AttachExec, NumberedBatchesExec, RowsInColumns}
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.catalyst.expressions.{Attribute, AttributeSet, SortOrder}
@@ -9,6 +10,7 @@ import org.apache.spark.sql.catalyst.expressions.codegen.{CodegenContext, ExprCo
 import org.apache.spark.sql.catalyst.plans.physical.Partitioning
 import org.apache.spark.sql.execution._
 import org.apache.spark.sql.types.StructType
+import org.apache.spark.sql.vectorized.ColumnarBatch
 
 /**
  * Ends generated code with pages in place of unsafe rows, wherever the reader takes any kind of row.
@@ -26,6 +28,10 @@ object PagedRows {
     case _ => plan
   }
 
+  /** The same for a shuffle. Nested values would only be copied once more on their way. */
+  def intoShuffle(plan: SparkPlan): SparkPlan =
+    if (plan.output.forall(it => BatchRow.canCopy(it.dataType))) intoFile(plan) else plan
+
   def of(plan: SparkPlan): PageRowsExec = PageRowsExec(ToPagesExec(plan))
 }
 
@@ -33,7 +39,7 @@ object PagedRows {
  * In generated code, gives one [[PageRow]] for each page of its child's rows, which only a
  * [[PageRowsExec]] can read. Where no code is generated, it gives the child's own rows.
  */
-final case class ToPagesExec(child: SparkPlan) extends UnaryExecNode with CodegenSupport {
+sealed trait FillsPages extends UnaryExecNode with CodegenSupport {
   override def output: Seq[Attribute] = child.output
   override def outputOrdering: Seq[SortOrder] = child.outputOrdering
   override def outputPartitioning: Partitioning = child.outputPartitioning
@@ -47,39 +53,89 @@ final case class ToPagesExec(child: SparkPlan) extends UnaryExecNode with Codege
   /** The name of the generated field that takes the child's rows. */
   private var writer: String = _
 
-  private def emit(ctx: CodegenContext, page: String) =
+  protected def emit(ctx: CodegenContext, page: String): String =
     s"append(new ${classOf[PageRow].getName}(${ctx.addReferenceObj("schema", schema)}).at($page, 0));"
 
-  override protected def doProduce(ctx: CodegenContext): String = {
-    val pageClass = classOf[Page].getName
-    val fields = ctx.addReferenceObj("schema", schema)
-    val (page, hasEnded) = (ctx.freshName("page"), ctx.addMutableState("boolean", "hasEnded"))
-    val nextPage = child match {
-      case sort: StableSortExec =>
-        val pages = ctx.addMutableState(classOf[PageSource].getName, "pages")
-        s"""if ($pages == null) $pages = ${sort.producePages(ctx)};
-           |$pageClass $page = $pages.next();
-           |$hasEnded = $page == null;""".stripMargin
-      case _ =>
-        val writerClass = classOf[PageWriter].getName
-        val create = s"new $writerClass(new ${classOf[PageBuffer].getName}($fields))"
-        writer = ctx.addMutableState(writerClass, "writer", it => s"$it = $create;", true)
-        s"""${child.asInstanceOf[CodegenSupport].produce(ctx, this)}
-           |if (shouldStop()) return;
-           |$pageClass $page = $writer.takePage();
-           |$hasEnded = true;""".stripMargin
-    }
-    s"""if ($hasEnded) return;
-       |$nextPage
-       |if ($page != null) ${emit(ctx, page)}""".stripMargin
+  /** Statements that return with a full page, or else declare `page` as the last rows or null. */
+  protected def fillPages(ctx: CodegenContext, page: String): String = {
+    val (writerClass, fields) = (classOf[PageWriter].getName, ctx.addReferenceObj("schema", schema))
+    val create = s"new $writerClass(new ${classOf[PageBuffer].getName}($fields))"
+    writer = ctx.addMutableState(writerClass, "writer", it => s"$it = $create;", true)
+    s"""${child.asInstanceOf[CodegenSupport].produce(ctx, this)}
+       |if (shouldStop()) return;
+       |${classOf[Page].getName} $page = $writer.takePage();""".stripMargin
   }
 
   override def doConsume(ctx: CodegenContext, input: Seq[ExprCode], row: ExprCode): String =
     s"""${evaluateVariables(input)}
        |${PageCode.addRow(ctx, writer, output, input)}
        |if ($writer.isPageFull()) ${emit(ctx, s"$writer.takePage()")}""".stripMargin
+}
+
+/** Fills every page but the last, and passes a sort's own pages on. */
+final case class ToPagesExec(child: SparkPlan) extends FillsPages {
+  override protected def doProduce(ctx: CodegenContext): String = {
+    val (page, hasEnded) = (ctx.freshName("page"), ctx.addMutableState("boolean", "hasEnded"))
+    val nextPage = child match {
+      case sort: StableSortExec =>
+        val pages = ctx.addMutableState(classOf[PageSource].getName, "pages")
+        s"""if ($pages == null) $pages = ${sort.producePages(ctx)};
+           |${classOf[Page].getName} $page = $pages.next();
+           |$hasEnded = $page == null;""".stripMargin
+      case _ => s"${fillPages(ctx, page)}\n$hasEnded = true;"
+    }
+    s"""if ($hasEnded) return;
+       |$nextPage
+       |if ($page != null) ${emit(ctx, page)}""".stripMargin
+  }
 
   override protected def withNewChildInternal(newChild: SparkPlan): SparkPlan = copy(newChild)
+}
+
+/**
+ * Under a `ColumnarMapExec`, ends a page with each batch of the scan, and reads no further until that
+ * page has been taken. If the scan is compiled apart from it, it passes the child's rows on.
+ */
+final case class PagesOfBatchesExec(child: SparkPlan) extends FillsPages {
+  private def readsBatches(plan: SparkPlan): Boolean = plan match {
+    case InputAdapter(input) => input.isInstanceOf[NumberedBatchesExec]
+    case _ => plan.children.exists(readsBatches)
+  }
+
+  override protected def doProduce(ctx: CodegenContext): String =
+    if (!readsBatches(child)) child.asInstanceOf[CodegenSupport].produce(ctx, this)
+    else {
+      val (kind, page) = (classOf[GatedBatches].getName, ctx.freshName("page"))
+      // Fields are set in the order in which they were added, so the scan's code gets the gate.
+      val gate = ctx.addMutableState(kind, "gate", it => s"inputs[0] = $it = new $kind(inputs[0]);")
+      s"""do {
+         |  ${fillPages(ctx, page)}
+         |  if ($page != null) ${emit(ctx, page)}
+         |} while (!shouldStop() && $gate.admitNext());""".stripMargin
+    }
+
+  override def doConsume(ctx: CodegenContext, input: Seq[ExprCode], row: ExprCode): String =
+    if (readsBatches(child)) super.doConsume(ctx, input, row) else consume(ctx, input)
+
+  override protected def withNewChildInternal(newChild: SparkPlan): SparkPlan = copy(newChild)
+}
+
+/** Seems to end after each batch, until the next is admitted. Generated code calls it. */
+final class GatedBatches(batches: Iterator[ColumnarBatch]) extends Iterator[ColumnarBatch] {
+  private var isAdmitted = false
+
+  /** Returns false at the real end. */
+  def admitNext(): Boolean = {
+    isAdmitted = batches.hasNext
+    isAdmitted
+  }
+
+  override def hasNext: Boolean = isAdmitted
+
+  override def next(): ColumnarBatch = {
+    isAdmitted = false
+    batches.next()
+  }
 }
 
 /** Gives each row of a [[ToPagesExec]]. Unlike Spark's operators, it does not give unsafe rows. */
@@ -109,7 +165,7 @@ final case class PageRowsExec(child: SparkPlan) extends UnaryExecNode {
 }
 
 private final class RowsOfPages(schema: StructType, input: Iterator[InternalRow])
-    extends Iterator[InternalRow] {
+    extends RowsInColumns {
   private val row = new PageRow(schema)
   private var index, end = 0
 
@@ -127,4 +183,10 @@ private final class RowsOfPages(schema: StructType, input: Iterator[InternalRow]
           row.at(first.page, 0)
         case plain => plain
       }
+
+  override def addSomeTo(encoder: PartitionedEncoder): Unit = {
+    val first = next()
+    encoder.addConsecutive(first, 1 + end - index)
+    index = end
+  }
 }

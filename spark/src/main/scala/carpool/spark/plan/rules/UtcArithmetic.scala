@@ -8,21 +8,21 @@ import org.apache.spark.sql.catalyst.expressions.codegen.{CodegenContext, ExprCo
 import org.apache.spark.sql.catalyst.expressions.objects.StaticInvoke
 import org.apache.spark.sql.catalyst.util.DateTimeConstants._
 import org.apache.spark.sql.catalyst.util.DateTimeUtils
-import org.apache.spark.sql.execution._
-import org.apache.spark.sql.execution.joins.BaseJoinExec
 import org.apache.spark.sql.types._
 import org.apache.spark.unsafe.types.UTF8String
 
 /**
  * Spark takes a timestamp apart through `java.time` objects, whatever the zone. In UTC a division
- * gives the same value. No row changes, so this need not come before a fingerprint.
+ * gives the same value.
  */
 object UtcArithmetic {
   private val MicrosByLevel = Map(
-    DateTimeUtils.parseTruncLevel(UTF8String.fromString("minute")) -> MICROS_PER_MINUTE,
-    DateTimeUtils.parseTruncLevel(UTF8String.fromString("hour")) -> MICROS_PER_HOUR,
-    DateTimeUtils.parseTruncLevel(UTF8String.fromString("day")) -> MICROS_PER_DAY
+    levelOf("minute") -> MICROS_PER_MINUTE,
+    levelOf("hour") -> MICROS_PER_HOUR,
+    levelOf("day") -> MICROS_PER_DAY
   )
+
+  private val LevelsOfDates = Set("week", "month", "quarter", "year").map(levelOf)
 
   private val MicrosByUnit = Map(
     "SECOND" -> MICROS_PER_SECOND,
@@ -31,17 +31,7 @@ object UtcArithmetic {
     "DAY" -> MICROS_PER_DAY
   )
 
-  // Aggregates are left out: a copy of an aggregate function names its buffer anew. Ours call
-  // `in` on their keys and arguments.
-  def apply(plan: SparkPlan): SparkPlan = plan.transformUp {
-    case operator @ (_: ProjectExec | _: FilterExec | _: ExpandExec | _: StableSortExec |
-        _: BaseJoinExec) =>
-      operator.transformExpressionsUp(replacements)
-  }
-
-  def in(expression: Expression): Expression = expression.transformUp(replacements)
-
-  private[plan] val replacements: PartialFunction[Expression, Expression] = {
+  private[rules] val replacements: PartialFunction[Expression, Expression] = {
     case hour @ Hour(time, _) if isUtc(hour, time) =>
       UnitsWithin(time, MICROS_PER_HOUR, MICROS_PER_DAY)
     case minute @ Minute(time, _) if isUtc(minute, time) =>
@@ -67,10 +57,14 @@ object UtcArithmetic {
       }
     case cast @ Cast(time, DateType, _, _) if isUtc(cast, time) => EpochDay(time)
     case trunc @ TruncTimestamp(Literal(level: UTF8String, _), time, _) if isUtc(trunc, time) =>
-      MicrosByLevel
-        .get(DateTimeUtils.parseTruncLevel(level))
-        .fold[Expression](trunc)(StartOfUnit(time, _))
+      DateTimeUtils.parseTruncLevel(level) match {
+        case coarse if LevelsOfDates(coarse) =>
+          StartOfDay(TruncDate(EpochDay(time), trunc.format), TimestampType)
+        case fine => MicrosByLevel.get(fine).fold[Expression](trunc)(StartOfUnit(time, _))
+      }
   }
+
+  private def levelOf(name: String) = DateTimeUtils.parseTruncLevel(UTF8String.fromString(name))
 
   /** Whole units, rounded towards zero. The difference itself may not fit a long. */
   def unitsBetween(start: Long, end: Long, unitMicros: Long): Long = {

@@ -14,7 +14,7 @@ import org.apache.spark.TaskContext
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.Row
 import org.apache.spark.sql.catalyst.InternalRow
-import org.apache.spark.sql.catalyst.expressions.BindReferences
+import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.plans.physical.HashPartitioning
 import org.apache.spark.sql.execution._
 import org.apache.spark.sql.execution.vectorized.OnHeapColumnVector
@@ -46,6 +46,9 @@ class ColumnarMapsTest {
     "SELECT /*+ BROADCAST(d) */ id, name, label, wide FROM t JOIN d ON pmod(hash(n, id), 9) = k",
     "SELECT /*+ BROADCAST(d) */ id, label, code FROM d RIGHT JOIN t " +
       "ON pmod(hash(n, id), 9) = k AND label < name",
+    "SELECT /*+ BROADCAST(d) */ id, code, label, try_add(price, 1), -wide, -ratio, NOT flag FROM t " +
+      "JOIN d ON pmod(hash(n, id), 2) = k % 2",
+    "SELECT id, code, size(filter(shorts, x -> x > 0)) FROM t",
     "SELECT id, code FROM t WHERE NOT EXISTS (SELECT 1 FROM d WHERE k = pmod(hash(n, id), 9))"
   )
 
@@ -76,8 +79,31 @@ class ColumnarMapsTest {
   /** The rows take about 100 MB, so flushes fall in the middle of batches. */
   @Test def flushesFallOnTheSameRows(): Unit = {
     val source = table(Log, blocks(Log, Seq(log(0, 150000, 600))))
-    for (query <- Seq("SELECT * FROM t", "SELECT *, array(kind) FROM t WHERE id % 9 > 0"))
-      assertSame(planOf(query, source), Merged)
+    val filtered = Seq("array", "upper").map(it => s"SELECT *, $it(kind) FROM t WHERE id % 9 > 0")
+    for (query <- "SELECT * FROM t" +: filtered) assertSame(planOf(query, source), Merged)
+  }
+
+  @Test def numberedRowsKeepTheirNumbers(): Unit = {
+    val source = table(Log, blocks(Log, log(0, 9000, 0).grouped(4000).toSeq))
+    assertSame(RowNumbersExec(planOf("SELECT id, kind FROM t WHERE id % 3 > 0", source)), Merged)
+  }
+
+  /** Its strings fill several slabs, and its pages hold nested values too. */
+  @Test def aSortsPagesGiveThePiecesOfItsRows(): Unit = {
+    val tables = Seq(
+      RandomRows.Everything -> blocksOf(RandomRows.Everything, 6),
+      Log -> blocks(Log, Seq(log(0, 9000, 600)))
+    )
+    for ((schema, stored) <- tables) {
+      val scan = planOf("SELECT * FROM t", table(schema, stored))
+      val id = scan.output(schema.fieldIndex("id"))
+      val sort = StableSortExec(Seq(SortOrder(id, Descending)), ColumnarToRowExec(scan))
+      val router = byHash(Seq(id), sort)
+      val digests = Seq(sort, PagedRows.of(sort)).map { plan =>
+        piecesDigest(CollapseCodegenStages()(plan).execute(), schema, router, Merged, None)
+      }
+      assertThat(digests.last).isEqualTo(digests.head)
+    }
   }
 
   /** A program's files that have changed are read by Spark's own reader. */
@@ -120,16 +146,30 @@ class ColumnarMapsTest {
     CollapseCodegenStages()(map).execute()
   }
 
+  private def paged(plan: SparkPlan): RDD[InternalRow] = {
+    val rows = ApplyColumnarRulesAndInsertTransitions(Nil, false)(plan)
+    CollapseCodegenStages()(PagedRows.intoShuffle(rows)).execute()
+  }
+
+  private def byHash(keys: Seq[Attribute], plan: SparkPlan): Router = {
+    val id = HashPartitioning(keys, Partitions).partitionIdExpression
+    Router.ByExpression(Partitions, BindReferences.bindReference(id, plan.output))
+  }
+
   /** Returns the digest of the pieces. */
   private def assertSame(plan: SparkPlan, shares: Shares, book: Option[Codebook] = None): Digest = {
-    val keys = HashPartitioning(plan.output.take(2), Partitions).partitionIdExpression
-    val router = Router.ByExpression(Partitions, BindReferences.bindReference(keys, plan.output))
-    val Seq(expected, actual) = Seq(spark.executable(plan).execute(), columnar(plan)).map { rows =>
-      // Copies are made through the rows' getters. They are encoded too, since their padding varies.
+    val router = byHash(plan.output.take(2), plan)
+    // Copies are made through the rows' getters. They are encoded too, since their padding varies.
+    def digests(rows: RDD[InternalRow]) =
       Seq(rows, rows.map(_.copy())).map(piecesDigest(_, plan.schema, router, shares, book))
-    }: @unchecked
-    assertThat(actual).as(s"$plan").isEqualTo(expected)
-    actual.head
+    val expected = digests(spark.executable(plan).execute())
+    for (rows <- Seq(columnar(plan), paged(plan))) {
+      assertThat(digests(rows)).as(s"$plan").isEqualTo(expected)
+      // A program wraps the iterator, so that the encoder gets one row at a time.
+      val singly = piecesDigest(rows.map(identity), plan.schema, router, shares, book)
+      assertThat(singly).as(s"$plan").isEqualTo(expected.head)
+    }
+    expected.head
   }
 }
 

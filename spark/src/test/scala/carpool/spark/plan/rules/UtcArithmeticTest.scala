@@ -30,7 +30,8 @@ class UtcArithmeticTest {
   private def calls(dataType: DataType, zone: String): Seq[Expression] = {
     def field(position: Int, as: DataType) = BoundReference(position, as, nullable = true)
     val (time, other, in) = (field(0, dataType), field(1, dataType), Some(zone))
-    val withZone = Seq("minute", "HOUR", "dd").map(it => TruncTimestamp(Literal(it), time, in)) ++
+    val levels = Seq("minute", "HOUR", "dd", "week", "MM", "quarter", "yy")
+    val withZone = levels.map(it => TruncTimestamp(Literal(it), time, in)) ++
       Seq("second", "MINUTE", "Hour", "DAY").map(TimestampDiff(_, time, other, in)) ++
       Seq(Cast(time, TimestampNTZType, in), Cast(field(0, TimestampNTZType), TimestampType, in))
     Seq(
@@ -81,7 +82,7 @@ class UtcArithmeticTest {
           |FROM t a LEFT JOIN t b ON date_trunc('hour', a.ts) = date_trunc('day', b.ts)
           |WHERE minute(a.ts) > 9 GROUP BY ALL""".stripMargin
       )
-      val replaced = UtcArithmetic(plan)
+      val replaced = CheaperExpressions(plan)
       assertThat(replaced == plan).isFalse
       assertThat(spark.rows(replaced) == spark.rows(plan)).isTrue
     }

@@ -1,4 +1,4 @@
-package carpool.spark.columnar;
+package carpool.spark.columnar.text;
 
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;

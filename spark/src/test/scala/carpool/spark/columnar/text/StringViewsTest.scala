@@ -1,4 +1,4 @@
-package carpool.spark.columnar
+package carpool.spark.columnar.text
 
 import java.lang.reflect.Modifier
 

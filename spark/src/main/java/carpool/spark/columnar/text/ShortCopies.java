@@ -1,4 +1,4 @@
-package carpool.spark.columnar;
+package carpool.spark.columnar.text;
 
 import org.apache.spark.unsafe.Platform;
 
