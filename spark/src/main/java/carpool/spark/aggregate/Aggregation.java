@@ -55,6 +55,7 @@ public final class Aggregation extends MemoryConsumer {
   private int[] order;
 
   private int groupsRead;
+  private int stretchEnd;
 
   /**
    * @param sorters makes the sorter of {@link SpilledGroups}
@@ -115,6 +116,14 @@ public final class Aggregation extends MemoryConsumer {
 
   /** Moves on to the next group. What was read of the last one stays valid. */
   public boolean nextGroup() {
+    return hasStretch() && nextInStretch();
+  }
+
+  /** Moves on if the current stretch of groups is used up. Returns false after the last. */
+  public boolean hasStretch() {
+    if (groupsRead < stretchEnd) {
+      return true;
+    }
     if (!isReading) {
       startReading();
     }
@@ -122,8 +131,17 @@ public final class Aggregation extends MemoryConsumer {
       close();
       return false;
     }
-    if (order != null && groupsRead % TOUCHED_GROUPS == 0) {
+    stretchEnd = Math.min(table.size(), groupsRead + TOUCHED_GROUPS);
+    if (order != null) {
       touchNextGroups();
+    }
+    return true;
+  }
+
+  /** Like {@link #nextGroup}, but it returns false at the end of the stretch. */
+  public boolean nextInStretch() {
+    if (groupsRead == stretchEnd) {
+      return false;
     }
     group = order == null ? groupsRead : order[groupsRead];
     groupsRead++;
@@ -143,7 +161,7 @@ public final class Aggregation extends MemoryConsumer {
   }
 
   private void touchNextGroups() {
-    int count = Math.min(TOUCHED_GROUPS, order.length - groupsRead);
+    int count = stretchEnd - groupsRead;
     for (int i = 0; i < count; i++) {
       batch.groups[i] = order[groupsRead + i];
     }
@@ -197,7 +215,7 @@ public final class Aggregation extends MemoryConsumer {
   private void readFrom(GroupTable groups) {
     table = groups;
     order = null;
-    groupsRead = 0;
+    groupsRead = stretchEnd = 0;
   }
 
   private void keepAtMost(long bytes) {

@@ -35,6 +35,7 @@ public final class ColumnOrder {
   private final Map<List<SortKey>, BaseOrdering> orderings = new HashMap<>();
 
   private BaseOrdering byAllKeys;
+  private long[][] reused = new long[2][0];
 
   public ColumnOrder(StructType schema, List<SortKey> keys) {
     this.schema = schema;
@@ -82,11 +83,21 @@ public final class ColumnOrder {
 
   /** The numbers of the rows in sorted order. All pages but the last are full, and share texts. */
   int[] sort(Page[] pages, int size) {
-    RadixSort sort = new RadixSort(size);
+    RadixSort sort = newSort(size);
     for (int i = 0; i < keys.size() && sort.hasTies(); i++) {
       sortBy(keys.get(i), pages, sort);
     }
     return sort.order();
+  }
+
+  private RadixSort newSort(int size) {
+    if (size > RadixSort.MAX_REUSED_ROWS) {
+      return new RadixSort(size);
+    }
+    if (reused[0].length < size) {
+      reused = new long[2][size + size / 4];
+    }
+    return new RadixSort(size, reused[0], reused[1]);
   }
 
   private void sortBy(SortKey key, Page[] pages, RadixSort sort) {

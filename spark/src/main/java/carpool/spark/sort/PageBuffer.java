@@ -186,9 +186,7 @@ public final class PageBuffer {
       if (fromBatch[column] instanceof BoundReference source
           && batch.column(source.ordinal()) instanceof DecodedColumn decoded
           && decoded.isFlat()) {
-        stage(decoded.values(), decoded.hasNull() ? decoded.nulls() : null, rows, 0, count);
-        Text text = isSpan[column] ? Text.of(decoded.bytes()) : null;
-        storeStaged(column, start, count, decoded.hasNull(), text);
+        addColumn(column, start, decoded, rows, count);
       } else {
         others[otherCount++] = column;
       }
@@ -198,14 +196,52 @@ public final class PageBuffer {
     }
   }
 
+  private void addColumn(int column, int start, DecodedColumn source, int[] rows, int count) {
+    if (rows == null && !isSpan[column] && !source.hasNull()) {
+      store(column, start, source.values(), null, 0, count);
+    } else {
+      stage(source.values(), source.hasNull() ? source.nulls() : null, rows, 0, count);
+      Text text = isSpan[column] ? Text.of(source.bytes()) : null;
+      storeStaged(column, start, count, source.hasNull(), text);
+    }
+  }
+
   /** Adds the rows of a page from {@code from} up to {@code to}. */
   public void add(Page page, int from, int to) {
     int start = size;
     extend(to - from);
     for (int column = 0; column < types.length; column++) {
-      stage(page.values[column], page.nulls[column], null, from, to - from);
-      storeStaged(column, start, to - from, page.nulls[column] != null, page.texts[column]);
+      if (isSpan[column]) {
+        stage(page.values[column], page.nulls[column], null, from, to - from);
+        storeStaged(column, start, to - from, page.nulls[column] != null, page.texts[column]);
+      } else {
+        store(column, start, page.values[column], page.nulls[column], from, to - from);
+      }
     }
+  }
+
+  /**
+   * The first row that ties with the last, or just any row before {@code from} if that one is too.
+   * The rows must be in this order, and be at least one.
+   */
+  int firstRowOfLastKey(ColumnOrder order, int from) {
+    int page = pages.size() - 1;
+    while (page > 0 && page * Page.MAX_ROWS >= from && order.compare(pages.get(page), 0, last, last.size - 1) == 0) {
+      page--;
+    }
+    return page * Page.MAX_ROWS + order.firstAfter(pages.get(page), 0, last, last.size - 1, true);
+  }
+
+  /** Moves the rows from this one on to another buffer. Empty this one before adding to it again. */
+  void moveTail(int firstRow, PageBuffer target) {
+    for (int i = firstRow >>> Page.ROW_BITS; i < pages.size(); i++) {
+      Page page = pages.get(i);
+      int kept = Math.max(0, firstRow - i * Page.MAX_ROWS);
+      target.add(page, kept, page.size);
+      page.size = kept;
+    }
+    pages.removeIf(page -> page.size == 0);
+    size = firstRow;
   }
 
   private void setRowByRow(int[] columns, int start, ColumnarBatch batch, int[] rows, int count) {
@@ -226,10 +262,7 @@ public final class PageBuffer {
 
   /** Copies the chosen rows of one column to the staging arrays, with 0 in place of each null. */
   private void stage(long[] values, byte[] nulls, int[] rows, int from, int count) {
-    if (stagedValues.length < count) {
-      stagedValues = new long[Math.max(count, 2 * stagedValues.length)];
-      stagedNulls = new byte[stagedValues.length];
-    }
+    reserveStaging(count);
     if (rows == null) {
       System.arraycopy(values, from, stagedValues, 0, count);
     } else {
@@ -248,19 +281,30 @@ public final class PageBuffer {
     }
   }
 
+  private void reserveStaging(int count) {
+    if (stagedValues.length < count) {
+      stagedValues = new long[Math.max(count, 2 * stagedValues.length)];
+      stagedNulls = new byte[stagedValues.length];
+    }
+  }
+
   private void storeStaged(int column, int start, int count, boolean hasNulls, Text source) {
     if (source != null) {
       long bytesBefore = texts[column].bytes();
       texts[column].addAll(source, stagedValues, count);
       account(texts[column], bytesBefore);
     }
+    store(column, start, stagedValues, hasNulls ? stagedNulls : null, 0, count);
+  }
+
+  private void store(int column, int start, long[] values, byte[] nulls, int from, int count) {
     for (int done = 0; done < count; ) {
       Page page = pages.get(start + done >>> Page.ROW_BITS);
       int index = start + done & ROW_MASK;
       int rows = Math.min(count - done, Page.MAX_ROWS - index);
-      System.arraycopy(stagedValues, done, page.values[column], index, rows);
-      if (hasNulls) {
-        System.arraycopy(stagedNulls, done, page.nullsToWrite(column), index, rows);
+      System.arraycopy(values, from + done, page.values[column], index, rows);
+      if (nulls != null) {
+        System.arraycopy(nulls, from + done, page.nullsToWrite(column), index, rows);
       }
       done += rows;
     }
@@ -335,8 +379,10 @@ public final class PageBuffer {
    * into the cache, which the rows of all columns would not fit.
    */
   private void permute(int[] rows) {
-    long[] values = new long[size];
-    byte[] nulls = new byte[size];
+    boolean isSmall = size <= RadixSort.MAX_REUSED_ROWS;
+    reserveStaging(isSmall ? size : 0);
+    long[] values = isSmall ? stagedValues : new long[size];
+    byte[] nulls = isSmall ? stagedNulls : new byte[size];
     for (int column = 0; column < types.length; column++) {
       boolean hasNulls = false;
       int start = 0;

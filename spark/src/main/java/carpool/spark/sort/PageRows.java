@@ -8,6 +8,7 @@ public final class PageRows {
   private final PageRow row;
   private int index;
   private int size;
+  private int stretchEnd;
   private boolean hasEnded;
 
   /**
@@ -21,6 +22,19 @@ public final class PageRows {
   /** The next row, which is always the same object; null after the last. */
   public PageRow next() {
     return index < size || nextPage() ? row.at(index++) : null;
+  }
+
+  /** Moves on if the current stretch of rows is used up. Returns false after the last. */
+  public boolean hasStretch(int maxRows) {
+    if (index == stretchEnd && (index < size || nextPage())) {
+      stretchEnd = Math.min(size, index + maxRows);
+    }
+    return index < stretchEnd;
+  }
+
+  /** In place of {@link #next}. Null at the end of the stretch. */
+  public PageRow nextInStretch() {
+    return index < stretchEnd ? row.at(index++) : null;
   }
 
   private boolean nextPage() {

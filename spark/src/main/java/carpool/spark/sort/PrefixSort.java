@@ -1,5 +1,6 @@
 package carpool.spark.sort;
 
+import java.util.function.BooleanSupplier;
 import org.apache.spark.TaskContext;
 
 /**
@@ -8,29 +9,39 @@ import org.apache.spark.TaskContext;
  * result is that of a {@link StableSorter} over the whole input.
  */
 public final class PrefixSort implements PageSource {
-  private static final int MIN_STEP_ROWS = 4 * Page.MAX_ROWS;
+  private static final int MIN_STEP_ROWS = 3 * Page.MAX_ROWS;
 
-  private final PageSource input;
-  private final ColumnOrder prefix;
   private final PageBuffer buffer;
+  private final BooleanSupplier addMore;
+  private final ColumnOrder prefix;
   private final StableSorter sorter;
 
-  /** The input's rows from {@link #position} on have not been taken. Null before and after all. */
-  private Page unread;
+  /** The first rows of the next step. */
+  private final PageBuffer carried;
 
-  private int position;
+  private boolean hasEnded;
 
-  public PrefixSort(TaskContext task, PageSource input, ColumnOrder order, int sortedKeys) {
-    this.input = input;
+  /**
+   * @param buffer empty, and for this sort alone
+   * @param addMore adds some more of the input to the buffer, or returns false at its end
+   */
+  public PrefixSort(
+      TaskContext task,
+      PageBuffer buffer,
+      BooleanSupplier addMore,
+      ColumnOrder order,
+      int sortedKeys) {
+    this.buffer = buffer;
+    this.addMore = addMore;
     prefix = order.prefix(sortedKeys);
-    buffer = new PageBuffer(order.schema());
     sorter = new StableSorter(task, order, buffer);
+    carried = new PageBuffer(order.schema());
   }
 
   @Override
   public Page next() {
     Page page = sorter.next();
-    if (page == null) {
+    if (page == null && !hasEnded) {
       fill();
       page = sorter.next();
     }
@@ -38,24 +49,21 @@ public final class PrefixSort implements PageSource {
   }
 
   private void fill() {
-    if (unread == null) {
-      unread = input.next();
-    }
-    Page previous = null;
-    for (long rows = 0; unread != null; unread = input.next()) {
-      int end =
-          rows < MIN_STEP_ROWS
-              ? unread.size
-              : prefix.firstAfter(unread, 0, previous, previous.size - 1, false);
-      buffer.add(unread, position, end);
-      sorter.added();
-      rows += end - position;
-      if (end < unread.size) {
-        position = end;
-        return;
+    long rows = carried.size();
+    carried.moveTail(0, buffer);
+    carried.clear();
+    while (carried.size() == 0 && !hasEnded) {
+      int firstAdded = buffer.size();
+      hasEnded = !addMore.getAsBoolean();
+      rows += buffer.size() - firstAdded;
+      if (!hasEnded && rows >= MIN_STEP_ROWS && buffer.size() > firstAdded) {
+        int cut = buffer.firstRowOfLastKey(prefix, firstAdded);
+        // The key at row 0 may have rows that were spilled, and no task's memory counts a long tail.
+        if (cut > 0 && cut >= firstAdded) {
+          buffer.moveTail(cut, carried);
+        }
       }
-      previous = unread;
-      position = 0;
+      sorter.added();
     }
   }
 }

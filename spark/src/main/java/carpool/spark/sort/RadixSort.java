@@ -12,6 +12,9 @@ public final class RadixSort {
   /** The order, the keys, as much again to move them, and the flags. */
   static final int BYTES_PER_ROW = Integer.BYTES + 2 * Long.BYTES + 1;
 
+  /** The arrays of a sort this small are kept for the next, since they are in the cache. */
+  static final int MAX_REUSED_ROWS = 1 << 14;
+
   private static final int MAX_DIGIT_BITS = 11;
   private static final int MAX_INSERTION_ROWS = 48;
 
@@ -45,10 +48,20 @@ public final class RadixSort {
   private int tiedCount;
 
   public RadixSort(int size) {
+    this(size, new long[size], null);
+  }
+
+  /**
+   * @param keys has room for {@code size} or more. So has {@code scratch}, unless it is null.
+   */
+  RadixSort(int size, long[] keys, long[] scratch) {
     this.size = size;
+    this.keys = keys;
+    this.scratch = scratch;
     order = new int[size];
-    Arrays.setAll(order, row -> row);
-    keys = new long[size];
+    for (int row = 0; row < size; row++) {
+      order[row] = row;
+    }
     tied = new boolean[size + 1];
     tiedCount = Math.max(0, size - 1);
     Arrays.fill(tied, Math.min(1, size), size, true);

@@ -52,6 +52,9 @@ public final class PartitionRows extends MemoryConsumer {
   private long firstIndex;
   private long endIndex;
 
+  /** Whether the partition began in that page, and ends before the page does. */
+  private boolean isWithinLatest;
+
   /** The partition's pages while it is in memory. */
   private final List<Placed> pages = new ArrayList<>();
 
@@ -94,6 +97,19 @@ public final class PartitionRows extends MemoryConsumer {
     return next(maxRows);
   }
 
+  /**
+   * A quicker {@link #next}. It moves on only if the current partition ends at {@code position},
+   * and the next lies within the same, single page. Otherwise it returns false.
+   */
+  public boolean nextInPage(long position) {
+    if (position != endIndex || !isWithinLatest || starts[nextStart + 1] == latest.page.size()) {
+      return false;
+    }
+    firstIndex = latest.start + starts[nextStart++];
+    endIndex = firstIndex + Math.min(maxRows, latest.start + starts[nextStart] - firstIndex);
+    return true;
+  }
+
   /** Passes over the next partition without holding its rows. */
   void skip() {
     next(0);
@@ -127,7 +143,8 @@ public final class PartitionRows extends MemoryConsumer {
     }
     firstIndex = latest.start + starts[nextStart++];
     long end = latest.start + starts[nextStart];
-    if (end == latest.end()) {
+    isWithinLatest = end < latest.end();
+    if (!isWithinLatest) {
       end = readToTheNextKey(rowsToKeep);
     }
     endIndex = end - firstIndex > rowsToKeep ? firstIndex + rowsToKeep : end;

@@ -4,7 +4,7 @@ import scala.jdk.CollectionConverters._
 import scala.util.{Failure, Success, Try}
 
 import carpool.spark.plan.rules.Aggregates
-import carpool.spark.sort.SortSteps
+import carpool.spark.sort.{LoopsInStretches, SortSteps}
 import org.apache.spark.TaskContext
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.InternalRow
@@ -34,7 +34,8 @@ case class BatchedAggregateExec(
     child: SparkPlan
 ) extends BaseAggregateExec
     with OrderPreservingUnaryExecNode
-    with BlockingOperatorWithCodegen {
+    with BlockingOperatorWithCodegen
+    with LoopsInStretches {
 
   override def isStreaming: Boolean = false
   override def numShufflePartitions: Option[Int] = None
@@ -75,21 +76,27 @@ case class BatchedAggregateExec(
     aggregation = ctx.addMutableState(classOf[Aggregation].getName, "groups", forceInline = true)
     val code = new FoldCode(ctx, plan)
     val factory = ctx.addReferenceObj("aggregations", new Aggregations(plan.layout, isSorted))
-    // Other operators' code may use `partitionIndex`, and may end up in a nested class.
-    def method(name: String, parameters: String*)(body: String) = {
-      val (fresh, all) = (ctx.freshName(name), ("int partitionIndex" +: parameters).mkString(", "))
-      ctx.addNewFunction(fresh, s"private void $fresh($all) throws java.io.IOException {\n$body\n}")
+    val name = ctx.freshName("fillGroups")
+    // The child's code may use `partitionIndex`, and may end up in a nested class.
+    val fill = ctx.addNewFunction(
+      name,
+      s"""private void $name(int partitionIndex) throws java.io.IOException {
+         |  ${child.asInstanceOf[CodegenSupport].produce(ctx, this)}
+         |}""".stripMargin
+    )
+    val emit = inStretches(ctx, s"$aggregation.hasStretch()") {
+      s"""while ($limitNotReachedCond $aggregation.nextInStretch()) {
+         |  ${FoldCode.Table} table = $aggregation.table;
+         |  int group = $aggregation.group;
+         |  ${emitGroup(ctx, code)}
+         |  $stopCheck
+         |}""".stripMargin
     }
-    val fill = method("fillGroups")(child.asInstanceOf[CodegenSupport].produce(ctx, this))
-    val emit = method("emitGroup", s"${FoldCode.Table} table", "int group")(emitGroup(ctx, code))
     s"""if ($aggregation == null) {
        |  $aggregation = $factory.create(new ${classOf[Fold].getName}() { ${code.foldMethods} });
        |  $fill(partitionIndex);
        |}
-       |while ($limitNotReachedCond $aggregation.nextGroup()) {
-       |  $emit(partitionIndex, $aggregation.table, $aggregation.group);
-       |  if (shouldStop()) return;
-       |}""".stripMargin
+       |$emit""".stripMargin
   }
 
   private def emitGroup(ctx: CodegenContext, code: FoldCode): String = {

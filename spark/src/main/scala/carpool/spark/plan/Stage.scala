@@ -226,7 +226,7 @@ class Stage(
     val transitions = ApplyColumnarRulesAndInsertTransitions(Nil, outputsColumnar = false)
     val withRows =
       if (partitioning.isEmpty) transitions(faster) else ColumnarMaps(faster, transitions(_))
-    val joined = CompiledMergeJoins(PagedRows.ofReplies(withRows))
+    val joined = CompiledMergeJoins(PagedRows.within(withRows))
     val compiled = CollapseCodegenStages()(
       if (partitioning.nonEmpty) PagedRows.intoShuffle(joined)
       else if (binder.writesFiles) PagedRows.intoFile(joined)

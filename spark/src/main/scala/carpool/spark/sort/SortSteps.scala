@@ -70,6 +70,14 @@ final class SortSteps(order: Seq[SortOrder], input: StructType, sortedKeys: Int)
     }
   }
 
+  /** Only if no key is computed. */
+  def ofPages(pages: PageSource): PageSource =
+    if (isSorted) pages
+    else {
+      val buffer = new PageBuffer(schema)
+      sorted(buffer)(() => Option(pages.next()).map(it => buffer.add(it, 0, it.size)).nonEmpty)
+    }
+
   /**
    * @param filter bound to the batches
    * @param columns the input, bound to the batches
@@ -95,7 +103,7 @@ final class SortSteps(order: Seq[SortOrder], input: StructType, sortedKeys: Int)
   private def sorted(buffer: PageBuffer)(addMore: () => Boolean): PageSource = {
     if (isSorted) unsorted(buffer, addMore)
     else if (sortedKeys > 0)
-      new PrefixSort(TaskContext.get(), unsorted(buffer, addMore), columnOrder, sortedKeys)
+      new PrefixSort(TaskContext.get(), buffer, () => addMore(), columnOrder, sortedKeys)
     else {
       val sorter = new StableSorter(TaskContext.get(), columnOrder, buffer)
       while (addMore()) sorter.added()

@@ -1,7 +1,7 @@
 package carpool.spark.window
 
 import carpool.spark.plan.rules.{GroupSizeLimitExec, GroupSizeLimits, PagedRows, PageRowsExec}
-import carpool.spark.sort.{PageRow, PageSource}
+import carpool.spark.sort.PageRow
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.catalyst.expressions._
@@ -59,7 +59,7 @@ final case class CompiledMergeJoinExec(
     streamed.asInstanceOf[CodegenSupport].produce(ctx, this)
 
   override def doConsume(ctx: CodegenContext, input: Seq[ExprCode], row: ExprCode): String = {
-    val matches = ctx.addMutableState(classOf[JoinMatches].getName, "matches", forceInline = true)
+    val matches = addMatches(ctx)
     val (index, end) = (ctx.freshName("index"), ctx.freshName("end"))
     val (other, isFound) = (ctx.freshName("other"), ctx.freshName("isFound"))
     val search = findKey(ctx, input, matches, s"$index = $matches.start(); $end = $matches.end();")
@@ -99,6 +99,19 @@ final case class CompiledMergeJoinExec(
        |$emit""".stripMargin
   }
 
+  private def bufferedColumns = bySide(leftKeys, rightKeys)._2
+    .map(bindReference(_, buffered.output).asInstanceOf[BoundReference])
+
+  /** Returns the name of the field that has the [[JoinMatches]]. */
+  private def addMatches(ctx: CodegenContext): String = {
+    val (kind, schema) =
+      (classOf[JoinMatches].getName, ctx.addReferenceObj("schema", buffered.schema))
+    val keys = bufferedColumns.map(_.ordinal).mkString("new int[] {", ", ", "}")
+    val needsOneRow = (joinType == LeftSemi || joinType == LeftAnti) && condition.isEmpty
+    val create = s"new $kind($schema, inputs[1], $keys, ${if (needsOneRow) 1L else Long.MaxValue}L)"
+    ctx.addMutableState(kind, "matches", it => s"$it = $create;", forceInline = true)
+  }
+
   /** Moves the buffered side up to the streamed row's key. A key with a null equals no other. */
   private def findKey(
       ctx: CodegenContext,
@@ -106,29 +119,20 @@ final case class CompiledMergeJoinExec(
       matches: String,
       whenFound: String
   ): String = {
-    val (streamedKeys, bufferedKeys) = bySide(leftKeys, rightKeys)
+    val streamedKeys = bySide(leftKeys, rightKeys)._1
     val (head, sign) = (ctx.freshName("head"), ctx.freshName("sign"))
     ctx.currentVars = input
     val own = streamedKeys.map(bindReference(_, streamed.output).genCode(ctx))
     ctx.currentVars = null
     ctx.INPUT_ROW = head
-    val columns = bufferedKeys.map(bindReference(_, buffered.output).asInstanceOf[BoundReference])
-    val comparisons = own.lazyZip(columns).map { (key, column) =>
+    val comparisons = own.lazyZip(bufferedColumns).map { (key, column) =>
       val other = column.genCode(ctx)
       s"""if ($sign == 0) {
          |  ${other.code}
          |  $sign = ${other.isNull} ? 1 : ${ctx.genComp(column.dataType, key.value, other.value)};
          |}""".stripMargin
     }
-    val needsOneRow = (joinType == LeftSemi || joinType == LeftAnti) && condition.isEmpty
     s"""${evaluateVariables(own)}
-       |if ($matches == null) {
-       |  $matches = new ${classOf[JoinMatches].getName}(
-       |    ${ctx.addReferenceObj("schema", buffered.schema)},
-       |    (${classOf[PageSource].getName}) inputs[1].next(),
-       |    new int[] {${columns.map(_.ordinal).mkString(", ")}},
-       |    ${if (needsOneRow) 1L else Long.MaxValue}L);
-       |}
        |while (${own.map(key => s"!${key.isNull} && ").mkString} $matches.head() != null) {
        |  ${classOf[PageRow].getName} $head = $matches.head();
        |  int $sign = 0;
@@ -195,5 +199,5 @@ object CompiledMergeJoins {
 
   /** Generated code has two inputs at most, so a side that may have two is compiled apart. */
   private def asStreamed(side: SparkPlan): SparkPlan =
-    if (side.exists(_.children.size > 1)) PagedRows.of(side) else side
+    if (side.exists(_.children.size > 1)) PagedRows.apart(side) else side
 }

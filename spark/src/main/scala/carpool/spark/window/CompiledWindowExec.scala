@@ -1,7 +1,7 @@
 package carpool.spark.window
 
 import carpool.spark.plan.rules.{GroupSizeLimits, StableSortExec}
-import carpool.spark.sort.SortSteps
+import carpool.spark.sort.{LoopsInStretches, SortSteps}
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.catalyst.expressions._
@@ -27,7 +27,7 @@ case class CompiledWindowExec(
     firstIndex: Long,
     child: SparkPlan
 ) extends WindowExecBase
-    with CodegenSupport {
+    with LoopsInStretches {
 
   /** Where code is not generated, Spark's own operators do the work. */
   override protected def doExecute(): RDD[InternalRow] = {
@@ -61,25 +61,26 @@ case class CompiledWindowExec(
         s"${ctx.addReferenceObj("paging", new SortSteps(Nil, child.schema, 0))}.ofRows(inputs[0])"
     }
     val partition = new PartitionCode(ctx, child.output)
-    val load = partition.loader(Int.MaxValue - firstIndex, tooManyRows)
-    val position = partition.field("long", "position")
-    val (index, row) = (ctx.freshName("index"), ctx.freshName("row"))
+    import partition.position
+    def load(move: String) = s"${partition.loader(move, Int.MaxValue - firstIndex, tooManyRows)}()"
+    val (index, row, end) = (ctx.freshName("index"), ctx.freshName("row"), ctx.freshName("stop"))
     val cursor = partition.cursor(looksBack = false)
     val functions = new FunctionsCode(partition, windowExpression, orderSpec, index, row)
     val open = partition.open(pages, partitionSpec, rowLimit, firstIndex)
     val emit = consume(ctx, child.output.map(partition.evaluate(_, row)) ++ functions.columns)
-    s"""$open
-       |while ($limitNotReachedCond $position >= 0) {
-       |  if ($position == ${partition.end}) {
-       |    $position = $load() ? ${partition.first} : -1L;
-       |    if ($position < 0) break;
-       |  }
-       |  long $index = $position++;
-       |  ${PartitionCode.Row} $row = $cursor.at($index);
-       |  ${functions.advance}
-       |  $emit
-       |  $shouldStopCheckCode
-       |}""".stripMargin
+    val loop = inStretches(ctx, s"($position < ${partition.end} || ${load("next()")})") {
+      s"""do {
+         |  long $end = Math.min(${partition.end}, $position + ${LoopsInStretches.MaxRows}L);
+         |  while ($limitNotReachedCond $position < $end) {
+         |    long $index = $position++;
+         |    ${PartitionCode.Row} $row = $cursor.at($index);
+         |    ${functions.advance}
+         |    $emit
+         |    $stopCheck
+         |  }
+         |} while ($limitNotReachedCond ${load(s"nextInPage($position)")});""".stripMargin
+    }
+    s"$open\n$loop"
   }
 
   override protected def withNewChildInternal(newChild: SparkPlan): CompiledWindowExec =

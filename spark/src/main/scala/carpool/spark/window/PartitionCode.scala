@@ -20,6 +20,9 @@ private final class PartitionCode(val ctx: CodegenContext, val input: Seq[Attrib
   /** Java for the index after the last row. */
   val end: String = field("long", "end")
 
+  /** Java for the index of the next row to give. */
+  val position: String = field("long", "position")
+
   val size: String = s"($end - $first)"
 
   def cursor(looksBack: Boolean): String = {
@@ -85,18 +88,19 @@ private final class PartitionCode(val ctx: CodegenContext, val input: Seq[Attrib
   }
 
   /**
-   * A method that moves on to the next partition, or returns false if there is none.
+   * A method that moves on to the next partition, or returns false.
    *
+   * @param move the call of [[PartitionRows]] that does so
    * @param tooManyRows the error for a partition of more than `maxRows`, if that is one
    */
-  def loader(maxRows: Long, tooManyRows: Option[String]): String = {
+  def loader(move: String, maxRows: Long, tooManyRows: Option[String]): String = {
     val checkSize = tooManyRows.fold("") { message =>
       val error = s"new ${classOf[UserError].getName}(${ctx.addReferenceObj("message", message)})"
       s"if ($size > ${maxRows}L) throw $error;"
     }
     method("boolean", "loadPartition", "")(
-      s"""if (!$rows.next()) return false;
-         |$first = $rows.firstIndex();
+      s"""if (!$rows.$move) return false;
+         |$position = $first = $rows.firstIndex();
          |$end = $rows.endIndex();
          |$checkSize
          |return true;""".stripMargin

@@ -2,6 +2,7 @@ package carpool.spark.sort
 
 import java.io.ByteArrayInputStream
 
+import java.util.function.BooleanSupplier
 import scala.jdk.CollectionConverters._
 import scala.util.{Random, Using}
 
@@ -57,8 +58,10 @@ class PagesTest {
             if (random.nextInt(6) == 0) takeAllMemory()
             block
           }
-          val input = Batches.toPages(schema, blocks.flatMap(batchesOf(schema, _)))
-          val actual = rowsOf(schema, new PrefixSort(TaskContext.get(), input, order, prefix))
+          val (input, buffer) = (blocks.flatMap(batchesOf(schema, _)), new PageBuffer(schema))
+          val addMore: BooleanSupplier = () => input.nextOption().map(buffer.add(_)).nonEmpty
+          val actual =
+            rowsOf(schema, new PrefixSort(TaskContext.get(), buffer, addMore, order, prefix))
           assert(areSame(actual, sorted(rows)), s"seed $seed: $prefix of $keys")
         }
       }

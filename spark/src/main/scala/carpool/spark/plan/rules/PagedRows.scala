@@ -18,9 +18,15 @@ import org.apache.spark.sql.vectorized.ColumnarBatch
  */
 object PagedRows {
 
-  def ofReplies(plan: SparkPlan): SparkPlan = plan.transformUp { case attach: AttachExec =>
-    attach.copy(right = of(attach.right))
+  /** For the operators within a plan. It has its transitions from batches to rows already. */
+  def within(plan: SparkPlan): SparkPlan = plan.transformUp {
+    case attach: AttachExec => attach.copy(right = of(attach.right))
+    case SortRowsExec(child) => SortRowsExec(intoFile(child))
+    case ColumnarToRowExec(child) => BatchRowsExec(child)
   }
+
+  /** The same rows, from code that is compiled apart from that of the operators above. */
+  def apart(plan: SparkPlan): SparkPlan = StableSortExec(Nil, SortRowsExec(of(plan)))
 
   /** For a plan whose rows are all written to a file. It may compute a page of rows ahead. */
   def intoFile(plan: SparkPlan): SparkPlan = plan match {

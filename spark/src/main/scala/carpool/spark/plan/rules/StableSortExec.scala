@@ -1,6 +1,6 @@
 package carpool.spark.plan.rules
 
-import carpool.spark.sort.{PageCode, PageRow, PageRows, PageSource, SortSteps}
+import carpool.spark.sort._
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.catalyst.expressions._
@@ -17,7 +17,8 @@ import org.apache.spark.sql.vectorized.ColumnarBatch
  */
 case class StableSortExec(sortOrder: Seq[SortOrder], child: SparkPlan)
     extends UnaryExecNode
-    with BlockingOperatorWithCodegen {
+    with BlockingOperatorWithCodegen
+    with LoopsInStretches {
 
   override def output: Seq[Attribute] = child.output
   override def outputPartitioning: Partitioning = child.outputPartitioning
@@ -48,6 +49,8 @@ case class StableSortExec(sortOrder: Seq[SortOrder], child: SparkPlan)
         input.child.executeColumnar().mapPartitions { batches: Iterator[ColumnarBatch] =>
           Iterator.single(sort.ofBatches(batches, filter, columns))
         }
+      case Some(SortRowsExec(paged: PageRowsExec)) if !sort.computesKeys =>
+        paged.pages().map(sort.ofPages)
       case _ => child.execute().mapPartitions(rows => Iterator.single(sort.ofRows(rows)))
     }
   }
@@ -106,13 +109,15 @@ case class StableSortExec(sortOrder: Seq[SortOrder], child: SparkPlan)
     ctx.currentVars = null
     ctx.INPUT_ROW = row
     val columns = BindReferences.bindReferences[Expression](output, output).map(_.genCode(ctx))
+    val loop = inStretches(ctx, s"$rows.hasStretch(${LoopsInStretches.MaxRows})") {
+      s"""${classOf[PageRow].getName} $row = null;
+         |while ($limitNotReachedCond ($row = $rows.nextInStretch()) != null) {
+         |  ${consume(ctx, columns)}
+         |  $stopCheck
+         |}""".stripMargin
+    }
     s"""if ($rows == null) $rows = new $rowsClass(${ctx.addReferenceObj("schema", schema)}, $sort);
-       |while ($limitNotReachedCond $rows != null) {
-       |  ${classOf[PageRow].getName} $row = $rows.next();
-       |  if ($row == null) break;
-       |  ${consume(ctx, columns)}
-       |  if (shouldStop()) return;
-       |}""".stripMargin
+       |$loop""".stripMargin
   }
 
   override def doConsume(ctx: CodegenContext, input: Seq[ExprCode], row: ExprCode): String =
