@@ -2,7 +2,7 @@ package carpool.shuffle.worker;
 
 import carpool.link.Digest;
 import carpool.link.MalformedException;
-import carpool.shuffle.protocol.AdoptOutput;
+import carpool.shuffle.protocol.AdoptOutputs;
 import carpool.shuffle.protocol.AdoptRun;
 import carpool.shuffle.protocol.ChecksumSum;
 import carpool.shuffle.protocol.DropRuns;
@@ -32,6 +32,8 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
@@ -41,6 +43,8 @@ import java.util.stream.Collectors;
  * Nothing here crosses the link. Thread-safe.
  */
 public final class LocalShuffle {
+  private static final long MAX_HANDOVER_MILLIS = 500;
+
   private final FolderSet folders;
   private final Function<byte[], byte[]> daemon;
   private final LongSupplier tickets;
@@ -91,13 +95,24 @@ public final class LocalShuffle {
   /** Completes the output and hands it to the daemon. */
   public MapReport keep(Digest stage, int input, MapOutputWriter output) throws IOException {
     MapReport report = output.finish(input);
-    AdoptOutput.Builder adopt =
-        AdoptOutput.newBuilder()
-            .setStage(Messages.bytes(stage))
-            .setInput(input)
-            .setTicket(output.ticket());
-    call(Messages.request().setAdoptOutput(adopt));
+    handOver(stage, List.of(output));
     return report;
+  }
+
+  /** For a task that maps several inputs. */
+  public OutputHandover newHandover(Digest stage) {
+    return new OutputHandover(
+        outputs -> handOver(stage, outputs),
+        CompletableFuture.delayedExecutor(MAX_HANDOVER_MILLIS, TimeUnit.MILLISECONDS));
+  }
+
+  void handOver(Digest stage, List<MapOutputWriter> finished) {
+    AdoptOutputs.Builder adopt = AdoptOutputs.newBuilder().setStage(Messages.bytes(stage));
+    for (MapOutputWriter output : finished) {
+      adopt.addOutputs(
+          AdoptOutputs.Output.newBuilder().setInput(output.input()).setTicket(output.ticket()));
+    }
+    call(Messages.request().setAdoptOutputs(adopt));
   }
 
   /**

@@ -46,6 +46,8 @@ public final class MapOutputWriter implements Closeable {
   private final long maxHeldBytes;
   private long heldBytes;
   private long spilledBytes;
+  private int input;
+  private boolean isDetached;
   private byte[] memo = AccumulatorUpdates.NONE;
 
   /** An output that is larger than {@code bufferBytes} is written twice, first to a spill file. */
@@ -93,6 +95,22 @@ public final class MapOutputWriter implements Closeable {
     return ticket;
   }
 
+  /** After {@link #finish}. */
+  int input() {
+    return input;
+  }
+
+  /** After {@link #finish}: frees the blocks, and has {@link #close} leave the file. */
+  void detach() {
+    blocks.clear();
+    held.clear();
+    isDetached = true;
+  }
+
+  void deleteFile() throws IOException {
+    Files.deleteIfExists(file);
+  }
+
   private void spill() throws IOException {
     try (OutputStream out =
         new BufferedOutputStream(Files.newOutputStream(spill, CREATE, APPEND), BUFFER_BYTES)) {
@@ -109,6 +127,7 @@ public final class MapOutputWriter implements Closeable {
   }
 
   MapReport finish(int input) throws IOException {
+    this.input = input;
     long[] sizes = new long[blocks.size()];
     Digest[] digests = new Digest[blocks.size()];
     long expectedBytes =
@@ -148,6 +167,8 @@ public final class MapOutputWriter implements Closeable {
   @Override
   public void close() throws IOException {
     Files.deleteIfExists(spill);
-    Files.deleteIfExists(file);
+    if (!isDetached) {
+      deleteFile();
+    }
   }
 }

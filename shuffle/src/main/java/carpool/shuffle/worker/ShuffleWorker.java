@@ -11,7 +11,7 @@ import carpool.link.Frames;
 import carpool.link.MalformedException;
 import carpool.link.Meter;
 import carpool.link.RefusedException;
-import carpool.shuffle.protocol.AdoptOutput;
+import carpool.shuffle.protocol.AdoptOutputs;
 import carpool.shuffle.protocol.CheckPartitions;
 import carpool.shuffle.protocol.ConfirmBundles;
 import carpool.shuffle.protocol.Confirmation;
@@ -280,7 +280,7 @@ public final class ShuffleWorker implements CallHandler, FrameHandler, Closeable
         ReadBundles read = request.getReadBundles();
         yield now(ReadService.read(read, known(read.getStage())));
       }
-      case ADOPT_OUTPUT -> run(() -> adopt(request.getAdoptOutput()));
+      case ADOPT_OUTPUTS -> run(() -> adopt(request.getAdoptOutputs()));
       case LOCATE_PARTITION -> now(locate(request.getLocatePartition()));
       case SCRUB_STAGE -> run(() -> stage(request.getScrubStage().getStage()).scrub());
       case RUNS -> later(runService.handle(request.getRuns()));
@@ -426,9 +426,11 @@ public final class ShuffleWorker implements CallHandler, FrameHandler, Closeable
     return output.get().updates().read(file, request.getOffset(), Messages.READ_WINDOW_BYTES);
   }
 
-  private void adopt(AdoptOutput request) throws IOException {
-    Path file = folders.find(INCOMING + "/" + Long.toHexString(request.getTicket()));
-    stage(request.getStage()).adopt(file, Messages.unsigned(request.getInput()));
+  private void adopt(AdoptOutputs request) throws IOException {
+    for (AdoptOutputs.Output output : request.getOutputsList()) {
+      Path file = folders.find(INCOMING + "/" + Long.toHexString(output.getTicket()));
+      stage(request.getStage()).adopt(file, Messages.unsigned(output.getInput()));
+    }
   }
 
   private PieceLocations locate(LocatePartition request) {

@@ -15,7 +15,7 @@ import carpool.link.RefusedException;
 import carpool.link.UnreachableException;
 import carpool.link.WireReader;
 import carpool.link.WireWriter;
-import carpool.shuffle.protocol.AdoptOutput;
+import carpool.shuffle.protocol.AdoptOutputs;
 import carpool.shuffle.protocol.BundleRange;
 import carpool.shuffle.protocol.CloseRound;
 import carpool.shuffle.protocol.DropStages;
@@ -155,8 +155,10 @@ class WorkerFuzzTest {
         List.of(
             TestNode.ping(3),
             Messages.request()
-                .setAdoptOutput(
-                    AdoptOutput.newBuilder().setStage(STAGE_ID).setInput(7).setTicket(0xfff)),
+                .setAdoptOutputs(
+                    AdoptOutputs.newBuilder()
+                        .setStage(STAGE_ID)
+                        .addOutputs(AdoptOutputs.Output.newBuilder().setInput(7).setTicket(0xfff))),
             TestNode.list(0),
             otherRound,
             TestNode.sendRound(0),

@@ -25,8 +25,9 @@ import org.apache.spark.unsafe.types.VariantVal;
 
 /**
  * A read-only view of one row after another. Some of its fields are <em>copied</em> unchanged from
- * a row of a batch, and the others were <em>computed</em> into an unsafe row or a page. To any reader it is
- * an ordinary row, but a {@link PartitionedEncoder} takes the copied fields column by column.
+ * a row of a batch, and the others were <em>computed</em> into an unsafe row or a page. To any
+ * reader it is an ordinary row, but a {@link PartitionedEncoder} takes the copied fields column by
+ * column.
  */
 public final class BatchRow extends InternalRow {
   /** In place of a column of the batch. */
@@ -90,8 +91,8 @@ public final class BatchRow extends InternalRow {
   }
 
   /**
-   * @param computed an unsafe row that begins with the computed fields, in their order. It may be null if there are
-   *     none.
+   * @param computed an unsafe row that begins with the computed fields, in their order. It may be
+   *     null if there are none.
    */
   public void moveTo(int rowInBatch, InternalRow computed) {
     this.row = Objects.checkIndex(rowInBatch, batchRows);

@@ -4,6 +4,8 @@ import static carpool.spark.columnar.Buffers.putWord;
 import static carpool.spark.columnar.Buffers.word;
 
 import java.util.Arrays;
+import java.util.Objects;
+import org.apache.spark.unsafe.Platform;
 
 /**
  * Longs, and all that is stored as longs. Values are reduced to small unsigned residuals, which are
@@ -331,8 +333,8 @@ final class IntegerCodec {
         Arrays.fill(planes[plane], 0, count, (byte) 0);
       }
       long kept = shift == 0 ? 0 : HALF;
-      int whole = count & -Long.BYTES;
-      mergeEights(values, whole, shift, kept);
+      int whole = Objects.checkIndex(count, values.length + 1) & -Long.BYTES;
+      mergeEights(values, whole, shift > 0);
       for (int i = whole; i < count; i++) {
         values[i] &= kept;
         for (int plane = 0; plane < used; plane++) {
@@ -341,7 +343,7 @@ final class IntegerCodec {
       }
     }
 
-    private void mergeEights(long[] values, int count, int shift, long kept) {
+    private void mergeEights(long[] values, int count, boolean isHigh) {
       byte[] p0 = planes[0], p1 = planes[1], p2 = planes[2], p3 = planes[3];
       for (int i = 0; i < count; i += Long.BYTES) {
         long a = word(p0, i);
@@ -356,16 +358,24 @@ final class IntegerCodec {
         d ^= cd;
         long ac = (a >>> 16 ^ c) & PAIRS;
         long bd = (b >>> 16 ^ d) & PAIRS;
-        putHalves(values, i, a ^ ac << 16, shift, kept);
-        putHalves(values, i + 1, b ^ bd << 16, shift, kept);
-        putHalves(values, i + 2, c ^ ac, shift, kept);
-        putHalves(values, i + 3, d ^ bd, shift, kept);
+        putHalves(values, i, a ^ ac << 16, isHigh);
+        putHalves(values, i + 1, b ^ bd << 16, isHigh);
+        putHalves(values, i + 2, c ^ ac, isHigh);
+        putHalves(values, i + 3, d ^ bd, isHigh);
       }
     }
 
-    private static void putHalves(long[] values, int at, long halves, int shift, long kept) {
-      values[at] = values[at] & kept | (halves & HALF) << shift;
-      values[at + 4] = values[at + 4] & kept | halves >>> 32 << shift;
+    /** Not bounds-checked. */
+    private static void putHalves(long[] values, int index, long halves, boolean isHigh) {
+      long at = Platform.LONG_ARRAY_OFFSET + (long) index * Long.BYTES;
+      long later = at + 4 * Long.BYTES;
+      if (isHigh) {
+        Platform.putInt(values, at + Integer.BYTES, (int) halves);
+        Platform.putInt(values, later + Integer.BYTES, (int) (halves >>> 32));
+      } else {
+        Platform.putLong(values, at, halves & HALF);
+        Platform.putLong(values, later, halves >>> 32);
+      }
     }
   }
 }

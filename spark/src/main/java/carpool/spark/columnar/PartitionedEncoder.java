@@ -20,8 +20,8 @@ import org.apache.spark.sql.types.StructType;
  *
  * <p>The bytes depend on nothing but the rows added since the last {@link #flush}: not on memory,
  * on what was encoded before, on the padding in the rows, or on whether they came as {@link
- * BatchRow}s or {@link PagedRow}s. That is what lets the holders of a chunk cancel each other's map output. Not
- * thread-safe.
+ * BatchRow}s or {@link PagedRow}s. That is what lets the holders of a chunk cancel each other's map
+ * output. Not thread-safe.
  */
 public final class PartitionedEncoder implements AutoCloseable {
   private static final long MAX_BUFFERED_BYTES = 32 << 20;

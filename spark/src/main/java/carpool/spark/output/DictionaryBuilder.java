@@ -1,7 +1,7 @@
 package carpool.spark.output;
 
-import carpool.spark.columnar.text.ShortCopies;
 import carpool.spark.columnar.Spans;
+import carpool.spark.columnar.text.ShortCopies;
 import java.util.Arrays;
 import java.util.Optional;
 

@@ -1,18 +1,16 @@
 package carpool.spark.output;
 
-import java.io.BufferedOutputStream;
+import carpool.shuffle.worker.AlignedOutput;
+import java.io.FilterOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 
 /** A buffered stream that knows how much it has been given. */
-final class PositionedOutput extends BufferedOutputStream {
-  /** Most pages are far smaller, and each write to a file has a fixed cost. */
-  private static final int BUFFER_BYTES = 256 << 10;
-
+final class PositionedOutput extends FilterOutputStream {
   private long position;
 
   PositionedOutput(OutputStream out) {
-    super(out, BUFFER_BYTES);
+    super(new AlignedOutput(out, Long.MAX_VALUE));
   }
 
   long position() {
@@ -21,13 +19,13 @@ final class PositionedOutput extends BufferedOutputStream {
 
   @Override
   public void write(int value) throws IOException {
-    super.write(value);
+    out.write(value);
     position++;
   }
 
   @Override
   public void write(byte[] bytes, int offset, int length) throws IOException {
-    super.write(bytes, offset, length);
+    out.write(bytes, offset, length);
     position += length;
   }
 }

@@ -226,13 +226,17 @@ public final class PageBuffer {
    */
   int firstRowOfLastKey(ColumnOrder order, int from) {
     int page = pages.size() - 1;
-    while (page > 0 && page * Page.MAX_ROWS >= from && order.compare(pages.get(page), 0, last, last.size - 1) == 0) {
+    while (page > 0
+        && page * Page.MAX_ROWS >= from
+        && order.compare(pages.get(page), 0, last, last.size - 1) == 0) {
       page--;
     }
     return page * Page.MAX_ROWS + order.firstAfter(pages.get(page), 0, last, last.size - 1, true);
   }
 
-  /** Moves the rows from this one on to another buffer. Empty this one before adding to it again. */
+  /**
+   * Moves the rows from this one on to another buffer. Empty this one before adding to it again.
+   */
   void moveTail(int firstRow, PageBuffer target) {
     for (int i = firstRow >>> Page.ROW_BITS; i < pages.size(); i++) {
       Page page = pages.get(i);

@@ -58,7 +58,8 @@ public final class PrefixSort implements PageSource {
       rows += buffer.size() - firstAdded;
       if (!hasEnded && rows >= MIN_STEP_ROWS && buffer.size() > firstAdded) {
         int cut = buffer.firstRowOfLastKey(prefix, firstAdded);
-        // The key at row 0 may have rows that were spilled, and no task's memory counts a long tail.
+        // The key at row 0 may have rows that were spilled, and no task's memory counts a long
+        // tail.
         if (cut > 0 && cut >= firstAdded) {
           buffer.moveTail(cut, carried);
         }

@@ -1,7 +1,7 @@
 package carpool.spark.sort;
 
-import carpool.spark.columnar.text.ShortCopies;
 import carpool.spark.columnar.Spans;
+import carpool.spark.columnar.text.ShortCopies;
 import java.util.Arrays;
 import org.apache.spark.unsafe.Platform;
 

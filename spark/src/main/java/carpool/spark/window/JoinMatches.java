@@ -22,7 +22,8 @@ public final class JoinMatches {
   private boolean isLoaded;
 
   /**
-   * @param input has one element, which is sorted by {@code keys}, whose equal values must have equal bits
+   * @param input has one element, which is sorted by {@code keys}, whose equal values must have
+   *     equal bits
    * @param maxRows each key's later rows are skipped
    */
   public JoinMatches(StructType schema, Iterator<PageSource> input, int[] keys, long maxRows) {

@@ -15,6 +15,7 @@ import carpool.spark.plan.rules.{
   HiddenRandomness,
   KnownDeterministic,
   PagedRows,
+  PrecompiledExec,
   RedundantSteps,
   SortInputs,
   TodaysDate
@@ -47,6 +48,9 @@ trait Binder {
 
   /** Whether a last stage's rows all go to a [[PartFormat]], and so need not be unsafe rows. */
   def writesFiles: Boolean = false
+
+  /** Whether the stage's tasks go straight from this process to the executors. */
+  def sendsBytecode: Boolean = false
 }
 
 /**
@@ -235,7 +239,8 @@ class Stage(
     // Metrics are created lazily and need the session, which a task does not have. Some operators,
     // such as that of MERGE, first use theirs in a task.
     compiled.foreach(_.metrics)
-    val rows = compiled.execute()
+    val rows =
+      (if (binder.sendsBytecode) PrecompiledExec.throughout(compiled) else compiled).execute()
     val hotKeys = fetched.filter(_.plan.exists(_.isInstanceOf[HotKeysExec])).map { stage =>
       rowsOf(stage).head.getArray(0).toIntArray().toSeq
     }

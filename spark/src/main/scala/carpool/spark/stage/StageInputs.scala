@@ -86,6 +86,7 @@ private[spark] final class StageInputs(
       sourcesByStage(from)(partition)
     override def fetch(from: Stage) = fetched(from)
     override def writesFiles = true
+    override def sendsBytecode = true
   })
 
   private val shuffles = earlier.values.map(from => from.id -> from).toMap

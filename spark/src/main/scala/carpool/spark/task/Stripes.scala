@@ -42,7 +42,12 @@ object Stripes {
 
   private object StripeOfField {
     def unapply(stripe: Expression): Option[(Int, Int)] = Some(stripe).collect {
-      case Coalesce(Seq(ShiftRight(Cast(key: BoundReference, LongType, _, _), IntegerLiteral(shift)), LongLiteral(0))) if Seq(ByteType, ShortType, IntegerType, LongType).contains(key.dataType) =>
+      case Coalesce(
+            Seq(
+              ShiftRight(Cast(key: BoundReference, LongType, _, _), IntegerLiteral(shift)),
+              LongLiteral(0)
+            )
+          ) if Seq(ByteType, ShortType, IntegerType, LongType).contains(key.dataType) =>
         key.ordinal -> shift
     }
   }

@@ -125,6 +125,7 @@ final case class PieceWriter(
   override def open(node: LocalNode): InputWriter.Open[Array[Byte]] =
     new InputWriter.Open[Array[Byte]] with BlockSink {
       private val encoder = new RoutedEncoder(schema, router, shares, this, codebook)
+      private val handover = node.exchange.newHandover(stage)
       private var output: MapOutputWriter = _
 
       override def write(share: Int, bytes: Array[Byte], offset: Int, length: Int): Unit =
@@ -141,15 +142,12 @@ final case class PieceWriter(
           }
           // A killed task's code may have cut its rows short, and a later run would reuse the output.
           Tasks.throwIfStopped(TaskContext.get())
-          node.exchange
-            .keep(stage, input, opened)
-            .withRows(opened.rowsUpTo(maxRidingBytes))
-            .encode()
+          handover.add(input, opened, maxRidingBytes).encode()
         }
 
       override def blockSizes(): BlockSizeSample = encoder.blockSizes()
 
-      override def close(): Unit = encoder.close()
+      override def close(): Unit = Using.resource(handover)(_ => encoder.close())
     }
 }
 

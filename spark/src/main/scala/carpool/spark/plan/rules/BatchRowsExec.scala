@@ -57,7 +57,9 @@ final case class BatchRowsExec(child: SparkPlan)
       val isNull = JavaCode.isNullVariable(ctx.freshName("isNull"))
       val both =
         code"""boolean $isNull = $vector.isNullAt($row);
-              |$declared = $isNull ? ${CodeGenerator.defaultValue(dataType)} : ($get);""".stripMargin
+              |$declared = $isNull ? ${CodeGenerator.defaultValue(
+            dataType
+          )} : ($get);""".stripMargin
       ExprCode(both, isNull, value)
     }
   }

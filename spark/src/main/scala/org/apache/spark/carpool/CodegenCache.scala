@@ -4,7 +4,8 @@ import java.lang.ref.WeakReference
 
 import carpool.spark.common.Settings
 import org.apache.commons.lang3.reflect.FieldUtils
-import org.apache.spark.sql.catalyst.expressions.codegen.CodeGenerator
+import org.apache.spark.sql.catalyst.encoders.HashableWeakReference
+import org.apache.spark.sql.catalyst.expressions.codegen._
 import org.apache.spark.sql.internal.{SQLConf, StaticSQLConf}
 import org.sparkproject.guava.cache.Cache
 
@@ -29,16 +30,22 @@ object CodegenCache {
    */
   def evictionOf(loader: ClassLoader): Runnable = {
     val weak = new WeakReference(loader)
-    () => keys.removeIf { case (owner, _) => owner.get eq weak.get }
+    () => cache.asMap.keySet.removeIf { case (owner, _) => owner.get eq weak.get }
   }
 
-  private lazy val keys = {
+  /** @param id stands for the class's source */
+  def getOrAdd(loader: ClassLoader, id: String, sizes: ByteCodeStats)(
+      load: => GeneratedClass
+  ): GeneratedClass = {
+    val key = (new HashableWeakReference(loader), new CodeAndComment(id, Map.empty))
+    cache.get(key, () => (load, sizes))._1
+  }
+
+  private lazy val cache = {
     initialize()
     val wrapper = FieldUtils.readStaticField(CodeGenerator.getClass, "cache", true)
     FieldUtils
       .readField(wrapper, "cache", true)
-      .asInstanceOf[Cache[(WeakReference[AnyRef], AnyRef), AnyRef]]
-      .asMap
-      .keySet
+      .asInstanceOf[Cache[(WeakReference[AnyRef], AnyRef), (GeneratedClass, ByteCodeStats)]]
   }
 }
