@@ -1,5 +1,6 @@
 package carpool.shuffle.worker;
 
+import carpool.shuffle.protocol.MapReport;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayList;

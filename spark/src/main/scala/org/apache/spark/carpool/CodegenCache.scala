@@ -4,7 +4,6 @@ import java.lang.ref.WeakReference
 
 import carpool.spark.common.Settings
 import org.apache.commons.lang3.reflect.FieldUtils
-import org.apache.spark.sql.catalyst.encoders.HashableWeakReference
 import org.apache.spark.sql.catalyst.expressions.codegen._
 import org.apache.spark.sql.internal.{SQLConf, StaticSQLConf}
 import org.sparkproject.guava.cache.Cache
@@ -36,9 +35,16 @@ object CodegenCache {
   /** @param id stands for the class's source */
   def getOrAdd(loader: ClassLoader, id: String, sizes: ByteCodeStats)(
       load: => GeneratedClass
-  ): GeneratedClass = {
-    val key = (new HashableWeakReference(loader), new CodeAndComment(id, Map.empty))
-    cache.get(key, () => (load, sizes))._1
+  ): GeneratedClass = cache.get((new LoaderKey(loader), id), () => (load, sizes))._1
+
+  /** Like the one in Spark's keys, which is private. */
+  private final class LoaderKey(loader: ClassLoader) extends WeakReference[AnyRef](loader) {
+    override val hashCode: Int = System.identityHashCode(get)
+
+    override def equals(other: Any): Boolean = other match {
+      case key: LoaderKey => key.get eq get
+      case _ => false
+    }
   }
 
   private lazy val cache = {
