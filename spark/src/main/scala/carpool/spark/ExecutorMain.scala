@@ -8,7 +8,6 @@ import carpool.spark.common.Settings
 import carpool.spark.process.{GcWatchdog, Supervised}
 import carpool.spark.program.compat.PortableEnums
 import carpool.spark.security.PrivateSockets
-import carpool.spark.program.protocol.LocalChild
 import carpool.spark.task.LocalNode
 import org.apache.spark.carpool.{CodegenCache, ProgramEnvironment}
 import org.apache.spark.scheduler.carpool.Tasks
@@ -20,7 +19,7 @@ object ExecutorMain {
     Supervised.begin()
     ProgramEnvironment.install()
     val poolDir = Path.of(args(0))
-    sys.props(LocalChild.PoolDirProperty) = s"$poolDir"
+    sys.props(Settings.PoolDirProperty) = s"$poolDir"
     // Read afresh, because a crew's executor also serves nodes that are added later.
     def specOf(node: Int) = PoolSpec.read(poolDir).node(node)
     val node = args(1).toIntOption

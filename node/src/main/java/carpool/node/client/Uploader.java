@@ -325,8 +325,16 @@ public final class Uploader implements Closeable {
    * so.
    */
   public void claimAtCommit(Collection<StoredFile> files) {
-    files.forEach(file -> uploaded.putIfAbsent(file, file));
+    adopt(files);
     unclaimed.addAll(files);
+  }
+
+  /**
+   * Takes files as its own that others have uploaded since this was made. A node keeps a blob for
+   * as long as any lease lasts that was held when it arrived, so this one's keeps those too.
+   */
+  public void adopt(Collection<StoredFile> files) {
+    files.forEach(file -> uploaded.putIfAbsent(file, file));
   }
 
   private void renewLeaseIfLost() {

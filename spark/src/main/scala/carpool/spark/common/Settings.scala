@@ -20,6 +20,9 @@ object Settings {
 
   val TimeZoneKey = "spark.sql.session.timeZone"
 
+  /** The system property with the pool's folder on this machine, in a program and in an executor. */
+  val PoolDirProperty = "carpool.pool.dir"
+
   /** In a program, the number of partitions that the pool chose for it, or 0 if `--conf` did. */
   val DefaultPartitionsKey = "spark.carpool.defaultPartitions"
 

@@ -21,8 +21,10 @@ import carpool.spark.process.Progress
  * with a segment for each partition. A segment's id says which files it was made from, so a stale one
  * is never found. Dropping segments only frees room, and the nodes keep their chunks for the jobs that
  * are running. Thread-safe.
+ *
+ * @param hasExecutors whether this program's tasks run on the pool, and so can fill a large partition
  */
-final class CachedPartitions(pool: Pool, poolDir: Path) {
+final class CachedPartitions(pool: Pool, poolDir: Path, hasExecutors: Boolean) {
   import CachedPartitions._
 
   /**
@@ -66,7 +68,7 @@ final class CachedPartitions(pool: Pool, poolDir: Path) {
         if (isMissing) Using.resource(new Workers(LoadThreads)) { workers =>
           val request =
             LoadRequest(poolDir, name.text, "", append = true, segmentPrefix = partition.prefix)
-          new TableLoad(request, pool, pool.catalog, workers, new Progress(None))
+          new TableLoad(request, pool, pool.catalog, workers, new Progress(None), hasExecutors)
             .run(partition.source())
         }
         isMissing

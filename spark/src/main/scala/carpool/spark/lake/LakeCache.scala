@@ -130,7 +130,7 @@ final class LakeCache(
         () =>
           val source = Source.of(files, Seq(folder))
           // The source holds each file to the version that it sees first, which must be this one.
-          source.slices.foreach(source.whileUnchanged(_)(()))
+          source.requireUnchanged()
           if (versionsOf(folder, conf) != versions) throw new UserError(Changing)
           source
       }

@@ -11,8 +11,9 @@ import org.apache.spark.sql.catalyst.InternalRow
 import carpool.coding.Cut
 import carpool.metadata.catalog.Segment
 import carpool.metadata.common.UserError
-import carpool.spark.load.source.{ChunkBuffer, Source, Survey, Workers}
+import carpool.spark.load.source.{ChunkBuffer, CountedSlice, Source, Survey, Workers}
 import org.apache.spark.sql.execution.datasources.PartitionedFile
+import org.apache.spark.sql.types.StructType
 
 /** A chunk, encoded and ready to be stored. */
 final class Chunk(
@@ -36,7 +37,7 @@ final class Chunk(
  *   chunks with the same holders, each ending with the block that takes it to this size
  */
 final class Cutter(source: Source, survey: Survey, fullChunkBytes: Int = Cutter.FullChunkBytes) {
-  private case class Span(firstRow: Long, endRow: Long, holders: JList[Integer])
+  import Cutter.{Span, Task}
 
   private val sliceStarts = survey.slices.map(_.firstRow)
 
@@ -48,67 +49,49 @@ final class Cutter(source: Source, survey: Survey, fullChunkBytes: Int = Cutter.
    *
    * @param cuts together, all the survey's rows
    */
-  def cut[T](cuts: Seq[Cut], workers: Workers)(store: Chunk => T): IndexedSeq[T] = {
-    val bounds = cuts.toIndexedSeq.scanLeft(0L)(_ + _.rows)
-    require(bounds.last == survey.rows, s"cuts of ${bounds.last} rows for ${survey.rows}")
-    val spans = cuts.toIndexedSeq.zipWithIndex.map { case (cut, i) =>
-      Span(bounds(i), bounds(i + 1), cut.holders)
-    }
-    encodeAll(spans, workers, store)
-  }
+  def cut[T](cuts: Seq[Cut], workers: Workers)(store: Chunk => T): IndexedSeq[T] =
+    encodeAll(spansOf(cuts), workers, store)
 
   /** Makes only the chunks that have these rows, each given by its first and its end, in order. */
   def cutOnly[T](rows: Seq[(Long, Long)], workers: Workers)(store: Chunk => T): IndexedSeq[T] =
     encodeAll(rows.map { case (first, end) => Span(first, end, JList.of()) }, workers, store)
 
-  private def encodeAll[T](spans: Seq[Span], workers: Workers, store: Chunk => T) = {
-    val tasks = ArrayBuffer.empty[IndexedSeq[Span]]
-    for (span <- spans) {
-      val follows = tasks.lastOption.exists { task =>
-        task.last.endRow == span.firstRow && sliceOf(task.head.firstRow) == sliceOf(span.firstRow)
-      }
-      if (follows) tasks(tasks.size - 1) :+= span else tasks += Vector(span)
-    }
-    workers.map(tasks.toIndexedSeq)(encode(_, store)).flatten
+  /** The work of [[cut]] for other processes, in at most `count` tasks, in table order. */
+  private[load] def tasksFor(cuts: Seq[Cut], count: Int): IndexedSeq[Task] = {
+    val groups = bySlice(spansOf(cuts))
+    groups.grouped((groups.size - 1) / count + 1).map(some => taskOf(some.flatten)).toVector
   }
 
-  private def encode[T](spans: IndexedSeq[Span], store: Chunk => T): Seq[T] =
-    Using.resource(new ChunkBuffer(source.schema)) { buffer =>
-      val stored = ArrayBuffer.empty[T]
-      val pending = spans.iterator.buffered
-      var endRow = spans.head.firstRow
-      var sampledRow = sampler.nextWanted(endRow)
-      foreachRow(endRow, spans.last.endRow) { row =>
-        if (endRow == sampledRow) {
-          sampler.record(endRow, row)
-          sampledRow = sampler.nextWanted(endRow + 1)
-        }
-        buffer.add(row)
-        endRow += 1
-        val span = pending.head
-        if (endRow == span.endRow || buffer.encodedBytes >= fullChunkBytes) {
-          val rows = buffer.rows
-          stored += store(new Chunk(endRow - rows, rows, buffer.take(), span.holders))
-          if (endRow == span.endRow) pending.next()
-        }
-      }
-      stored.toSeq
+  private def spansOf(cuts: Seq[Cut]): IndexedSeq[Span] = {
+    val bounds = cuts.toIndexedSeq.scanLeft(0L)(_ + _.rows)
+    require(bounds.last == survey.rows, s"cuts of ${bounds.last} rows for ${survey.rows}")
+    cuts.toIndexedSeq.zipWithIndex.map { case (cut, i) =>
+      Span(bounds(i), bounds(i + 1), JList.copyOf(cut.holders))
     }
+  }
 
-  private def foreachRow(firstRow: Long, endRow: Long)(visit: InternalRow => Unit): Unit =
-    survey.slices.slice(sliceOf(firstRow), sliceOf(endRow - 1) + 1).foreach { slice =>
-      source.whileUnchanged(slice.file)(source.reader.read(slice.file) { rows =>
-        val stop = endRow.min(slice.endRow)
-        var position = slice.firstRow
-        while (position < stop && rows.hasNext) {
-          val row = rows.next()
-          if (position >= firstRow) visit(row)
-          position += 1
-        }
-        if (position < stop || (position == slice.endRow && rows.hasNext))
-          throw new Cutter.RowCountChanged(slice.file)
-      })
+  private def encodeAll[T](spans: Seq[Span], workers: Workers, store: Chunk => T) = {
+    val read: Cutter.Reader =
+      (file, consume) => source.whileUnchanged(file)(source.reader.read(file)(consume))
+    workers.map(bySlice(spans))(taskOf(_).encode(read, Some(sampler))(store)).flatten
+  }
+
+  private def bySlice(spans: Seq[Span]): IndexedSeq[IndexedSeq[Span]] = {
+    val groups = ArrayBuffer.empty[IndexedSeq[Span]]
+    for (span <- spans) {
+      val follows = groups.lastOption.exists { group =>
+        group.last.endRow == span.firstRow && sliceOf(group.head.firstRow) == sliceOf(span.firstRow)
+      }
+      if (follows) groups(groups.size - 1) :+= span else groups += Vector(span)
     }
+    groups.toIndexedSeq
+  }
+
+  private def taskOf(spans: IndexedSeq[Span]): Task = {
+    val slices =
+      survey.slices.slice(sliceOf(spans.head.firstRow), sliceOf(spans.last.endRow - 1) + 1)
+    Task(spans, slices, source.schema, fullChunkBytes)
+  }
 
   private def sliceOf(row: Long): Int = sliceStarts.search(row) match {
     case Found(index) => index
@@ -118,6 +101,59 @@ final class Cutter(source: Source, survey: Survey, fullChunkBytes: Int = Cutter.
 
 object Cutter {
   val FullChunkBytes: Int = 48 << 20
+
+  /** Hands a slice's rows to the function, which may stop early. */
+  private[load] type Reader = (PartitionedFile, Iterator[InternalRow] => Unit) => Unit
+
+  private[load] final case class Span(firstRow: Long, endRow: Long, holders: JList[Integer])
+
+  /** Makes consecutive chunks in one pass over the slices that have their rows. */
+  private[load] final case class Task(
+      spans: IndexedSeq[Span],
+      slices: IndexedSeq[CountedSlice],
+      schema: StructType,
+      fullChunkBytes: Int
+  ) {
+    def encode[T](read: Reader, sampler: Option[RowSampler])(store: Chunk => T): Seq[T] =
+      Using.resource(new ChunkBuffer(schema)) { buffer =>
+        def nextSampled(row: Long) = sampler.fold(-1L)(_.nextWanted(row))
+        val stored = ArrayBuffer.empty[T]
+        val pending = spans.iterator.buffered
+        var endRow = spans.head.firstRow
+        var sampledRow = nextSampled(endRow)
+        foreachRow(read) { row =>
+          if (endRow == sampledRow) {
+            sampler.get.record(endRow, row)
+            sampledRow = nextSampled(endRow + 1)
+          }
+          buffer.add(row)
+          endRow += 1
+          val span = pending.head
+          if (endRow == span.endRow || buffer.encodedBytes >= fullChunkBytes) {
+            val rows = buffer.rows
+            stored += store(new Chunk(endRow - rows, rows, buffer.take(), span.holders))
+            if (endRow == span.endRow) pending.next()
+          }
+        }
+        stored.toSeq
+      }
+
+    private def foreachRow(read: Reader)(visit: InternalRow => Unit): Unit = {
+      val (firstRow, endRow) = (spans.head.firstRow, spans.last.endRow)
+      def visitAll(slice: CountedSlice)(rows: Iterator[InternalRow]): Unit = {
+        val stop = endRow.min(slice.endRow)
+        var position = slice.firstRow
+        while (position < stop && rows.hasNext) {
+          val row = rows.next()
+          if (position >= firstRow) visit(row)
+          position += 1
+        }
+        if (position < stop || (position == slice.endRow && rows.hasNext))
+          throw new RowCountChanged(slice.file)
+      }
+      slices.foreach(slice => read(slice.file, visitAll(slice)))
+    }
+  }
 
   /** A file has more or fewer rows than its survey found. */
   final class RowCountChanged(val file: PartitionedFile)

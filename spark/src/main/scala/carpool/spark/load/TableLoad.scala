@@ -8,6 +8,7 @@ import scala.annotation.tailrec
 import scala.jdk.CollectionConverters._
 import scala.jdk.OptionConverters._
 import scala.util.{Failure, Try, Using}
+import scala.util.chaining._
 
 import org.apache.spark.sql.catalyst.util.CharVarcharUtils
 import org.apache.spark.sql.types.{DataType, StructField, StructType}
@@ -29,7 +30,6 @@ import carpool.metadata.catalog.{
 import carpool.metadata.common.{UnavailableException, UserError}
 import carpool.metadata.spec.StoredFile
 import carpool.node.client.Uploader
-import carpool.node.client.Uploader.Upload
 import carpool.node.process.ParentCommand
 import carpool.node.store.{RetryWindow, StoreClient}
 import carpool.planner.Limits
@@ -42,13 +42,16 @@ import carpool.spark.process.Progress
 /**
  * One `carpool load`: survey, place, cut, upload, commit. Nothing is visible before the commit, and
  * the nodes collect the chunks of a load that never gets there.
+ *
+ * @param mayUseExecutors whether this is a running job, whose tasks may cut a large source
  */
 final class TableLoad(
     request: LoadRequest,
     pool: Pool,
     catalog: Catalog,
     workers: Workers,
-    progress: Progress
+    progress: Progress,
+    mayUseExecutors: Boolean = false
 ) {
   import TableLoad.{Draft, Remainder}
 
@@ -206,7 +209,16 @@ final class TableLoad(
     val cutter =
       request.fullChunkBytes.fold(new Cutter(source, survey))(new Cutter(source, survey, _))
     val aligned = if (request.recordsSource) PartitionCuts.align(cuts, survey.folders) else cuts
-    val uploaded = upload(uploader, layouts, showStored(survey))(cutter.cut(aligned, workers))
+    val uploaded =
+      if (mayUseExecutors && ExecutorUploads.suits(source, pool.spec))
+        ExecutorUploads.run(
+          source,
+          cutter.tasksFor(aligned, _),
+          receiversIn(layouts),
+          pool.spec,
+          uploader
+        )
+      else upload(uploader, layouts, showStored(survey))(cutter.cut(aligned, workers))
     val isListed = request.recordsSource && source.fileCount <= SourceFiles.MAX_FILES
     val files = if (isListed) source.record(survey.slices) else null
     Draft(
@@ -331,28 +343,17 @@ final class TableLoad(
   private def upload(uploader: Uploader, layouts: Seq[Layout], onStored: Seq[Chunk] => Unit)(
       encode: (Chunk => CompletableFuture[StoredFile]) => Seq[CompletableFuture[StoredFile]]
   ): Seq[StoredFile] = {
+    val receivers = receiversIn(layouts)
+    Using.resource(
+      new Uploads(chunks => receivers.upload(uploader, chunks).tap(_ => onStored(chunks)))
+    )(
+      _.all(encode)
+    )
+  }
+
+  private def receiversIn(layouts: Seq[Layout]): Receivers = {
     val needed = irreplaceableIn(layouts)
-    val down = needed -- pool.membership.live.asScala
-    def store(chunks: Seq[Chunk]): Seq[StoredFile] = {
-      val uploads = chunks.map { c =>
-        val holders = c.holders.asScala
-        new Upload(
-          c.name,
-          c.bytes,
-          c.rows,
-          holders.filterNot(down).asJava,
-          holders.filter(needed).asJava
-        )
-      }
-      val files = uploader.uploadAll(uploads.asJava).asScala.toSeq
-      onStored(chunks)
-      files
-    }
-    Using.resource(new Uploads(store)) { uploads =>
-      val started = encode(uploads.start)
-      uploads.flush()
-      started.map(uploads.await(_))
-    }
+    Receivers(needed, down = needed -- pool.membership.live.asScala)
   }
 
   /**

@@ -9,8 +9,12 @@ import carpool.metadata.spec.StoredFile
  * at a time, because each time every holder is called. Thread-safe.
  *
  * @param upload blocks until the chunks are stored
+ * @param enoughBytes of chunks to pass on at a time
  */
-private[load] final class Uploads(upload: Seq[Chunk] => Seq[StoredFile]) extends AutoCloseable {
+private[load] final class Uploads(
+    upload: Seq[Chunk] => Seq[StoredFile],
+    enoughBytes: Int = 24 << 20
+) extends AutoCloseable {
   import Uploads._
 
   private val executor = Executors.newFixedThreadPool(ShipmentsInFlight)
@@ -18,6 +22,15 @@ private[load] final class Uploads(upload: Seq[Chunk] => Seq[StoredFile]) extends
   private val failure = new CompletableFuture[Unit]()
   private var waiting = Vector.empty[Chunk]
   private var results = new CompletableFuture[Seq[StoredFile]]()
+
+  /** Blocks until all are stored. `encode` hands each chunk to the function that it is given. */
+  def all(
+      encode: (Chunk => CompletableFuture[StoredFile]) => Seq[CompletableFuture[StoredFile]]
+  ): Seq[StoredFile] = {
+    val started = encode(start)
+    flush()
+    started.map(await(_))
+  }
 
   /**
    * Blocks while too many bytes are in flight. Throws what an earlier upload failed with. The result
@@ -28,7 +41,7 @@ private[load] final class Uploads(upload: Seq[Chunk] => Seq[StoredFile]) extends
     val place = waiting.size
     val result = results.thenApply[StoredFile](_(place))
     waiting :+= chunk
-    if (waiting.size == MaxChunks || waiting.map(_.bytes.length.toLong).sum >= EnoughBytes) flush()
+    if (waiting.size == MaxChunks || waiting.map(_.bytes.length.toLong).sum >= enoughBytes) flush()
     result
   }
 
@@ -60,5 +73,4 @@ private[load] final class Uploads(upload: Seq[Chunk] => Seq[StoredFile]) extends
 private[load] object Uploads {
   private val ShipmentsInFlight = 3
   private val MaxChunks = 64
-  private val EnoughBytes = 24 << 20
 }

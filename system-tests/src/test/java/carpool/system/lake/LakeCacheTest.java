@@ -114,6 +114,22 @@ class LakeCacheTest {
         .doesNotContain("one: the nodes read", "two: the nodes read");
   }
 
+  @Test
+  void theExecutorsFillALargePartition() {
+    upstream(
+        """
+        CREATE TABLE pings USING parquet PARTITIONED BY (day)
+        AS SELECT id, xxhash64(id) AS seal, id DIV 1500000 AS day FROM range(0, 1500100, 1, 5)
+        """);
+    String sums =
+        "SELECT day, count(DISTINCT id), count(*), count_if(seal = xxhash64(id)) FROM pings GROUP BY 1 ORDER BY 1";
+
+    assertThat(cached("pings", sums)).isEqualTo("0 1500000 1500000 1500000, 1 100 100 100");
+    assertThat(pool.carpool("report", "--stages").succeeds().out())
+        .containsOnlyOnce("fill the cache");
+    assertThat(cachedRows()).isEqualTo(1_500_100);
+  }
+
   /** Returns once the new files are old enough for their times to tell them from later ones. */
   private void upstream(String statements) {
     sql("-e", statements);

@@ -56,6 +56,13 @@ final class SliceReader(relation: HadoopFsRelation, schema: StructType, mode: St
   def read[T](slice: PartitionedFile)(consume: Iterator[InternalRow] => T): T =
     open(rowReader, slice)(rows => consume(inTableOrder(withPath(rows, slice))))
 
+  /** Gives the same rows in a Spark task, which closes the files. Not for a source with path columns. */
+  private[load] def forTasks: Reader = {
+    require(pathColumns.isEmpty)
+    val (open, reorder) = (SQLConf.withExistingConf(state.conf)(rowReader.get), inTableOrder)
+    slice => reorder(open(slice))
+  }
+
   /** Counts the slice's rows. CSV and JSON are checked on the way; Parquet needs only footers. */
   def count(slice: PartitionedFile): Long = open(countReader, slice) { rows =>
     var count = 0L
@@ -118,12 +125,12 @@ final class SliceReader(relation: HadoopFsRelation, schema: StructType, mode: St
     }
 
   /** Readers put folder columns last, wherever the table has them. */
-  private def inTableOrder(rows: Iterator[InternalRow]): Iterator[InternalRow] = {
-    val asRead = fileColumns ++ folderColumns ++ pathColumns
-    val ordinals = schema.map(c => placeOf(c.name, asRead)).toIndexedSeq
-    if (ordinals == asRead.indices) rows
-    else {
-      val reordered = ProjectingInternalRow(schema, ordinals)
+  private def inTableOrder: Iterator[InternalRow] => Iterator[InternalRow] = {
+    val (asRead, wanted) = (fileColumns ++ folderColumns ++ pathColumns, schema)
+    val ordinals = wanted.map(c => placeOf(c.name, asRead)).toIndexedSeq
+    if (ordinals == asRead.indices) identity
+    else { rows =>
+      val reordered = ProjectingInternalRow(wanted, ordinals)
       rows.map { row =>
         reordered.project(row)
         reordered
@@ -153,7 +160,7 @@ final class SliceReader(relation: HadoopFsRelation, schema: StructType, mode: St
 }
 
 private[load] object SliceReader {
-  private type Reader = PartitionedFile => Iterator[InternalRow]
+  type Reader = PartitionedFile => Iterator[InternalRow]
 
   val Refuse = "FAILFAST"
 

@@ -86,6 +86,11 @@ final class Source private[load] (
   def whileUnchanged[T](file: PartitionedFile)(read: => T): T =
     if (files.isEmpty) read else versions.reading(file)(read)
 
+  /** Refuses a file that is not as it was listed, or as it was when this source first looked at it. */
+  def requireUnchanged(): Unit = files.foreach(versions.of)
+
+  private[load] def session: SparkSession = relation.sparkSession
+
   def paths: Seq[Path] = files.map(_.toPath)
 
   def fileCount: Int = files.size

@@ -78,7 +78,7 @@ private final class Application(inherited: Option[(Job, Workspace)]) {
       .flatMap(_.split(','))
       .map(_.trim)
       .filter(_.nonEmpty),
-    new CachedPartitions(pool, LocalChild.poolDir),
+    new CachedPartitions(pool, LocalChild.poolDir, hasExecutors = !launch.isReference),
     (session, hadoop) =>
       FileTables.readersSettings(hadoop) ++
         Shipper.settingsOf(session).filter(setting => LakeCache.mayChangeRows(setting._1)),

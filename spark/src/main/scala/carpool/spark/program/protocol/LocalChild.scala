@@ -10,6 +10,7 @@ import scala.jdk.CollectionConverters._
 import carpool.metadata.common.UserError
 import carpool.node.process.Jvm
 import carpool.shuffle.worker.storage.Folders
+import carpool.spark.common.Settings.PoolDirProperty
 import carpool.spark.program.compat.{ProcessTreeGuard, SubstituteFolder, TryLease}
 
 /**
@@ -86,9 +87,6 @@ final class LocalChild(
 }
 
 object LocalChild {
-
-  /** The pool's folder on this machine. The child has it, and so has an executor. */
-  val PoolDirProperty = "carpool.pool.dir"
 
   val SpareProperty = "carpool.spare"
 
