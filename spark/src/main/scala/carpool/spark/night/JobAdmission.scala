@@ -20,6 +20,8 @@ private[spark] final class JobAdmission(podContext: NightContext, runs: StageRun
   private val demands =
     mutable.Map.empty[Submission, Map[Stage, Demand]].withDefaultValue(Map.empty)
 
+  private val exempted = mutable.Set.empty[Submission]
+
   /** @param coding the r that the user forced, or 0 */
   def add(job: Submission, last: Stage, coding: Int): Unit =
     demands(job) = last.lineage.init
@@ -37,7 +39,13 @@ private[spark] final class JobAdmission(podContext: NightContext, runs: StageRun
       }
       .toMap
 
-  def remove(job: Submission): Unit = demands -= job
+  /** For a job that will be refused as soon as it starts. Its user should not wait for that. */
+  def exempt(job: Submission): Unit = exempted += job
+
+  def remove(job: Submission): Unit = {
+    demands -= job
+    exempted -= job
+  }
 
   /** Nothing waits for the answers, since a node may never give one. */
   def measureDisks(): Unit = {
@@ -46,7 +54,7 @@ private[spark] final class JobAdmission(podContext: NightContext, runs: StageRun
       disks.recordFree(node.id, stats.freeBytes, node.cores / cores)
   }
 
-  def admits(job: Submission, running: Seq[Submission]): Boolean = {
+  def admits(job: Submission, running: Seq[Submission]): Boolean = exempted(job) || {
     val daemonHeapBytes = podContext.nodes.map(it => Limits.daemonHeapBytes(it.memoryBytes)).sum
     new MemoryAdmission(Runtime.getRuntime.maxMemory, daemonHeapBytes)
       .admits(heapBytes(job), running.map(heapBytes)) &&

@@ -36,6 +36,7 @@ final class NightRunner(podContext: NightContext) {
   /** Jobs that the disks may be too small for. They go first, so that a refusal comes at once. */
   private val doubtful = mutable.Set.empty[Submission]
   private var isServing = false
+  private var hasReadTheJournal = false
   private val reading = new Reading(podContext)(() => read())
 
   /** From any thread. Plans the unfinished jobs. None starts before [[serve]] is called. */
@@ -135,12 +136,14 @@ final class NightRunner(podContext: NightContext) {
     val isResuming =
       inCare.values.exists(job => job.record.state == JobRecord.State.RUNNING && !job.isServer)
     runs.unusedStages.follow(records, isResuming)
+    hasReadTheJournal = true
   }
 
   /** Finished jobs are planned too, so that a resumed night has the stages that it began with. */
   private def begin(night: Night, all: Seq[JobRecord], fresh: Seq[Submission]): Unit = {
     fresh.foreach(job => inCare(job.name) = job)
     measureDisks()
+    val isInherited = !hasReadTheJournal
     val roomBytes = podContext.background(JobAdmission.roomBytes(podContext))
     val started = for {
       tries <- planner.plan(night, all)
@@ -178,6 +181,7 @@ final class NightRunner(podContext: NightContext) {
             else {
               val run = new JobRun(podContext, runs, plan, last, options)
               latestEfforts(name) = run.effort
+              if (!isInherited) podContext.loop.execute(() => refuseEarly(job, run))
               run
             }
           }
@@ -280,6 +284,13 @@ final class NightRunner(podContext: NightContext) {
       startMore()
       reading.request()
   }
+
+  /** Not for a job that an earlier driver left: if this were what killed it, no job would be blamed. */
+  private def refuseEarly(job: Submission, run: JobRun): Unit = if (waiting.contains(job))
+    for (lacksRoom <- run.lacksRoom if lacksRoom && waiting.contains(job)) {
+      admission.exempt(job)
+      startMore()
+    }
 
   private def measureDisks(): Unit = {
     admission.measureDisks()

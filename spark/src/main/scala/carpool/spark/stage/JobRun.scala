@@ -59,6 +59,22 @@ private[spark] final class JobRun(
     })
   }
 
+  /**
+   * Whether it will be refused for its size once it starts, unless kept runs or pruning save it. One
+   * side of a join may need no shuffle if the other is small, so both must be too large.
+   */
+  def lacksRoom: Future[Boolean] = {
+    val options = plannedOptions(planned).copy(readers = Nil)
+    def inputsLackRoom(reader: Stage) =
+      Future.traverse(reader.inputs)(runs.lacksRoom(_, options)).map(_.distinct == Seq(true))
+    def anyLacksRoom(last: Stage) =
+      Future.traverse(last.lineage)(inputsLackRoom).map(_.contains(true))
+    anyLacksRoom(planned).flatMap { lacks =>
+      if (lacks && planned.id != plan.stages.id) anyLacksRoom(plan.stages)
+      else Future.successful(lacks)
+    }
+  }
+
   override def progress: String = s"${earlier.count(runs.isReady)} of ${earlier.size + 1} stages"
 
   /** Its share of each stage's [[CostEstimate]]. */

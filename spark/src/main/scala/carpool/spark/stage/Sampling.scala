@@ -8,6 +8,7 @@ import carpool.link.Meter
 import carpool.metadata.common.UserError
 import carpool.shuffle.tasks.{SamplingRun, Work}
 import carpool.spark.columnar.codebook.Codebook
+import carpool.spark.plan.Stage
 import carpool.spark.task.{Sample, SampleWriter}
 
 /**
@@ -38,6 +39,13 @@ private[stage] object RoomCheck {
   /** A stage is sampled only if the room is under so many times the chunks that it reads. */
   private val AmpleRoom = 8
 
+  /** False if the stage would pass without being sampled. */
+  def mayRefuse(stage: Stage, options: StageOptions): Boolean =
+    isSampled(stage, stage.scans.map(_.snapshot.bytes).sum, options)
+
+  private def isSampled(stage: Stage, readBytes: Long, options: StageOptions) =
+    stage.inputs.isEmpty && readBytes > options.roomBytes / AmpleRoom && stage.mayBeSampled
+
   def apply(
       podContext: StageContext,
       inputs: StageInputs,
@@ -48,8 +56,7 @@ private[stage] object RoomCheck {
     import podContext.onLoop
     val stage = inputs.stage
     val readBytes = (0 until inputs.count).iterator.map(inputs.bytes).sum
-    if (stage.inputs.nonEmpty || readBytes <= options.roomBytes / AmpleRoom || !stage.mayBeSampled)
-      Future.unit
+    if (!isSampled(stage, readBytes, options)) Future.unit
     else {
       val title = s"size of ${StageLabel(options.jobs, stage.id, stage)}"
       val writer = SampleWriter(stage.schema, inputs.bound.router, inputs.shares, codebook)

@@ -2,9 +2,9 @@ package carpool.spark.stage
 
 import scala.collection.mutable
 import scala.concurrent.{Future, Promise}
-import scala.util.Try
+import scala.util.{Success, Try}
 
-import carpool.link.Digest
+import carpool.link.{Digest, Meter}
 import carpool.metadata.metrics.StageReport
 import carpool.spark.plan.Stage
 
@@ -16,6 +16,7 @@ private[spark] final class StageRuns(podContext: StageContext) {
     var users = 0
     var mostUsers = 0
     var run = Option.empty[StageRun]
+    var lacksRoom = Option.empty[Future[Boolean]]
 
     /** By their ids. Later actions may read them again, so they are kept as long as this stage. */
     val regrouped = mutable.LinkedHashMap.empty[Digest, RegroupedStage]
@@ -92,11 +93,45 @@ private[spark] final class StageRuns(podContext: StageContext) {
    * accepted roots of what it reads: so even a job that is not deterministic can never mix outputs
    * that were made from different rows. The name covers its shares too.
    */
-  def prepare(stage: Stage): Future[(Digest, StageInputs)] = {
-    val chosen = stage match {
-      case regrouped: RegroupedStage => Future.successful(regrouped.destinations)
-      case _ => readers.destinationsOf(stage)
+  def prepare(stage: Stage): Future[(Digest, StageInputs)] = stage match {
+    case regrouped: RegroupedStage => prepareFor(stage, Future.successful(regrouped.destinations))
+    case _ => prepareFor(stage, readers.destinationsOf(stage))
+  }
+
+  /**
+   * Whether [[RoomCheck]] would refuse the stage if none of its runs were kept. It samples the stage
+   * without starting it. The answer is false if that fails.
+   */
+  def lacksRoom(stage: Stage, options: StageOptions): Future[Boolean] =
+    if (!RoomCheck.mayRefuse(stage, options)) Future.successful(false)
+    else {
+      val borrowed = stage.lineage.distinctBy(_.id).filterNot(it => entries.contains(it.id))
+      claim(borrowed, _ => options)
+      val entry = entries(stage.id)
+      if (entry.lacksRoom.isEmpty) entry.lacksRoom = Some(isRefused(stage, options))
+      entry.lacksRoom.get.andThen(_ => delete(release(borrowed, keepData = false)._2))
     }
+
+  private def isRefused(stage: Stage, options: StageOptions): Future[Boolean] =
+    prepareFor(stage, Future.successful(Destinations.usual(stage.partitions)))
+      .flatMap { case (_, inputs) =>
+        RoomCheck(
+          podContext,
+          inputs,
+          None,
+          options,
+          new Sampling(podContext, Future.never, new Meter)
+        )
+          .andThen(_ => podContext.background(inputs.bound.unpersistBroadcasts()))
+      }
+      .transform(checked =>
+        Success(checked.failed.toOption.exists(_.isInstanceOf[RoomCheck.Refusal]))
+      )
+
+  private def prepareFor(
+      stage: Stage,
+      chosen: Future[Destinations]
+  ): Future[(Digest, StageInputs)] = {
     val needed = stage.fetched ++ stage.inputs
     val runs = needed.map(from => from -> run(from)).toMap
     val blocks = stage.fetched.map(runs(_).blocks)

@@ -6,7 +6,9 @@ import java.sql.DriverManager
 import scala.util.Using
 
 import carpool.metadata.jobs.JobRecord
-import carpool.spark.driver.InProcessPool
+import carpool.node.TwoNodes
+import carpool.planner.Limits
+import carpool.spark.driver.{InProcessPool, LocalTaskLauncher}
 import org.junit.jupiter.api.Assertions.{assertEquals, assertFalse, assertTrue}
 import org.junit.jupiter.api.Test
 import org.junit.jupiter.api.io.TempDir
@@ -46,5 +48,23 @@ class JobAdmissionTest {
         assertEquals(0L, refused.figures.mapsRun)
         assertEquals(JobRecord.State.COMPLETE, local.awaitEnd("few").state)
       }
+      isRefusedWhileOthersHoldEveryPlace(local)
+    }
+
+  /** Tasks find their nodes through a static field, so it shares the other test's pool. */
+  private def isRefusedWhileOthersHoldEveryPlace(local: InProcessPool): Unit =
+    local.withDriver(new LocalTaskLauncher(_.contains("job=endless"))) { driver =>
+      driver.serve()
+      val endless = (1 to Limits.jobsAtOnce(Runtime.getRuntime.maxMemory)).map("endless" + _)
+      local.submit(endless.map(_ -> "SELECT id FROM t"): _*)
+      TwoNodes.await(() => endless.forall(local.record(_).state == JobRecord.State.RUNNING))
+      local.submit(
+        "fitting" -> "SELECT /*+ REPARTITION(id) */ id FROM large WHERE id % 100 < 3",
+        "spread" -> "SELECT /*+ REPARTITION(id) */ id FROM large",
+        "sorted" -> "SELECT id FROM large ORDER BY id"
+      )
+      for (job <- Seq("spread", "sorted"); error = local.awaitEnd(job).error)
+        assertTrue(s"$error".contains("but the tables leave only 9 MB"), error)
+      assertEquals(JobRecord.State.QUEUED, local.record("fitting").state)
     }
 }
