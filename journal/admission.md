@@ -20,12 +20,14 @@ The 80 MB is not a measurement. It gives the smallest driver the twelve jobs tha
 ## Refusal
 
 `RoomCheck` maps four chunks of a stage that reads over an eighth of the room, which is the pod's disks less its tables. It scales up the smallest sample, and counts one map output and one inbox. If even that does not fit, the stage is refused, with the sizes.
-Jobs that may be refused start first, so the answer comes at the night's start.
+Jobs that may be refused start first. That was not enough, since such a job could still wait for hours behind another night's jobs, a higher priority, or a shuffle that only just fits.
+So the same sample is taken at once for each job that must wait (`JobRun.lacksRoom`). If it predicts a refusal, the job starts without admission. Only the stage's own check ever refuses,
+so a wrong prediction, as when kept runs leave little to shuffle, merely starts a job early.
 
 | Option | Why not |
 |---|---|
 | Refusing by the plan's estimate | It takes all columns to be equally wide, and most filters to pass everything. It would refuse jobs that fit |
-| Sampling before the job starts | The adaptive planner may still broadcast the other side, or prune the table. And kept runs leave only the new rows to shuffle |
+| Refusing by a sample that is taken before the job starts | The adaptive planner may still broadcast the other side, or prune the table. And kept runs leave only the new rows to shuffle |
 | Going by the free bytes | Other jobs' shuffles will give theirs back |
 
 **A wrong first version** also refused a job that wanted 2% of the rows, because it shared its scan with one that wanted all. A job whose shared scan is refused is now planned again by itself.
@@ -33,3 +35,4 @@ Jobs that may be refused start first, so the answer comes at the night's start.
 ## Not done
 
 Only shuffles of tables are checked. A later stage or an output that is too large still fails when the disks are full.
+Three kinds of job are refused only when they start: a join of which one side might yet be broadcast, a job that needs another, and a job that a new driver finds waiting. Programs and scripts are not checked.
