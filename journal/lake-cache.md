@@ -25,6 +25,17 @@ CSV and JSON are left out, because what Spark makes of a malformed record depend
 The scripts of a night start together and want the same partitions. Each claims one missing partition at a time in ZooKeeper, and passes over those that others have claimed, so each partition crosses the link once and the scripts fill side by side.
 A claim ends with its process. Each partition is a load of its own, with its own commit, which is why a scan of over 2,000 is read in place. Committing many at once would lift that, and was not built.
 
+**The executors fill a large partition.** An unpartitioned table is one partition, so one script filled it while all the others waited. That process has three threads for it, a heap of 1 GB and no optimising compiler.
+
+| Option | Outcome |
+|---|---|
+| A segment for each group of files, so that waiting scripts help | Each segment has a chunk for every batch, so chunks shrink by the number of groups. The scripts are still slow encoders. |
+| A loader process beside the script | It needs memory that no node has set aside, and one machine remains the limit. |
+| Tasks encode, and hand the chunks to the script | The table crosses the link once more. |
+| Tasks encode and upload (`ExecutorUploads`) | **Chosen** for files of 8 MB or more. The script still counts the rows, places the chunks and commits. |
+
+The script takes its lease before any task starts, which keeps the tasks' chunks, and it checks the files' versions before and after. Local files on a pool of several machines are still filled by the script, since another machine may have another file at that path.
+
 Any failure to fill, such as a full disk or a column type that the loader refuses, makes that scan read in place, with a note. A segment that has a chunk on no live node is filled again.
 
 ## Evicting
@@ -34,7 +45,7 @@ Least recently used would be better, but would need a write for each read. The n
 
 ## What was not measured
 
-The gain in time on a slow link, and the speed of filling a large table, were not measured. `LakeCacheTest` checks rows and the cache's contents after partitions are restated, compacted, extended, renamed, dropped and rewritten in place.
+The two ways of filling were not timed against each other. `LakeCacheTest` checks rows and the cache's contents after partitions are restated, compacted, extended, renamed, dropped and rewritten in place.
 
 ## When a listed table is read in place
 

@@ -31,7 +31,17 @@ A query reads it only if its table's segments, its columns, keys, conditions, se
 
 ## Measurements
 
-`benchmarks/bin/lake-night` measures the night as scripts, against a target of 0.4 of stock Spark's time at 294 Mbit/s. It has not been run at that size.
+`benchmarks/bin/lake-night` measures the night as scripts, against a target of 0.4 of stock Spark's time at 294 Mbit/s. [night-figures.md](night-figures.md) is the place for timed runs.
+This one had 3M rows and four nodes, on a host that was too busy for times to mean anything. All 40 tables had DuckDB's rows after each night.
+
+| MB | First night | With the cache | With kept runs too |
+|---|--:|--:|--:|
+| On the link | 515 | 394 | 348 |
+| Of those, the lake's second copy of the outputs | 272 | 272 | 272 |
+| Shuffles | 81 | 81 | 37 |
+
+**The roofline** is the lake's own copy, which no code can shrink. At 30M rows it holds the link for 74 s. Of the executors' 195 CPU seconds in the first night's queries, 46 were under Spark's file writer, the rows that it pulls included.
+The five scripts' processes took 123 CPU seconds to start, fill and forecast, and about one second for each later script.
 
 ## What went wrong
 
@@ -41,5 +51,6 @@ A query reads it only if its table's segments, its columns, keys, conditions, se
 ## Not built
 
 - **The forecast is not in the journal.** After a lost driver the unfinished scripts make a new one, and may shuffle again what they had shared.
+- **The first night is sized for an empty pool.** A script's number of partitions is chosen before it starts, from the tables that the pool has. If its largest table has over 48 MB for each core, the second night has more partitions, and shuffles everything once more.
 - **Scripts that read different partitions of a table do not share.** A snapshot of the cache has only the wanted segments, in the order of their paths.
 - **No requests and replies, and kept runs are not sorted.** Sorting needs all of a stage's readers when it starts, and a last stage that is code cannot be asked whether the order matters to it.
