@@ -12,8 +12,10 @@ import java.io.IOException;
 import java.lang.reflect.Field;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.Callable;
@@ -24,30 +26,54 @@ import org.apache.curator.framework.CuratorFramework;
 public final class TwoNodes implements AutoCloseable {
   public final Pool pool;
   private final Resources resources = new Resources();
+  private final Map<Integer, Node> running = new HashMap<>();
+  private final Random random = new Random();
+  private final String network = random.nextInt(100, 250) + "." + random.nextInt(250) + ".";
+  private final Path dir;
+  private final long diskBytes;
 
   public TwoNodes(Path dir) throws Exception {
     this(dir, 1L << 30);
   }
 
   public TwoNodes(Path dir, long diskBytes) throws Exception {
-    Random random = new Random();
-    String network = random.nextInt(100, 250) + "." + random.nextInt(250) + ".";
-    List<NodeSpec> nodes = new ArrayList<>();
-    for (int id = 0; id < 2; id++) {
-      String address = "127." + network + (id + 1);
-      String folder = dir.resolve("n" + id).toString();
-      nodes.add(
-          new NodeSpec(
-              id, "n" + id, "small", 0, "host", address, 21_300, 1, 1L << 30, diskBytes, folder));
-    }
+    this.dir = dir;
+    this.diskBytes = diskBytes;
+    List<NodeSpec> nodes = List.of(specOf(0), specOf(1));
     new PoolSpec("test", nodes, List.of(0), null, "239." + network + 1, 21_299, false).write(dir);
     PoolSecret.create(PoolSpec.secretDir(dir));
-    Node first = resources.add(Node.serve(dir, 0, Timeouts.DEFAULT));
-    Node second = resources.add(Node.serve(dir, 1, Timeouts.DEFAULT));
+    Node first = serve(0);
+    Node second = serve(1);
     first.join();
     second.join();
     pool = resources.add(Pool.connect(dir));
     await(() -> pool.membership().live().size() == 2);
+  }
+
+  /** Returns once a further node has joined. */
+  public void addNode() throws Exception {
+    NodeSpec added = specOf(pool.spec().nextId());
+    pool.specStore().add(added.name(), spec -> added).write(dir);
+    serve(added.id()).join();
+  }
+
+  /** Stops a node that is no keeper. Returns once it has joined again, with an empty disk. */
+  public void replaceNode(int id) throws Exception {
+    running.remove(id).close();
+    Folders.delete(Path.of(specOf(id).dir()));
+    serve(id).join();
+  }
+
+  private Node serve(int id) throws IOException {
+    running.put(id, resources.add(Node.serve(dir, id, Timeouts.DEFAULT)));
+    return running.get(id);
+  }
+
+  private NodeSpec specOf(int id) {
+    String address = "127." + network + (id + 1);
+    String folder = dir.resolve("n" + id).toString();
+    return new NodeSpec(
+        id, "n" + id, "small", 0, "host", address, 21_300, 1, 1L << 30, diskBytes, folder);
   }
 
   /** The client gives up its session. Returns once ZooKeeper has expired it, with its leases. */

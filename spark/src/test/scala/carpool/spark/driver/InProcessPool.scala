@@ -28,9 +28,9 @@ import org.apache.spark.sql.{classic, SparkSession}
 private[spark] final class InProcessPool(root: Path, diskBytes: Long = 1L << 30)
     extends AutoCloseable {
   private val dir = root.resolve("pool")
-  private val nodes = new TwoNodes(dir, diskBytes)
   private var nights = 0
 
+  val nodes = new TwoNodes(dir, diskBytes)
   val pool: Pool = nodes.pool
 
   LocalNode.serve(pool.spec.node(_))

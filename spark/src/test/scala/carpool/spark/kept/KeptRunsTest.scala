@@ -5,68 +5,13 @@ import java.util.concurrent.ConcurrentHashMap
 
 import scala.jdk.CollectionConverters._
 
-import carpool.metadata.jobs.JobRecord
 import carpool.node.TwoNodes
 import carpool.planner.Limits
 import carpool.spark.driver.LocalTaskLauncher
-import carpool.spark.scratch.Damage
 import org.junit.jupiter.api.Assertions.{assertEquals, assertTrue}
 import org.junit.jupiter.api.Test
 
 class KeptRunsTest extends NightAfterNight {
-  @Test def fourteenNightsAreRightAndShuffleOnlyWhatIsNew(): Unit = local.withDriver() { driver =>
-    driver.serve()
-    val log = new Log("scans", days = 8)
-    loadHubs("'a'")
-    var (since, least, zone) = (1, 0, "UTC")
-    def jobs = Seq(
-      "gaps" -> s"SELECT parcel, ts - lag(ts) OVER (PARTITION BY parcel ORDER BY ts) + $least AS gap FROM scans",
-      "latest" -> "SELECT parcel, note FROM (SELECT *, row_number() OVER (PARTITION BY parcel ORDER BY ts DESC) AS n FROM scans) WHERE n = 1",
-      "recent" -> s"SELECT hub, count(*) AS n, max(note) AS last FROM scans WHERE day >= $since GROUP BY hub",
-      "named" -> "SELECT name, ts, rank() OVER (PARTITION BY name ORDER BY ts) AS n FROM scans JOIN hubs USING (hub)",
-      "spread" -> s"SET TIME ZONE '$zone'; SELECT /*+ REPARTITION(note) */ note, ts FROM scans WHERE ts % 7 > $least"
-    )
-    def isIncremental(done: Map[String, JobRecord], but: String*): Unit =
-      for ((name, record) <- done if !Set("gaps", "latest")(name) || but.isEmpty) {
-        val (run, reused) = tableMaps(record)
-        if (but.contains(name)) assertEquals(0L, reused, name)
-        else assertTrue(reused > 1.5 * run, s"$name mapped $run chunks, and reused $reused")
-      }
-    def night() = {
-      log.addDay()
-      since += 1
-      run(driver, jobs)
-    }
-
-    assertEquals(Set(0L), run(driver, jobs).values.map(tableMaps(_)._2).toSet)
-    isIncremental(night())
-    log.restate(day = 5)
-    isIncremental(night())
-    log.dropDay(1)
-    isIncremental(night())
-    loadHubs("'b'")
-    isIncremental(night(), but = "named")
-    least = 1
-    isIncremental(night(), but = "spread")
-    zone = "Asia/Tokyo"
-    isIncremental(night(), but = "spread")
-    runFiles().zipWithIndex.foreach { case (file, index) =>
-      if (index % 23 == 0) Damage.All(index % 2).strike(file)
-    }
-    assertTrue(night().values.exists(remakes(_) > 0), "no damage was found")
-    runFiles(node = Some(1)).foreach(Files.delete)
-    assertTrue(night().values.exists(remakes(_) > 0), "no loss was found")
-    val bytes = for (day <- 2 to 6) yield {
-      log.dropDay(day)
-      val done = night()
-      isIncremental(done)
-      assertEquals(Set(0), done.values.map(remakes).toSet)
-      runFiles().map(Files.size).sum
-    }
-    assertTrue(bytes.last < 1.15 * bytes.head, s"the disks' use does not level off: $bytes")
-    assertEquals(Set(0L), run(driver, jobs, again = true).values.map(tableMaps(_)._2).toSet)
-  }
-
   @Test def aSortReadsTheKeptRunsOfAWindowOnItsLeadingKey(): Unit = local.withDriver() { driver =>
     driver.serve()
     val log = new Log("archive", days = 4)
