@@ -98,6 +98,9 @@ Their tasks also [cost more for each row](jvm-and-warm-up.md#executors-with-seve
 `CpuWeight` now lowers the weight of the smaller nodes' sessions, in proportion to their cores, where the nodes crowd their host. It needs no privilege. **It gains nothing on separate machines,** or where autogroups are off.
 Stock Spark's executors in the benchmarks share one session, so they never had this handicap.
 
+With the weights and the new compiler flags, half of the cores idled only for the last 4 s, and 14% for the 12 s before. That is one run, beside other work that took
+about ten cores and filled some of the gaps, so the weights' gain by itself is not measured.
+
 Not tried: one session for all nodes, which a node that is restarted later could not join, and more stealing, which P6 bounds.
 
 ## Wrong guesses
@@ -110,6 +113,8 @@ Not tried: one session for all nodes, which a node that is restarted later could
 
 ## What is left
 
+- About 30 s in, the map outputs reach Linux's threshold for dirty pages, and it writes some 8 GB at once. For 3 to 7 s, ZooKeeper's syncs, outputs' syncs and deletions then wait behind those writes, and up to half of the cores idle.
+  Syncing the kept runs early would not avoid it, since they are only 2.9 of the 19 GB written. Writing fewer copies of each map output would.
 - A fixed, pre-touched young generation of 1.2 GB cut collection from 6% to 2% in the profile. In the headline it is under 2% already, and the old generation
   would be too small for stages that spill. Not taken.
 - The first 4 s, for planning, and the last 8, use half the cores or less.
