@@ -102,7 +102,7 @@ SET spark.carpool.replies.minRows = never;  -- or a number of rows. 0 uses every
 
 These get no replies:
 
-- programs and scripts that run as programs ([a patch](dataframe-replies.patch) for saved DataFrames passed its system test, but was not merged with the sharing between scripts);
+- a program's query whose rows are not saved, since the program's own code might see its partitions, one that calls `observe()`, and one that is saved to files in partition folders or buckets;
 - a job that sets `spark.sql.shuffle.partitions`, since that fixes its number of files, unless it also sets `minRows`;
 - a table whose partition folders a join or a subquery might leave out;
 - a job with a cached query, a recursion, or a function that is not deterministic;

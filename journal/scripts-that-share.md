@@ -53,4 +53,4 @@ The five scripts' processes took 123 CPU seconds to start, fill and forecast, an
 - **The forecast is not in the journal.** After a lost driver the unfinished scripts make a new one, and may shuffle again what they had shared.
 - **The first night is sized for an empty pool.** A script's number of partitions is chosen before it starts, from the tables that the pool has. If its largest table has over 48 MB for each core, the second night has more partitions, and shuffles everything once more.
 - **Scripts that read different partitions of a table do not share.** A snapshot of the cache has only the wanted segments, in the order of their paths.
-- **No requests and replies, and kept runs are not sorted.** Sorting needs all of a stage's readers when it starts, and a last stage that is code cannot be asked whether the order matters to it.
+- **Kept runs are not sorted.** Sorting needs all of a stage's readers when it starts, and a last stage that is code cannot be asked whether the order matters to it.

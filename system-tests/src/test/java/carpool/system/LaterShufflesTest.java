@@ -8,12 +8,9 @@ import carpool.system.harness.Host;
 import carpool.system.harness.Meanwhile;
 import carpool.system.harness.Outcome;
 import carpool.system.harness.Report;
+import carpool.system.harness.ShuffleLog;
 import carpool.system.harness.TestNode;
 import carpool.system.harness.TestPool;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -78,6 +75,55 @@ class LaterShufflesTest {
   }
 
   @Test
+  @Order(1)
+  void aDataFrameThatIsSavedGetsRepliesToo() {
+    String script =
+        """
+        from pyspark.sql import SparkSession, Window, functions as F
+        spark = SparkSession.builder.getOrCreate()
+        copy = F.row_number().over(Window.partitionBy("event").orderBy("id"))
+        loads = F.count("*").over(Window.partitionBy("truck").orderBy("id"))
+        rows = spark.table("scans").withColumn("copy", copy).where("copy = 1")
+        rows.withColumn("loads", loads).write.saveAsTable("loaded")
+        """;
+
+    pool.carpool("run", "--coding", 3, pool.folder().write("frames.py", script)).succeeds();
+
+    assertThat(pool.carpool("report", "--stages").succeeds().out()).contains("as a reply");
+    Report report = pool.report().job("frames");
+    assertThat(report.figure("shuffle_bytes")).isLessThan(report.maxShuffleBytes(NODES));
+    pool.get("frames").assertIdenticalTo(pool.reference("frames"));
+    pool.run(1, pool.job("saved", "SELECT * FROM loaded"));
+    pool.oracle().assertAnswers(pool.get("saved"), QUERY);
+  }
+
+  @Test
+  @Order(1)
+  void aSaveToFilesGetsAReplyUnlessItHasPartitionFolders() {
+    String script =
+        """
+        from pyspark.sql import SparkSession, Window, functions as F
+        spark = SparkSession.builder.getOrCreate()
+        spark.conf.set("spark.carpool.replies.minRows", 0)
+        def ranked(depots):
+            rows = spark.table("scans").where("id % 10 = 0").withColumn("depot", F.col("truck") % depots)
+            return rows.withColumn("n", F.row_number().over(Window.partitionBy("depot").orderBy("id")))
+        ranked(3).write.orc("FOLDER/flat")
+        ranked(4).write.partitionBy("depot").orc("FOLDER/folders")
+        for depots, name in (3, "flat"), (4, "folders"):
+            saved = spark.read.orc("FOLDER/" + name).select(ranked(depots).columns)
+            assert sorted(saved.collect()) == sorted(ranked(depots).collect()), name
+        """
+            .replace("FOLDER", pool.folder().resolve("orc").root().toString());
+
+    pool.carpool("run", "--coding", 3, pool.folder().write("writers.py", script)).succeeds();
+
+    assertThat(pool.report().job("writers").json().findValuesAsText("description"))
+        .filteredOn(stage -> stage.contains("as a reply"))
+        .hasSize(1);
+  }
+
+  @Test
   @Order(2)
   void aNodeMayBeLostBetweenARequestAndItsReply() {
     strikeAfter("requested", "to hash(", node -> !node.runsDriver());
@@ -102,30 +148,16 @@ class LaterShufflesTest {
     pool.carpool("up").succeeds();
     List<TestNode> nodes = pool.nodes();
     TestNode victim = nodes.stream().filter(isVictim).findFirst().orElseThrow();
-    TestNode driver = nodes.stream().filter(TestNode::runsDriver).findFirst().orElseThrow();
+    ShuffleLog log = ShuffleLog.ofDriverAmong(nodes);
     Path file = pool.job(job, QUERY);
     CompletableFuture<Outcome> client =
         CompletableFuture.supplyAsync(() -> pool.carpool("run", "--again", "--coding", 3, file));
-    Meanwhile.await(stage, () -> client.isDone() || hasLogged(driver, "job=" + job, stage));
+    Meanwhile.await(stage, () -> client.isDone() || log.idOf(job, stage).isPresent());
     victim.pause();
     assertThat(client).isNotDone();
     victim.kill();
 
     client.join().succeeds();
     pool.get(job).assertIdenticalTo(reference);
-  }
-
-  private static boolean hasLogged(TestNode node, String job, String stage) {
-    return node.folder().resolve("logs").files().stream()
-        .flatMap(log -> linesOf(log).stream())
-        .anyMatch(it -> it.contains(job) && it.contains(stage) && it.contains("is shuffled"));
-  }
-
-  private static List<String> linesOf(Path log) {
-    try {
-      return Files.readAllLines(log, StandardCharsets.ISO_8859_1);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
   }
 }

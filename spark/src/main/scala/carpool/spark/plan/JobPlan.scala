@@ -292,8 +292,9 @@ object JobPlan {
     .collectWithSubqueries { case step @ (_: CoalesceExec | _: CartesianProductExec) => step }
     .exists(_.exists(_.isInstanceOf[ShuffleExchangeExec]))
 
-  /** For one of an application's queries. */
-  def withReplies(query: SparkPlan): SparkPlan = Replies(withoutCodegen(query), Choices.Revision)
+  /** For one of an application's queries. None if no reply would pay. */
+  def withReplies(query: SparkPlan): Option[SparkPlan] =
+    Some(Replies(withoutCodegen(query), Choices.Revision)).filter(Replies.originalOf(_).nonEmpty)
 
   def segmentsOf(tables: Seq[Snapshot]): java.util.Map[String, java.util.List[String]] =
     tables.map(snapshot => snapshot.table.name -> snapshot.segmentIds.asJava).toMap.asJava

@@ -10,8 +10,10 @@ import carpool.system.harness.TestNode;
 import carpool.system.harness.TestPool;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.AfterAll;
@@ -69,6 +71,35 @@ class SharedScriptsTest {
 
     night("moving", "d1", "--no-share").succeeds();
     assertThat(most(pool.report(), "shared_by")).isEqualTo(1);
+  }
+
+  @Test
+  void aScriptGetsAReplyAndTheNextNightKeepsItsRequest() {
+    createTrips("replied", 18_000);
+    Path job =
+        pool.job(
+            "replied",
+            "SET spark.carpool.replies.minRows=0; USE replied; "
+                + "CREATE TABLE IF NOT EXISTS takings (k BIGINT, v BIGINT) STORED AS ORC; "
+                + "INSERT OVERWRITE takings "
+                + QUERIES.get("takings")
+                // The writer of folders relies on the order that this window leaves.
+                + "; CREATE TABLE IF NOT EXISTS turns (n INT, stop BIGINT) USING orc PARTITIONED BY (stop); "
+                + "INSERT OVERWRITE turns SELECT row_number() OVER (PARTITION BY stop ORDER BY id), stop"
+                + TRIPS);
+    Object[] options = {"--cache", "replied.trips", job};
+
+    pool.carpool("run", metastore.options(), "--set", "since=d0", options).succeeds();
+    assertAsReadInPlace("replied", "d0", Set.of("takings"));
+    upstream("INSERT INTO replied.trips PARTITION (day = 'd6') VALUES (7001, 2, 5, 88)");
+    pool.carpool("run", metastore.options(), "--set", "since=d1", options).succeeds();
+
+    Report report = pool.report().job("replied");
+    assertThat(report.json().findValuesAsText("description"))
+        .filteredOn(stage -> stage.contains("as a reply"))
+        .hasSize(1);
+    assertThat(most(report, "kept_chunks")).isPositive();
+    assertAsReadInPlace("replied", "d1", Set.of("takings"));
   }
 
   @Test
@@ -140,10 +171,14 @@ class SharedScriptsTest {
     return pool.carpool("run", metastore.options(), own, options, jobs);
   }
 
-  /** Without {@code --cache}, nothing is copied, shared or kept. */
   private void assertAsReadInPlace(String database, String since) {
+    assertAsReadInPlace(database, since, QUERIES.keySet());
+  }
+
+  /** Without {@code --cache}, nothing is copied, shared or kept. */
+  private void assertAsReadInPlace(String database, String since, Set<String> jobs) {
     String counts =
-        QUERIES.keySet().stream()
+        jobs.stream()
             .map(
                 job ->
                     "SELECT count(*) FROM ((TABLE %1$s EXCEPT ALL %2$s) UNION ALL (%2$s EXCEPT ALL TABLE %1$s))"
@@ -151,7 +186,8 @@ class SharedScriptsTest {
             .collect(
                 Collectors.joining(";", "USE %s; SET since=%s;".formatted(database, since), ""));
     assertThat(pool.carpool("sql", metastore.options(), "-e", counts).succeeds().out().lines())
-        .containsExactly("0", "0", "0");
+        .hasSameSizeAs(jobs)
+        .containsOnly("0");
   }
 
   private static int most(Report report, String figure) {

@@ -9,7 +9,7 @@ import scala.util.Using
 
 import carpool.link.Digest
 import carpool.metadata.spec.StoredFile
-import carpool.spark.plan.{Binder, Stage}
+import carpool.spark.plan.{Binder, Stage, ToHolders}
 import carpool.spark.plan.rules.UserFunctions
 import carpool.spark.program.client.FileTables.Changes
 import carpool.spark.program.compat.{LocalProperties, SideEffects}
@@ -201,7 +201,8 @@ private final class Actions(application: Application) extends Internals.Elsewher
     stage.schema,
     stage.isDeterministic,
     holdsFunctions = UserFunctions.areIn(stage),
-    isSpreadOnPurpose = stage.isSpreadOnPurpose
+    isSpreadOnPurpose = stage.isSpreadOnPurpose,
+    reply = stage.partitioning.collect { case to: ToHolders => to }
   )
 
   /** The host holds only a stretch of them at a time. */

@@ -2,7 +2,7 @@ package carpool.spark.program.client
 
 import java.util.UUID
 
-import carpool.spark.plan.Choices
+import carpool.spark.plan.{Choices, ChunkScan}
 import carpool.spark.program.protocol.Request
 import carpool.spark.adaptive.AdaptivePlanner
 import org.apache.spark.sql.catalyst.plans.physical.HashPartitioning
@@ -23,8 +23,11 @@ import org.apache.spark.sql.execution.python.EvalPythonUDTFExec
 /**
  * A whole query, which is cut into stages like a SQL job's. Its RDD is that of its last stage, so
  * whatever the program then does with the rows happens in that stage's tasks.
+ *
+ * @param isWritten whether its rows are only saved, so that no code of the program sees its partitions
  */
-private final case class PoolExec(@transient query: SparkPlan) extends SparkPlan {
+private final case class PoolExec(@transient query: SparkPlan, isWritten: Boolean = false)
+    extends SparkPlan {
   override val output: Seq[Attribute] = query.output
 
   /** Where Spark looks for what `observe()` found. They never run. */
@@ -78,9 +81,25 @@ private final case class PoolExec(@transient query: SparkPlan) extends SparkPlan
       PoolExec.inside(session.sessionState.executePlan(level).executedPlan)
     val recursion = new Recursion(salt, planOf, Application.current.actions.fetch)
     val shortcuts =
-      Application.current.sharedWork.fold[Shortcuts](Shortcuts.Absent)(_.shortcutsFor(query, salt))
-    session.withActive(JobPlan.stagesOf(recursion.unroll(query), salt, shortcuts))
+      Application.current.sharedWork
+        .fold[Shortcuts](Shortcuts.Absent)(_.shortcutsFor(withReplies, salt))
+    session.withActive(JobPlan.stagesOf(recursion.unroll(withReplies), salt, shortcuts))
   }
+
+  /**
+   * The query with the replies that pay. It gets none if it observes rows, which a reply scans twice,
+   * or if its files have changed, since a reply needs the very chunks that the request came from.
+   */
+  @transient lazy val withReplies: SparkPlan = {
+    def tables = query.collect { case scan: ChunkScan => scan.snapshot }
+    Option
+      .when(isWritten && children.isEmpty)(session.withActive(JobPlan.withReplies(query)))
+      .flatten
+      .filter(_ => Application.current.fileTables.changesTo(tables).isEmpty)
+      .getOrElse(query)
+  }
+
+  def asWritten: PoolExec = session.withActive(copy(isWritten = true))
 
   override protected def doExecute(): RDD[InternalRow] =
     Application.current.actions.bind(lastStage).rows
@@ -111,15 +130,18 @@ private final case class PoolExec(@transient query: SparkPlan) extends SparkPlan
 }
 
 private object PoolExec {
-  def around(plan: SparkPlan): SparkPlan = plan match {
+  def around(plan: SparkPlan, isWritten: Boolean = false): SparkPlan = plan match {
     case _: LocalTableScanExec | _: CommandResultExec | _: ExecutedCommandExec => plan
     case _: V2CommandExec | _: DataWritingCommandExec | _: WriteFilesExec =>
-      plan.mapChildren(around)
+      plan.mapChildren(around(_, isWritten = true))
     case _ =>
       // Its subqueries were prepared first, as queries of their own.
-      PoolExec(adapted(plan).transformAllExpressions { case subquery: ExecSubqueryExpression =>
-        subquery.withNewPlan(subquery.plan.mapChildren(inside).asInstanceOf[BaseSubqueryExec])
-      })
+      PoolExec(
+        adapted(plan).transformAllExpressions { case subquery: ExecSubqueryExpression =>
+          subquery.withNewPlan(subquery.plan.mapChildren(inside).asInstanceOf[BaseSubqueryExec])
+        },
+        isWritten
+      )
   }
 
   /** Even for local rows, which [[around]] leaves to this process. */
@@ -134,7 +156,7 @@ private object PoolExec {
   }
 
   private def inside(plan: SparkPlan): SparkPlan = plan match {
-    case PoolExec(query) => query
+    case PoolExec(query, _) => query
     case other => other
   }
 }

@@ -12,7 +12,7 @@ import carpool.link.Digest
 import carpool.metadata.common.{Json, UserError}
 import carpool.metadata.jobs.{ApplicationSpec, Job}
 import carpool.shuffle.tasks.Reruns
-import carpool.spark.plan.{Snapshot, Stage}
+import carpool.spark.plan.{Snapshot, Stage, ToHolders}
 import carpool.spark.plan.portable.PortableStage
 import carpool.spark.program.compat.{LocalProperties, ProgramSettings}
 import carpool.spark.program.protocol.{
@@ -20,6 +20,7 @@ import carpool.spark.program.protocol.{
   InputSpec,
   Read,
   Records,
+  ReplySpec,
   Request,
   SplitWithFiles,
   StageSpec,
@@ -119,7 +120,8 @@ private final class Shipper(host: HostLine, job: Job, standIns: () => RDD[_] => 
       salt: String = "",
       reruns: Packer => Reruns = _ => Reruns.FREELY,
       holdsFunctions: Boolean = true,
-      isSpreadOnPurpose: Boolean = true
+      isSpreadOnPurpose: Boolean = true,
+      reply: Option[ToHolders] = None
   ): Shipped = {
     if (Internals.isBarrier(bound.rows))
       throw new UserError(
@@ -212,7 +214,10 @@ private final class Shipper(host: HostLine, job: Job, standIns: () => RDD[_] => 
       bound.rows.context.applicationId,
       properties.labels,
       isSpreadOnPurpose,
-      keepsPartitions = bound.router == Router.ByExpression(inputs.size, SparkPartitionID())
+      keepsPartitions = bound.router == Router.ByExpression(inputs.size, SparkPartitionID()),
+      reply.map { case ToHolders(_, ToHolders.Chunks(table), isLast) =>
+        ReplySpec(jsonOf(table), table.places.toList, isLast)
+      }
     )
     host(Request.Define(shipped.number, spec))
     shipped

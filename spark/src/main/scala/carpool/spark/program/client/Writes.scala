@@ -106,7 +106,12 @@ private final class Writes(application: Application) {
   def toFiles(session: classic.SparkSession, write: InsertIntoHadoopFsRelationCommand): Unit =
     Internals.withSpareIds(session.sparkContext) {
       if (isForTheOutputAlone(write) || launch.isReference && !wasTakenInTheJob(write)) {
-        published(session, write.query, write.outputPath.getName)(_ => ())
+        published(
+          session,
+          write.query,
+          write.outputPath.getName,
+          isDivided = Writes.divides(write)
+        )(_ => ())
       } else if (launch.isReference) giveWay(write, write.outputPath)
       else deliver(session, write)
     }
@@ -141,7 +146,13 @@ private final class Writes(application: Application) {
     if (!isTaken) {
       val staged =
         StagedCommitProtocol.withIntent(write)
-      published(session, write.query, path.getName, isDeliveredByTasks = true) { parts =>
+      published(
+        session,
+        write.query,
+        path.getName,
+        isDeliveredByTasks = true,
+        isDivided = Writes.divides(write)
+      ) { parts =>
         val command = staged.copy(
           query = Writes.inWritingOrder(parts.plan, staged),
           options =
@@ -163,14 +174,20 @@ private final class Writes(application: Application) {
   private def isForTheOutputAlone(write: InsertIntoHadoopFsRelationCommand): Boolean =
     write.options.get(Writes.DeliverOption).contains("false") && !ApplicationSpec.isServer(job)
 
-  /** The parts stay in the job's output only if they are meant for it, and have been delivered. */
+  /**
+   * The parts stay in the job's output only if they are meant for it, and have been delivered.
+   *
+   * @param isDivided whether each part becomes a file in every folder or bucket that it has rows for.
+   *   A reply would multiply those files, since it leaves each key's rows in all chunks.
+   */
   private def published(
       session: classic.SparkSession,
       query: LogicalPlan,
       target: String,
       awaited: Option[Statement] = None,
       isOutput: Boolean = true,
-      isDeliveredByTasks: Boolean = false
+      isDeliveredByTasks: Boolean = false,
+      isDivided: Boolean = false
   )(deliver: Parts => Unit): Unit = holdingFiles {
     ParquetPart.check(query.schema)
     val (planned, name) = (session.sessionState.executePlan(query), freshName(target))
@@ -178,7 +195,8 @@ private final class Writes(application: Application) {
     try {
       // An execution of its own, at whose end Spark hands out what was observed.
       val (stage, files) = SQLExecution.withNewExecutionId(planned, Some("save")) {
-        val last = PoolExec.of(planned.executedPlan).lastStage
+        val rows = PoolExec.of(planned.executedPlan)
+        val last = (if (isDivided) rows else rows.asWritten).lastStage
         last -> application.actions.publish(
           last,
           name,
@@ -206,6 +224,9 @@ private final class Writes(application: Application) {
 }
 
 private object Writes {
+  private def divides(write: InsertIntoHadoopFsRelationCommand): Boolean =
+    write.partitionColumns.nonEmpty || write.bucketSpec.nonEmpty
+
   private val DeliverOption = "carpool.deliver"
   private val ForNewPaths = Set(SaveMode.ErrorIfExists, SaveMode.Ignore)
   private val SparedName = "_spared"

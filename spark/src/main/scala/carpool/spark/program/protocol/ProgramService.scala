@@ -4,6 +4,7 @@ import java.io.ByteArrayInputStream
 import java.util.concurrent.ConcurrentHashMap
 
 import scala.collection.concurrent.TrieMap
+import scala.collection.immutable.BitSet
 import scala.collection.mutable
 import scala.concurrent.Future
 import scala.jdk.CollectionConverters._
@@ -15,7 +16,7 @@ import carpool.metadata.common.{Json, Names}
 import carpool.metadata.jobs.{ApplicationSpec, Job, Output, ProgramReads, Redactor}
 import carpool.metadata.spec.StoredFile
 import carpool.spark.common.Failures
-import carpool.spark.plan.{BroadcastCost, Snapshot, Stage}
+import carpool.spark.plan.{BroadcastCost, Snapshot, Stage, ToHolders}
 import carpool.spark.program.protocol.Request._
 import carpool.spark.stream.ShippedFiles
 import carpool.spark.task.BlockSource
@@ -226,6 +227,7 @@ final class ProgramService(
       router = Array.emptyByteArray,
       inputs = spec.inputs.map(_.copy(split = Array.emptyByteArray)),
       tables = Nil,
+      reply = None,
       broadcasts = Nil,
       addedFiles = Map.empty,
       settings = Nil
@@ -240,7 +242,10 @@ final class ProgramService(
         earlier,
         Cargo(workspace, inherited ++ keys.zip(values)),
         costs,
-        saltOf(spec)
+        saltOf(spec),
+        spec.reply.map(it =>
+          ToHolders.shipped(tableOf(it.table).only(it.places.to(BitSet)), it.isLast)
+        )
       )
     )
   }

@@ -184,8 +184,16 @@ final case class StageSpec(
     context: String,
     labels: Map[String, String],
     isSpreadOnPurpose: Boolean,
-    keepsPartitions: Boolean
+    keepsPartitions: Boolean,
+    reply: Option[ReplySpec]
 )
+
+/**
+ * The chunks that a stage replies to. See [[carpool.spark.plan.ToHolders]].
+ *
+ * @param table as JSON
+ */
+final case class ReplySpec(table: Array[Byte], places: Seq[Int], isLast: Boolean)
 
 /** A packed broadcast value, or the contents of an added file. */
 sealed trait Value extends Serializable {

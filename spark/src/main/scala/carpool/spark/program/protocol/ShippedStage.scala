@@ -6,7 +6,7 @@ import carpool.link.Digest
 import carpool.metadata.spec.StoredFile
 import carpool.shuffle.tasks.Reruns
 import carpool.spark.common.Identified
-import carpool.spark.plan.{Binder, BroadcastCost, ChunkScan, Snapshot, Stage, StageScan}
+import carpool.spark.plan.{Binder, BroadcastCost, ChunkScan, Snapshot, Stage, StageScan, ToHolders}
 import carpool.spark.task.RowSource
 import org.apache.spark.SparkContext
 import org.apache.spark.broadcast.Broadcast
@@ -34,10 +34,11 @@ final class ShippedStage(
     earlier: Map[Long, Stage],
     cargo: Cargo,
     broadcasts: Seq[BroadcastCost],
-    salt: String
+    salt: String,
+    reply: Option[ToHolders]
 ) extends Stage(
       ShippedStage.outline(spec, tables, spec.earlier.map(earlier)),
-      Option.when(spec.partitions > 0)(UnknownPartitioning(spec.partitions)),
+      reply.orElse(Option.when(spec.partitions > 0)(UnknownPartitioning(spec.partitions))),
       None,
       salt,
       spec.isSpreadOnPurpose
@@ -70,7 +71,10 @@ final class ShippedStage(
   override def keepsPartitions: Boolean = spec.keepsPartitions
 
   override def partitionsRead: Seq[Seq[(Digest, Int)]] = spec.inputs.map {
-    _.reads.values.toSeq.collect { case Read.Partition(stage, p) => earlier(stage).id -> p }
+    _.reads.values.toSeq.collect {
+      case Read.Partition(stage, p) if ToHolders.of(earlier(stage)).isEmpty =>
+        earlier(stage).id -> p
+    }
   }
 
   override def chunksRead: Seq[Seq[StoredFile]] = {
