@@ -123,7 +123,8 @@ public final class PlanRecorder {
         segment.load().source(),
         segment.load().estimatedBytes(),
         chunks,
-        segment.cores());
+        segment.cores(),
+        segment.load().columnBytes());
   }
 
   private byte[] contentOf(StoredFile file) throws IOException {

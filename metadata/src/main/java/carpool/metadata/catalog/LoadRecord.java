@@ -1,5 +1,7 @@
 package carpool.metadata.catalog;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+
 /**
  * What the loader knew of a segment's rows before it cut them into chunks.
  *
@@ -11,6 +13,7 @@ package carpool.metadata.catalog;
  * @param hasTooManyFiles whether that is why {@code source} is null
  * @param originId the id that the segment had before it lost partitions, or null if it has lost
  *     none
+ * @param columnBytes null if the columns were not measured
  */
 public record LoadRecord(
     long estimatedBytes,
@@ -18,10 +21,11 @@ public record LoadRecord(
     ShardFiles shards,
     boolean hasDigests,
     boolean hasTooManyFiles,
-    String originId) {
+    String originId,
+    @JsonInclude(JsonInclude.Include.NON_NULL) ColumnBytes columnBytes) {
   public LoadRecord(
       long estimatedBytes, SourceFiles source, ShardFiles shards, boolean hasDigests) {
-    this(estimatedBytes, source, shards, hasDigests, false, null);
+    this(estimatedBytes, source, shards, hasDigests, false, null, null);
   }
 
   public LoadRecord(long estimatedBytes, SourceFiles source, ShardFiles shards) {
@@ -30,5 +34,10 @@ public record LoadRecord(
 
   public LoadRecord(long estimatedBytes, SourceFiles source) {
     this(estimatedBytes, source, null);
+  }
+
+  public LoadRecord withColumnBytes(ColumnBytes measured) {
+    return new LoadRecord(
+        estimatedBytes, source, shards, hasDigests, hasTooManyFiles, originId, measured);
   }
 }

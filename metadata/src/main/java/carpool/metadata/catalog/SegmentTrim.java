@@ -83,7 +83,8 @@ public record SegmentTrim(
         load.shards(),
         load.hasDigests(),
         load.hasTooManyFiles(),
-        segment.originId());
+        segment.originId(),
+        load.columnBytes());
   }
 
   private List<PartitionFolder> remaining(List<PartitionFolder> folders) {

@@ -46,10 +46,11 @@ public final class ShardMerger {
         shards.stream().flatMap(it -> it.folders().stream()).toList(),
         first.cores(),
         new LoadRecord(
-            shards.stream().mapToLong(it -> it.load().estimatedBytes()).sum(),
-            sourceOf(filled.isEmpty() ? List.of(first) : filled),
-            new ShardFiles(load.id(), stamps, contents),
-            hasDigests),
+                shards.stream().mapToLong(it -> it.load().estimatedBytes()).sum(),
+                sourceOf(filled.isEmpty() ? List.of(first) : filled),
+                new ShardFiles(load.id(), stamps, contents),
+                hasDigests)
+            .withColumnBytes(first.load().columnBytes()),
         shards.stream().flatMap(it -> it.inheritedFolders().stream()).toList());
   }
 

@@ -1,6 +1,7 @@
 package carpool.metadata.journal;
 
 import carpool.link.Digest;
+import carpool.metadata.catalog.ColumnBytes;
 import carpool.metadata.catalog.SourceFiles;
 import carpool.metadata.common.Json;
 import carpool.metadata.common.UserError;
@@ -89,9 +90,15 @@ public record RecordedPlan(String format, int version, List<RecordedJob> jobs) {
    * @param chunks consecutive runs of the source's rows
    * @param cores see {@link carpool.metadata.catalog.Segment}. It is 0 in the plans of earlier
    *     releases.
+   * @param columnBytes null if the columns were not measured
    */
   public record Load(
-      String id, SourceFiles source, long estimatedBytes, List<Blob> chunks, int cores) {
+      String id,
+      SourceFiles source,
+      long estimatedBytes,
+      List<Blob> chunks,
+      int cores,
+      ColumnBytes columnBytes) {
     public Load {
       Objects.requireNonNull(source);
       chunks = List.copyOf(chunks);

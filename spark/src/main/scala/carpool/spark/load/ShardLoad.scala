@@ -53,6 +53,7 @@ final class ShardLoad(request: LoadRequest, shard: Shard, id: String, pool: Pool
           val own = Map(Int.box(0) -> new ShardFiles.Contents(stamp, added.asJava))
           val files = new ShardFiles(id, java.util.List.of(stamps), own.asJava)
           val record = new LoadRecord(draft.load.estimatedBytes, draft.load.source, files)
+            .withColumnBytes(draft.load.columnBytes)
           val stored = uploader.commitWith { lease =>
             val segment = load.segmentOf(draft.copy(load = record), uploader, lease)
             val latest = pool.catalog.table(request.table).toScala.filter(_ => request.append)

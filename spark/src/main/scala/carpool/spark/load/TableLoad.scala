@@ -232,7 +232,8 @@ final class TableLoad(
         null,
         true,
         request.recordsSource && !isListed,
-        null
+        null,
+        survey.columnBytes.orNull
       ),
       source.foldersWithoutColumns(survey.slices),
       history = source.history(cutter.sampler.hashesByFile)

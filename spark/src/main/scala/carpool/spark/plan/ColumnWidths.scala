@@ -9,10 +9,10 @@ import org.apache.spark.sql.execution.SparkPlan
 import org.apache.spark.sql.types._
 
 /**
- * About how many bytes each column of a plan takes in a block, for one row. The catalog has a table's
- * bytes as they were measured when it was loaded, and those are divided among its columns by type.
+ * About how many bytes each column of a plan takes in a block, for one row. A table's columns were
+ * measured when it was loaded. If they were not, its bytes are divided among them by type.
  *
- * @param textScale applies to all columns whose type has no fixed width
+ * @param textScale applies to the columns that were not measured, and whose type has no fixed width
  */
 private[spark] final class ColumnWidths(plan: SparkPlan, textScale: Double = 1) {
   import ColumnWidths._
@@ -21,9 +21,10 @@ private[spark] final class ColumnWidths(plan: SparkPlan, textScale: Double = 1) 
 
   plan.foreachUp {
     case ChunkScan(table, columns, output) =>
-      val widths = ofTable(table)
+      val widths = table.measuredWidths.getOrElse(ofTable(table))
       output.zip(columns).foreach { case (column, at) =>
-        known(column.exprId) = widths(at) * (if (fixed(column.dataType).isEmpty) textScale else 1)
+        val isGuessed = table.measuredWidths.isEmpty && fixed(column.dataType).isEmpty
+        known(column.exprId) = widths(at) * (if (isGuessed) textScale else 1)
       }
     case numbers: RowNumbersExec =>
       known ++= Seq(numbers.input.exprId -> 0, numbers.number.exprId -> RowNumberBytes)

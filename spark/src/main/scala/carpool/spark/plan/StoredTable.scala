@@ -69,6 +69,24 @@ final class Snapshot(
 
   def plannedRows: Long = sizeRows
 
+  /** By column, its bytes for one row in a shuffle. None unless most of the rows' loads measured that. */
+  lazy val measuredWidths: Option[IndexedSeq[Double]] = {
+    val read = table.segments.asScala.toSeq.zip(firstPlaces).collect {
+      case (segment, first) if places.range(first, first + segment.chunks.size).nonEmpty => segment
+    }
+    val measured = for {
+      segment <- read
+      bytes <- Option(segment.load).flatMap(load => Option(load.columnBytes))
+      widths = bytes.widths if widths.length == schema.size
+    } yield segment.rows -> widths
+    val rows = measured.map(_._1).sum
+    Option.when(2 * rows > read.map(_.rows).sum) {
+      schema.indices.map(at =>
+        measured.map { case (count, widths) => count * widths(at) }.sum / rows
+      )
+    }
+  }
+
   /** Its bytes, or more if it compresses so well that they would hide how many rows it has. */
   val bulk: Long = math.max(sizeBytes, sizeRows * (8 + schema.defaultSize) / 4)
 

@@ -71,7 +71,7 @@ private final class RecordedInputs(
       folders.asJava,
       load.cores
     )
-      .withLoad(new LoadRecord(load.estimatedBytes, load.source))
+      .withLoad(new LoadRecord(load.estimatedBytes, load.source).withColumnBytes(load.columnBytes))
   }
 }
 

@@ -44,7 +44,7 @@ class SyncTest extends SourceChanges {
     // A recorded plan must be able to make the trimmed segment's chunks from the remaining files.
     val trimmed = segments.head
     val blobs = trimmed.chunks.asScala.map(RecordedPlan.Blob.of).toSeq
-    val load = new RecordedPlan.Load(trimmed.id, trimmed.load.source, 1, blobs.asJava, 0)
+    val load = new RecordedPlan.Load(trimmed.id, trimmed.load.source, 1, blobs.asJava, 0, null)
     val rebuilt = new java.util.concurrent.ConcurrentLinkedQueue[RecordedPlan.Blob]
     new ChunkRebuilder(commands.loads.spark, "t", load, identity)
       .rebuild(_ => true, commands.workers)((blob, _) => rebuilt.add(blob))

@@ -128,7 +128,7 @@ class ColumnReadsTest {
       new RecordedPlan.Blob(chunk.name, chunk.rows, blocks.length.toLong, Digest.of(blocks))
     }
     for (blobs <- Seq(earlier, segment.chunks.asScala.toSeq.map(RecordedPlan.Blob.of))) {
-      val load = new RecordedPlan.Load(segment.id, segment.load.source, 1, blobs.asJava, 0)
+      val load = new RecordedPlan.Load(segment.id, segment.load.source, 1, blobs.asJava, 0, null)
       val rebuilt = new ConcurrentLinkedQueue[Digest]
       Using.resource(new Workers(1)) { workers =>
         new ChunkRebuilder(reader, "notes", load, identity)

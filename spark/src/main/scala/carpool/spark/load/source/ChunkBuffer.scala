@@ -2,11 +2,13 @@ package carpool.spark.load.source
 
 import java.io.ByteArrayOutputStream
 
+import scala.jdk.OptionConverters._
+
 import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.types.StructType
 
 import carpool.spark.columnar.PartitionedEncoder
-import carpool.spark.columnar.chunk.ChunkWriter
+import carpool.spark.columnar.chunk.{ChunkWriter, ColumnSizes}
 
 /** Encodes rows into one chunk after another. */
 private[load] final class ChunkBuffer(schema: StructType) extends AutoCloseable {
@@ -31,6 +33,12 @@ private[load] final class ChunkBuffer(schema: StructType) extends AutoCloseable 
 
   def endBlock(): Unit = encoder.flush()
 
+  /** By column, its bytes for one row. None if there are too few rows to tell. It ends the block. */
+  def columnWidths(): Option[Seq[Double]] = {
+    endBlock()
+    encoded.columnSizes(schema.size).filter(_ => rows > 0).map(_.toSeq.map(_.toDouble / rows))
+  }
+
   /** Ends the chunk and starts the next. */
   def take(): Array[Byte] = {
     endBlock()
@@ -46,5 +54,7 @@ private[load] final class ChunkBuffer(schema: StructType) extends AutoCloseable 
 private object ChunkBuffer {
   private final class Blocks extends ByteArrayOutputStream {
     def toChunk(fields: Int): Array[Byte] = ChunkWriter.layOut(buf, count, fields)
+
+    def columnSizes(fields: Int): Option[Array[Long]] = ColumnSizes.of(buf, count, fields).toScala
   }
 }
