@@ -73,10 +73,11 @@ private[spark] final class WideDriver(
   }
 
   private def specIn(dir: Path): PoolSpec = {
-    val subnet = s"127.${1 + Random.nextInt(250)}"
+    // Several of these may run on a host at once, and each has a ZooKeeper at its first address.
+    val (subnet, firstBlock) = (s"127.${1 + Random.nextInt(250)}", Random.nextInt(250))
     val sizes = counts.zipWithIndex.flatMap { case (count, size) => Seq.fill(count)(8 << size) }
     val nodes = sizes.zipWithIndex.map { case (cores, id) =>
-      val address = s"$subnet.${id / 250}.${id % 250 + 1}"
+      val address = s"$subnet.${firstBlock + id / 250}.${id % 250 + 1}"
       val folder = dir.resolve(s"n$id").toString
       new NodeSpec(
         id,

@@ -1,17 +1,10 @@
 package carpool.spark.driver
 
-import java.util.concurrent.CompletableFuture
-import java.util.concurrent.TimeUnit.MILLISECONDS
-
 import scala.concurrent.{Await, Future}
 import scala.concurrent.duration.DurationInt
 import scala.jdk.CollectionConverters._
 import scala.util.Using
 
-import carpool.link.Digest
-import carpool.node.store.Receipt
-import carpool.shuffle.coordinator.Part
-import carpool.shuffle.protocol.PartitionHandle
 import carpool.spark.driver.WideDriver.isLarkspur
 import carpool.spark.kept.{Family, SliceCover}
 import carpool.spark.plan.{Stage, ToHolders}
@@ -49,7 +42,7 @@ class WideNightTest {
         val victim = driver.nodes.last.id
 
         val probe = new LoopProbe(podContext)
-        val context = withSimulatedStore(podContext)
+        val context = new WithSimulatedStore(podContext)
         val ended = Future.delegate {
           val runs = new StageRuns(context)
           Future.traverse(plans.zipWithIndex) { case (plan, number) =>
@@ -94,43 +87,5 @@ class WideNightTest {
     }
     driver.simulated.keep(slices, partitionsByNode.toMap)
     slices.map(_.chunks).sum
-  }
-
-  private def withSimulatedStore(real: PodContext): StageContext = new StageContext {
-    override def loop = real.loop
-    override def onLoop = real.onLoop
-    override def background[T](body: => T) = real.background(body)
-    override def every(millis: Long)(body: => Unit): Unit = real.every(millis)(body)
-    override def podId = real.podId
-    override def spec = real.spec
-    override def nodes = real.nodes
-    override def home = real.home
-    override def pod = real.pod
-    override def refreshPairs(): Unit = real.refreshPairs()
-    override def hasMulticast = true
-    override def session = real.session
-    override def tasks = real.tasks
-    override def stageJournal = real.stageJournal
-
-    override val files: StageFiles = new StageFiles {
-      private def soon[T](answer: T) =
-        CompletableFuture.supplyAsync(
-          () => answer,
-          CompletableFuture.delayedExecutor(5, MILLISECONDS)
-        )
-
-      override def tables() = real.files.tables()
-      override def all() = real.files.all()
-      override def openLocal(node: Int, partition: PartitionHandle) =
-        real.files.openLocal(node, partition)
-      override def receipts(node: Int, list: Digest) = soon(java.util.List.of[Receipt]())
-      override def addReceipt(node: Int, list: Digest, receipt: Receipt): Unit = ()
-      override def copy(node: Int, part: Part, sources: java.util.List[Integer]) = soon(
-        Long.box(part.bytes)
-      )
-      override def lacking(node: Int, parts: java.util.List[Digest]) = soon(
-        java.util.List.of[Digest]()
-      )
-    }
   }
 }
