@@ -69,12 +69,18 @@ final case class AttachExec(
     }
   }
 
-  /** Generated code has two inputs at most. The replies are one, if they are compiled apart. */
-  override def supportCodegen: Boolean = !right.isInstanceOf[CodegenSupport] &&
-    !left.exists(it => it.isInstanceOf[AttachExec] || it.isInstanceOf[ShuffledJoin])
+  override def supportCodegen: Boolean =
+    !right.isInstanceOf[CodegenSupport] && !left.exists(_.isInstanceOf[ShuffledJoin])
 
-  override def inputRDDs(): Seq[RDD[InternalRow]] =
-    left.asInstanceOf[CodegenSupport].inputRDDs() :+ right.execute()
+  /**
+   * Generated code has two inputs at most, and may attach several replies. So each row of its second
+   * input holds all the rows of one reply, beginning with that of the topmost operator.
+   */
+  override def inputRDDs(): Seq[RDD[InternalRow]] = {
+    val below = left.asInstanceOf[CodegenSupport].inputRDDs()
+    val own = right.execute().mapPartitions(sorted => Iterator(InternalRow(sorted)))
+    Seq(below.head, below.tail.foldLeft(own)(_.zipPartitions(_)(_ ++ _)))
+  }
 
   override def needCopyResult: Boolean =
     !keepsRows || left.asInstanceOf[CodegenSupport].needCopyResult
@@ -88,8 +94,12 @@ final case class AttachExec(
 
   override protected def doProduce(ctx: CodegenContext): String = {
     val kind = classOf[AttachExec.Replies].getName
-    replies =
-      ctx.addMutableState(kind, "replies", it => s"$it = new $kind(inputs[1], $keepsRows);", true)
+    replies = ctx.addMutableState(
+      kind,
+      "replies",
+      it => s"$it = new $kind((InternalRow) inputs[1].next(), $keepsRows);",
+      true
+    )
     s"""${left.asInstanceOf[CodegenSupport].produce(ctx, this)}
        |$shouldStopCheckCode
        |if ($limitNotReachedCond true) $replies.finish();""".stripMargin
@@ -132,6 +142,9 @@ object AttachExec {
    * generated code calls it.
    */
   final class Replies(sorted: Iterator[InternalRow], wantsEveryRow: Boolean) {
+    def this(holder: InternalRow, wantsEveryRow: Boolean) =
+      this(holder.get(0, null).asInstanceOf[Iterator[InternalRow]], wantsEveryRow)
+
     private var rowsRead, repliesRead, unmatched = 0L
 
     /** The reply that was read last, and the number of its row until it is taken. */
