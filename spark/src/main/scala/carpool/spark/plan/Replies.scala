@@ -130,7 +130,7 @@ private[plan] object Replies {
           .distinct
           .filter(it => isNext(it) && isAllowed(it, plan))
           .flatMap { request =>
-            val answered = request.withReply
+            val answered = request.withReply(plan, revision)
             val reply = answered.collectFirst { case attach: AttachExec => attach.right }.get
             val changed = plan.transformDown { case step if step == request.top => answered }
             val longer = chains(changed, most - 1, _.held.exists(_ == reply))

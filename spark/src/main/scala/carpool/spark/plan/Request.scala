@@ -1,6 +1,6 @@
 package carpool.spark.plan
 
-import carpool.spark.plan.rules.Aggregates
+import carpool.spark.plan.rules.{Aggregates, LaterFilter}
 import carpool.spark.task.{AttachExec, ReplyExec, RowNumbersExec}
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.plans.{InnerLike, LeftExistence, LeftOuter, RightOuter}
@@ -19,13 +19,45 @@ import org.apache.spark.sql.execution.window.{WindowExec, WindowGroupLimitExec}
  * @param steps from the top down, each with the position of the child that the rows come from
  * @param held the rows beneath the last step
  */
-private[plan] final case class Request(steps: List[(SparkPlan, Int)], held: SparkPlan) {
+private[plan] final case class Request(steps: List[(SparkPlan, Int)], held: SparkPlan)
+    extends PredicateHelper {
   private def operators = steps.map(_._1)
 
   def top: SparkPlan = operators.head
 
-  /** A plan with the same rows as [[top]], which are themselves held. */
-  def withReply: SparkPlan = {
+  /** A plan of held rows that can take the place of [[top]] in the query. */
+  def withReply(query: SparkPlan, revision: Int): SparkPlan =
+    if (revision > 2) withNullTestsAtHolders.getOrElse(answered(LaterFilter.above(top, query)))
+    else answered(LaterFilter.Absent)
+
+  /**
+   * Spark adds a test for nulls for each later join. If the owners made it, the request would need that
+   * column, and would differ from the same request of another job. Spark too makes such a test last.
+   * This is only for a reply without new columns, in which a needless row costs little.
+   */
+  private def withNullTestsAtHolders: Option[SparkPlan] = {
+    val (lastProjection, atOwners) = steps.span(_._1.isInstanceOf[ProjectExec])
+    val columns = lastProjection.collectFirst { case (ProjectExec(list, _), _) => list }
+    Some(atOwners).flatMap {
+      case (FilterExec(condition, rows), _) :: below =>
+        val tests = splitConjunctivePredicates(condition)
+        val read = AttributeSet(tests.filterNot(Request.isNullTest).flatMap(_.references))
+        val (later, now) = tests.partition { test =>
+          Request.isNullTest(test) && test.references.subsetOf(held.outputSet -- read)
+        }
+        val list = columns.getOrElse(top.output)
+        val used = AttributeSet((list ++ later).flatMap(_.references))
+        Option.when(later.nonEmpty && used.subsetOf(held.outputSet)) {
+          val filter = now.reduceOption(And).map(FilterExec(_, rows))
+          val project = ProjectExec(rows.output.filter(used.contains), filter.getOrElse(rows))
+          val rest = copy(steps = (project :: filter.toList).map(_ -> 0) ++ below)
+          ProjectExec(list, FilterExec(later.reduce(And), rest.answered(LaterFilter.Absent)))
+        }
+      case _ => None
+    }
+  }
+
+  private def answered(laterFilter: LaterFilter): SparkPlan = {
     // The last projection stays with the holders, and only tells which columns are of use.
     val (lastProjection, atOwners) = steps match {
       case (project: ProjectExec, _) :: rest => (Some(project), rest)
@@ -35,13 +67,20 @@ private[plan] final case class Request(steps: List[(SparkPlan, Int)], held: Spar
       atOwners.head._1.output.filter(it => lastProjection.forall(_.references.contains(it)))
     val local = computedByHolders(atOwners.map(_._1))
     val added = needed.filterNot(column => local.contains(column))
-    val (answered, numbers, requested) = narrowed(atOwners, AttributeSet(added))
+    val later =
+      Some(lastProjection.foldRight(laterFilter)(LaterFilter.beneath).over(held.outputSet))
+        .filter(it => added.exists(it.mayBlank))
+    val tested = later.toSeq.flatMap(_.tests).flatMap(_.references)
+    val (exact, numbers, requested) = narrowed(atOwners, AttributeSet(added ++ tested))
+    val results = later.fold(exact) { it =>
+      ProjectExec(Seq(numbers.input, numbers.number) ++ requested ++ added.map(it.blanked), exact)
+    }
     val reply = ReplyExec(
       numbers.input,
       numbers.number,
       requested,
       added,
-      sorted(answered, numbers.input, numbers.number)
+      sorted(results, numbers.input, numbers.number)
     )
     val table = ToHolders.Chunks(HeldRows.scanOf(held).get.snapshot)
     val returned = ShuffleExchangeExec(ToHolders(numbers.input, table), reply, ENSURE_REQUIREMENTS)
@@ -171,6 +210,11 @@ private[plan] object Request {
         }
       case _ => Nil
     }
+  }
+
+  private def isNullTest(test: Expression): Boolean = test match {
+    case IsNotNull(_: Attribute) => true
+    case _ => false
   }
 
   private def keepsRows(step: SparkPlan): Boolean = step match {

@@ -54,6 +54,36 @@ class RepliesTest {
     assertEquals(0, tables.run(Always + sql, revision = 1).replies)
   }
 
+  @Test def jobsShareADedupeWhateverTheyTestForNullsAfterIt(): Unit = {
+    val queries = Seq(
+      s"SELECT id, note FROM ($Dedupe)",
+      s"SELECT note, kind FROM ($Dedupe) WHERE parcel IS NOT NULL",
+      s"SELECT /*+ BROADCAST(c) */ note, since FROM ($Dedupe) s JOIN customers c ON c.customer = s.truck"
+    )
+    def repliesOf(last: Stage) = last.lineage.filter(ToHolders.of(_).nonEmpty).map(_.id)
+    assertEquals(1, queries.flatMap(sql => repliesOf(checked(sql).last)).distinct.size)
+    val earlier = queries.flatMap(sql => repliesOf(tables.plan(Always + sql, revision = 2).stages))
+    assertEquals(3, earlier.distinct.size)
+  }
+
+  @Test def rowsThatALaterFilterDropsGetBlankReplies(): Unit = {
+    def query(second: String, test: String) =
+      s"""SELECT * FROM (
+         |  SELECT *, $second OVER (PARTITION BY truck ORDER BY id) AS second FROM (
+         |    SELECT id, truck, kind, note, lag(xxhash64(id)) OVER w AS first, count(*) OVER w AS n
+         |    FROM scans WINDOW w AS (PARTITION BY parcel ORDER BY id)))
+         |WHERE $test""".stripMargin
+    def repliedBytes(run: ChunkedTables.Run) =
+      run.bytesByStage.collect { case (stage, bytes) if ToHolders.of(stage).nonEmpty => bytes }.sum
+    val plain = query("count(*)", "kind = 'IN'")
+    assertTrue(repliedBytes(checked(plain)) < 0.6 * repliedBytes(tables.run(Always + plain, 2)))
+    // In these, something reads the first window's results in rows that are dropped later.
+    checked(query("lag(first)", "kind = 'IN'"))
+    checked(query("sum(100 DIV n)", "id > 5000"))
+    checked(query("count(*)", "100 DIV n > 3 AND kind IN ('IN', 'OUT')"))
+    checked(query("count(*)", "n = 2 OR kind = 'IN'"))
+  }
+
   @Test def joinsThatKeepOneSidesRowsGetReplies(): Unit =
     for (
       from <- Seq(
