@@ -1,6 +1,7 @@
 package carpool.spark.adaptive
 
 import carpool.spark.plan.ChunkScan
+import carpool.spark.task.{AttachExec, RowNumbersExec}
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.optimizer.BuildLeft
 import org.apache.spark.sql.catalyst.plans._
@@ -65,6 +66,9 @@ object PlanFacts {
       source(column, aggregate.resultExpressions)
         .flatMap(source(_, aggregate.groupingExpressions))
         .flatMap(origin(aggregate.child, _))
+    case numbers: RowNumbersExec => origin(numbers.child, column)
+    case attach: AttachExec if !attach.right.exists(_.isInstanceOf[ShuffledJoin]) =>
+      origin(attach.left, column)
     case join: BaseJoinExec => evenSides(join).flatMap(origin(_, column)).headOption
     case _ => None
   }
