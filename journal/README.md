@@ -74,6 +74,7 @@ mostly taken once, on a busy machine; [BENCHMARKS.md](../BENCHMARKS.md) has the 
 - [Night files: dependencies, history, and jobs that kill drivers](nights.md)
 - [Where the night's time goes, and the order of its work](night-order.md)
 - [The whole night, as the faster operators landed](night-figures.md)
+- [Benchmarks of versions 0.1.0 to 0.3.0](earlier-benchmarks.md)
 - [A retry says that it is one](run-ids.md)
 - [A night reads the tables as they were at its submission](snapshots.md)
 - [A night does not succeed while one of its outputs is lost](lost-outputs.md)

@@ -31,7 +31,7 @@ report. Now it is measured again only if the figure is ten minutes old and the n
 
 **The sum is the wrong thing to minimise**, since a night takes as long as the busier of the two. The right price needs the whole
 night's CPU, most of which is in reducers that no trial sees. We guessed that the sum was safe at both extremes, and the optimum flat in between.
-It is flat: at 340 Mbit/s and 10M rows r=2 took 52.5 s, `auto` 55.0 and r=4 56.6. [BENCHMARKS.md](../BENCHMARKS.md) has every rate.
+It is flat: at 340 Mbit/s and 10M rows r=2 took 52.5 s, `auto` 55.0 and r=4 56.6. [earlier-benchmarks.md](earlier-benchmarks.md) has every rate.
 
 ## What a trial does not see
 

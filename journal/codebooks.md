@@ -35,7 +35,7 @@ these rows have 340 partitions, and 940 ns to encode.
 **So a codebook doubles the time to encode, and at r=4 every row is encoded four times.** That is about 2 µs a row more, for 2.3 to 5 bytes a row less on the link, and a fifth to a third less of map output and inbox on the disks.
 
 On real pools, job 23's link bytes fell from 14.0 to 10.0 a row on 150 nodes. The sample and the training held the stage up for 1.3 to 5 s, and the codebook had 62 KB.
-[BENCHMARKS.md](../BENCHMARKS.md#one-wide-pod) has the runs. No job was timed with and without one.
+[earlier-benchmarks.md](earlier-benchmarks.md#one-wide-pod) has the runs. No job was timed with and without one.
 
 ## Choices
 
@@ -46,7 +46,7 @@ A section is one stream, so a job that reads some columns of a shared scan also 
 **Which stages.** Those of SQL jobs that read only tables, on a pod with mirrored pairs, with 200,000 rows or more for each node, and with no nested column or wide decimal. Each node gets the codebook twice, which at that size is 0.7 bytes a row.
 The stage must also [afford it](bugs/codebook-samples-exceed-the-load.md): the sample may take a tenth of the load that the stage would have at its table's highest r, and eight copies for each node a fifth.
 The codebook is dropped unless it saves a tenth of the sample, its own bytes included. Programs and streaming jobs have none, because sampling leaves an input unfinished, which their accumulators and scripts would notice.
-Small pods have none either: their blocks are large, and [their nights are short of processors](../BENCHMARKS.md#where-carpool-does-not-help), not of link. That was reasoned, and not measured.
+Small pods have none either: their blocks are large, and [their nights are short of processors](earlier-benchmarks.md#where-carpool-does-not-help), not of link. That was reasoned, and not measured.
 
 **It does not depend on the link or on r.** On a fast link a codebook only costs. But it is part of the name of the stage's data, and a driver that judged the link otherwise would not find the maps of the one before (P5).
 For the same reason training is deterministic, down to the logarithms, and the codebook is trained again and not stored. An uncoded stage has one too, so a comparison with `--coding 1` shows coding's gain alone.

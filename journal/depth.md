@@ -3,7 +3,7 @@
 ## The problem
 
 The night at 10M rows fits in a pod's memory many times over, and Larkspur's does not. `tools/depth` runs a job whose shuffle is twice the pod's
-memory, and watches every node. [BENCHMARKS.md](../BENCHMARKS.md#depth) has the pool and the final figures. These are all the runs, in order.
+memory, and watches every node. [earlier-benchmarks.md](earlier-benchmarks.md#depth) has the pool and the final figures. These are all the runs, in order.
 
 | Build | r | Seconds | Map times apart | Memory | |
 |---|---|---|---|---|---|

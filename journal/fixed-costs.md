@@ -66,6 +66,6 @@ With the keepers on that core too, and 50 loops, ZooKeeper's sessions expired an
 
 - **A link that drops many packets.** At 28 Mbit/s, jobs 20 to 26 at r=4 sent 1.09x their computed load. At r=1 they sent 1.15x, and job 25
   1.55x, beyond P6: sixty TCP flows lost 13% of the packets, calls and Spark's fetches of code met their 4 s limits, and reducers that were moved
-  pulled their partitions again. That would explain the 677 MB in [BENCHMARKS.md](../BENCHMARKS.md), whose uncoded figure was the usual 575.
+  pulled their partitions again. That would explain the 677 MB in [earlier-benchmarks.md](earlier-benchmarks.md), whose uncoded figure was the usual 575.
   It has since been [cured](congestion-control.md#too-many-tcp-flows) by fewer pulls at once on a slow link.
 - A job that moves or starts afresh counts its uncoded bytes once. After a driver's crash, what that driver sent is not counted at all.

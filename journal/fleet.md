@@ -3,7 +3,7 @@
 ## The problem
 
 One pod of 600 nodes had run only on one host, with a shared executor and 30M rows. That fills 600 of the 44,850 batches. We wanted 600 real executors, every batch filled,
-and outputs that another engine confirms. [BENCHMARKS.md](../BENCHMARKS.md#one-pod-of-600-nodes-on-214-machines) has the results, and [docs/many-machines.md](../docs/many-machines.md) the steps.
+and outputs that another engine confirms. [earlier-benchmarks.md](earlier-benchmarks.md#one-pod-of-600-nodes-on-214-machines) has the results, and [docs/many-machines.md](../docs/many-machines.md) the steps.
 Every figure is from one run, on virtual machines whose processors differ by up to a factor of two.
 The earlier build was `1944aa7` with the first fix below. The later one was `81afddf` with the first two. No commit since has run at this size.
 

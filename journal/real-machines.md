@@ -57,7 +57,7 @@ multicast, was 26 MB.
 
 ## Six hundred nodes on forty machines
 
-[BENCHMARKS.md](../BENCHMARKS.md#six-hundred-nodes-on-real-machines) has the figures. This network had no multicast either. Pods across
+[earlier-benchmarks.md](earlier-benchmarks.md#six-hundred-nodes-on-real-machines) has the figures. This network had no multicast either. Pods across
 machines would have sent every frame by unicast, so each machine got one whole pod (`keep_hosts_together`, with 15 nodes on one address, their
 ports 20 apart), and losing a machine loses a pod. A client recorded each change of the journal, with the hosts of every output's files.
 

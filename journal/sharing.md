@@ -37,7 +37,7 @@ A sort can share a shuffle too: see [key stripes](key-stripes.md).
 | Shared | 1,114 MB | 344 MB |
 
 It lowers the ratio of uncoded to shuffled from 3.45 to 3.24, since the later stages, which can't be coded, are now a larger part.
-[BENCHMARKS.md](../BENCHMARKS.md) has times with `--no-share`.
+[earlier-benchmarks.md](earlier-benchmarks.md) has times with `--no-share`.
 
 ## Wrong guesses and what was left
 

@@ -70,7 +70,7 @@ Job 23 at r=4, with a shared executor, on a link of 200 Mbit/s. The meter does n
 | Connections between daemons, at most | 282 |
 | The driver's heap after a collection, at most | 63 |
 
-That was before [codebooks](codebooks.md). [BENCHMARKS.md](../BENCHMARKS.md#one-wide-pod) has the later runs, and those of 600 nodes.
+That was before [codebooks](codebooks.md). [earlier-benchmarks.md](earlier-benchmarks.md#one-wide-pod) has the later runs, and those of 600 nodes.
 
 **Six hundred nodes, at last.** Of three runs of job 23 on one pool, the first lost ZooKeeper. The host's load was several hundred, which we take to be the cause: a keeper gets no more of the processors than any other daemon. The sessions, of 6 s,
 expired, and 600 clients then kept the keepers busy with TLS handshakes that they gave up after 2 s. That lasted 70 s, so the driver ended. The next one reused every map and wrote the right output. Nothing was changed, since

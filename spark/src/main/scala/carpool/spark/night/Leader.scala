@@ -176,7 +176,7 @@ private[spark] object Leader {
   private val log = LoggerFactory.getLogger(classOf[Leader])
   private val LookMillis = 2000L
 
-  /** Rough figures from BENCHMARKS.md. They only decide when sharing gives way to spreading. */
+  /** Rough figures from the benchmarks. They only decide when sharing gives way to spreading. */
   private val ShuffledBytesPerCoreSecond = 2e6
   private val CodingGain = 3
   private val MinCoreSeconds = 1.0

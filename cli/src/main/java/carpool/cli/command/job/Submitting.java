@@ -51,8 +51,8 @@ final class Submitting {
   /**
    * Gives each job a shuffle of its own, so that jobs can be measured alone or spread one to a pod.
    * It is off because sharing about halves the night's shuffle: 192 MB against 362 at 5M rows
-   * (BENCHMARKS.md, "Load against r"). Turn it on for such measurements. No gain in time was
-   * measured. See journal/sharing.md.
+   * (journal/earlier-benchmarks.md, "Load against r"). Turn it on for such measurements. No gain in
+   * time was measured. See journal/sharing.md.
    */
   @Option(names = "--no-share", description = "Keep jobs from sharing work.")
   private boolean noShare;
