@@ -11,9 +11,16 @@ public final class GroupTable {
   private static final int PAGE_SHIFT = 9;
   static final int PAGE_GROUPS = 1 << PAGE_SHIFT;
 
+  /** An index of so many groups stays in the cache. */
+  private static final int MIN_GROUPS_TO_FORGET = 1024;
+
+  /** A sparse index has few collisions to mispredict. */
+  private static final int SPARE_ROOM_GROUPS = 3 * MIN_GROUPS_TO_FORGET;
+
   public final BufferBytes bufferBytes = new BufferBytes();
 
   private final List<Field> keys;
+  private final Field sortedKey;
   private final int keyWords;
   private final int groupWords;
 
@@ -23,6 +30,11 @@ public final class GroupTable {
   /** Null once no more rows will come. */
   private Slots slots = new Slots();
 
+  /** No row can belong to a group before this one, so those are not in the index. */
+  private int firstIndexed;
+
+  private int sizeToForgetAt = MIN_GROUPS_TO_FORGET;
+
   private long[][] pages = new long[4][];
   private int droppedPages;
   private int size;
@@ -31,6 +43,7 @@ public final class GroupTable {
   private long touched;
 
   GroupTable(RecordLayout layout) {
+    sortedKey = layout.sortedKey();
     keys = layout.keys();
     keyWords = layout.keyWords();
     groupWords = layout.groupWords();
@@ -64,7 +77,10 @@ public final class GroupTable {
         dictionaries[k].internAll(keys.get(k), batch);
       }
     }
-    slots.makeRoom(size + batch.size());
+    if (sortedKey != null && size >= sizeToForgetAt) {
+      forgetFinishedGroups();
+    }
+    slots.makeRoom(size - firstIndexed + batch.size());
     hash(batch);
     if (slots.outgrowsCache()) {
       for (int i = 0; i < batch.size(); i++) {
@@ -73,6 +89,28 @@ public final class GroupTable {
       touch(batch.groups, batch.size());
     }
     probe(batch);
+  }
+
+  /** Leaves in the index only the groups with the latest value of the sorted key. */
+  private void forgetFinishedGroups() {
+    int first = size - 1;
+    while (first > firstIndexed && haveSameSortedKey(first - 1, first)) {
+      first--;
+    }
+    sizeToForgetAt = size + Math.max(MIN_GROUPS_TO_FORGET, size - first);
+    if (first == firstIndexed) {
+      return;
+    }
+    firstIndexed = first;
+    slots.clear(size - first + SPARE_ROOM_GROUPS);
+    for (int group = first; group < size; group++) {
+      slots.add(Slots.hash(page(group), start(group), keyWords), group);
+    }
+  }
+
+  private boolean haveSameSortedKey(int a, int b) {
+    return sortedKey.get(page(a), start(a)) == sortedKey.get(page(b), start(b))
+        && sortedKey.isNull(page(a), start(a)) == sortedKey.isNull(page(b), start(b));
   }
 
   private void hash(RowBatch batch) {
@@ -153,6 +191,6 @@ public final class GroupTable {
     for (KeyDictionary dictionary : dictionaries) {
       bytes += dictionary == null ? 0 : dictionary.bytes();
     }
-    return bytes + (slots == null ? 0 : Slots.bytesFor(size + RowBatch.ROWS));
+    return bytes + (slots == null ? 0 : Slots.bytesFor(size - firstIndexed + RowBatch.ROWS));
   }
 }

@@ -6,6 +6,8 @@ import java.util.List;
 /**
  * The two records of an aggregate. A row has keys and then arguments, and a group has keys and then
  * buffers. The keys take the first {@code keyWords} of both, and their unused bits are zero.
+ *
+ * @param sortedKey one of the keys, whose equal values arrive together; or null
  */
 public record RecordLayout(
     List<Field> keys,
@@ -13,5 +15,6 @@ public record RecordLayout(
     List<Field> buffers,
     int keyWords,
     int rowWords,
-    int groupWords)
+    int groupWords,
+    Field sortedKey)
     implements Serializable {}

@@ -1,5 +1,7 @@
 package carpool.spark.aggregate;
 
+import java.util.Arrays;
+
 /**
  * The index of a hash table with linear probing. A slot holds an entry's hash above its number plus
  * one, or else zero. The top bits of a hash choose the slot, so growing reads and writes in order.
@@ -82,15 +84,29 @@ final class Slots {
       return;
     }
     long[] old = slots;
-    slots = new long[Math.toIntExact(slotsFor(entries))];
-    shift = Integer.numberOfLeadingZeros(slots.length) + 1;
+    clear(entries);
     for (int i = 0, count = closeGaps(old); i < count; i++) {
-      int slot = first((int) (old[i] >>> 32));
-      while (slots[slot] != 0) {
-        slot = after(slot);
-      }
-      slots[slot] = old[i];
+      add((int) (old[i] >>> 32), (int) old[i] - 1);
     }
+  }
+
+  /** Empties it, and gives it room for so many entries. */
+  void clear(int entries) {
+    if (slots.length == slotsFor(entries)) {
+      Arrays.fill(slots, 0);
+    } else {
+      slots = new long[Math.toIntExact(slotsFor(entries))];
+      shift = Integer.numberOfLeadingZeros(slots.length) + 1;
+    }
+  }
+
+  /** For an entry that is not there yet. */
+  void add(int hash, int entry) {
+    int slot = first(hash);
+    while (slots[slot] != 0) {
+      slot = after(slot);
+    }
+    put(slot, hash, entry);
   }
 
   /** Moves the filled slots to the front and counts them, without a branch to mispredict. */

@@ -3,6 +3,7 @@ package carpool.spark.aggregate
 import scala.jdk.CollectionConverters._
 import scala.util.{Failure, Success, Try}
 
+import carpool.spark.columnar.ColumnRouter
 import carpool.spark.plan.rules.Aggregates
 import carpool.spark.sort.{LoopsInStretches, SortSteps}
 import org.apache.spark.TaskContext
@@ -45,7 +46,7 @@ case class BatchedAggregateExec(
 
   /** If even that code does not compile, as for thousands of columns, Spark's operator does the work. */
   override protected def doExecute(): RDD[InternalRow] =
-    Try(RowAggregation(plan, new Aggregations(plan.layout, isSorted), results)) match {
+    Try(RowAggregation(plan, aggregations, results)) match {
       case Success(aggregate) => child.execute().mapPartitions(aggregate.run)
       case Failure(_) if conf.codegenFallback => Aggregates.bySorting(this, child).execute()
       case Failure(error) => throw error
@@ -57,6 +58,15 @@ case class BatchedAggregateExec(
 
   @transient private lazy val plan =
     new FoldPlan(groupingExpressions, aggregateExpressions, inputAttributes)
+
+  private def aggregations = {
+    val sorted = child.outputOrdering.take(1).flatMap(_.children)
+    // Values that a sort takes for equal must have equal bits.
+    val sortedKey = groupingExpressions.indexWhere { key =>
+      ColumnRouter.canRouteBy(key.dataType) && sorted.exists(key.semanticEquals)
+    }
+    new Aggregations(plan.layout(Some(sortedKey).filter(_ >= 0)), isSorted)
+  }
 
   /** Bound to the plan's outputs. */
   private def results: Seq[Expression] =
@@ -75,7 +85,7 @@ case class BatchedAggregateExec(
   override protected def doProduce(ctx: CodegenContext): String = {
     aggregation = ctx.addMutableState(classOf[Aggregation].getName, "groups", forceInline = true)
     val code = new FoldCode(ctx, plan)
-    val factory = ctx.addReferenceObj("aggregations", new Aggregations(plan.layout, isSorted))
+    val factory = ctx.addReferenceObj("aggregations", aggregations)
     val name = ctx.freshName("fillGroups")
     // The child's code may use `partitionIndex`, and may end up in a nested class.
     val fill = ctx.addNewFunction(

@@ -67,7 +67,8 @@ private final class FoldPlan(
   val (packedArguments, rowWords) = PackedValue.layOut(arguments, keyWords)
   val (packedBuffers, groupWords) = PackedValue.layOut(buffers, keyWords)
 
-  def layout: RecordLayout = {
+  /** @param sortedKey the position of a key that the rows are in order of */
+  def layout(sortedKey: Option[Int]): RecordLayout = {
     def fields(values: Seq[PackedValue]) = java.util.List.copyOf(values.flatMap(_.fields).asJava)
     new RecordLayout(
       fields(packedKeys),
@@ -75,7 +76,8 @@ private final class FoldPlan(
       fields(packedBuffers),
       keyWords,
       rowWords,
-      groupWords
+      groupWords,
+      sortedKey.map(packedKeys(_).fields.head).orNull
     )
   }
 

@@ -34,7 +34,7 @@ class BatchedAggregateTest {
 
   @Test def rowsAreSparksAndTheirOrderIsThatOfASortWithAnyMemory(): Unit = {
     val random = new Random(Seed)
-    val queries = Spilling ++ Seq.fill(Queries)(RandomAggregates.query(random))
+    val queries = Spilling ++ OfSortedRows ++ Seq.fill(Queries)(RandomAggregates.query(random))
     val roomy = withSpark() { spark =>
       queries.map { sql =>
         val sequences = sequencesOf(spark, batched(spark, sql))
@@ -185,6 +185,12 @@ private object BatchedAggregateTest {
     // Values that are each larger than a batch.
     "SELECT repeat(string(id % 40), 200000), max(repeat(name, 9999)), sum(x) FROM t WHERE id < 99 GROUP BY 1"
   )
+
+  /** The table forgets the groups of each value of the sorted key, unless that is a double. */
+  private val OfSortedRows = Seq("many", "few DESC", "name NULLS LAST", "odd").map { order =>
+    s"""SELECT never % 700, ${order.split(' ').head}, count(*), sum(x)
+       |FROM (SELECT * FROM t SORT BY $order) GROUP BY 1, 2""".stripMargin
+  }
 
   private def sums(count: Int) =
     (1 to count).map(n => s"sum(CASE WHEN never % 97 = $n THEN many * $n END)").mkString(", ")
