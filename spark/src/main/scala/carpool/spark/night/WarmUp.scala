@@ -13,7 +13,7 @@ import carpool.planner.Prices
 import carpool.shuffle.tasks.SamplingRun
 import carpool.spark.plan.{Exercises, Stage}
 import carpool.spark.stage.{SparkWork, StageOptions, StageRuns}
-import carpool.spark.task.ScrapWriter
+import carpool.spark.task.{InputWriter, SampleWriter, ScrapWriter}
 import org.slf4j.LoggerFactory
 
 /**
@@ -64,24 +64,23 @@ private[spark] final class WarmUp(podContext: NightContext, runs: StageRuns) {
       Exercises.plan(podContext.session, index, cores, RowsPerCore, salt)
     )
     last = plan.stages
-    (_, inputs) <- unlessEnded {
+    _ <- unlessEnded {
       runs.claim(last.lineage.init, _ => stageOptions)
       claims ::= last.lineage.init
-      runs.prepare(last)
+      Future.traverse(last.lineage.filter(_.inputs.nonEmpty))(rehearse)
     }
-    writer = ScrapWriter(last.schema)
-    work = new SparkWork[Long, Long](
-      podContext,
-      "warm-up",
-      stageOptions.priority,
-      inputs,
-      writer,
-      identity
-    )
-    _ <- unlessEnded(
-      SamplingRun.run(podContext.pod, work, (0 until inputs.count).map(Int.box).asJava).asScala
-    )
   } yield ()
+
+  /** Each task runs several times and drops its rows, so the compilers see more than the link does. */
+  private def rehearse(stage: Stage): Future[Any] = runs.prepare(stage).flatMap { case (_, inputs) =>
+    def runWith[R](writer: InputWriter[R]): Future[Any] = unlessEnded {
+      val work =
+        new SparkWork[R, R](podContext, "warm-up", stageOptions.priority, inputs, writer, identity)
+      SamplingRun.run(podContext.pod, work, (0 until inputs.count).map(Int.box).asJava).asScala
+    }
+    if (stage.partitioning.isEmpty) runWith(ScrapWriter(stage.schema))
+    else runWith(SampleWriter(stage.schema, inputs.bound.router, inputs.shares, None))
+  }
 
   private def unlessEnded[T](next: => Future[T]): Future[T] =
     if (ended.isCompleted) Future.never else next
@@ -95,7 +94,7 @@ private[spark] final class WarmUp(podContext: NightContext, runs: StageRuns) {
 
 private[spark] object WarmUp {
   private val log = LoggerFactory.getLogger(classOf[WarmUp])
-  private val RowsPerCore = 30000
+  private val RowsPerCore = 10000
   private val MaxSharedCores = 48
   private val MaxMillis = 10000L
 

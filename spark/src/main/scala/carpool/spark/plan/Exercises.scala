@@ -20,7 +20,7 @@ object Exercises {
       |from items a left join items b on a.id = b.team and b.flag
       |where a.colour in ('red', 'green') or a.size between 3 and 50
       |group by 1, 2 having count(*) > 0""",
-    """select team, upper(substr(name, 2, 4)) as code, count(*) as n, round(sum(weight), 2) as w,
+    """select team, substr(name, 2, 4) as code, count(*) as n, round(sum(weight), 2) as w,
       |  sum(case when flag then 1 else coalesce(size, 0) end) as points
       |from items where team not in (7, 11) and year(at) > 1970
       |group by 1, 2 order by n desc, team, code"""

@@ -206,6 +206,8 @@ final case class FirstBytesWriter(sampler: BlockSampleWriter) extends InputWrite
 
 /** Writes each input as an output file would be written, deletes it, and gives its row count. */
 final case class ScrapWriter(schema: StructType) extends InputWriter[Long] {
+  override def passes: Int = 4
+
   override def open(node: LocalNode): InputWriter.Open[Long] = (_, rows) =>
     node.withScratchFile(file => ParquetPart.write(rows, schema, Files.newOutputStream(file)))
 }
