@@ -1,16 +1,18 @@
 package carpool.spark.output;
 
-import carpool.shuffle.worker.AlignedOutput;
-import java.io.FilterOutputStream;
+import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 
 /** A buffered stream that knows how much it has been given. */
-final class PositionedOutput extends FilterOutputStream {
+final class PositionedOutput extends BufferedOutputStream {
+  /** Most pages are far smaller, and each write to a file has a fixed cost. */
+  private static final int BUFFER_BYTES = 256 << 10;
+
   private long position;
 
   PositionedOutput(OutputStream out) {
-    super(new AlignedOutput(out, Long.MAX_VALUE));
+    super(out, BUFFER_BYTES);
   }
 
   long position() {
@@ -19,13 +21,13 @@ final class PositionedOutput extends FilterOutputStream {
 
   @Override
   public void write(int value) throws IOException {
-    out.write(value);
+    super.write(value);
     position++;
   }
 
   @Override
   public void write(byte[] bytes, int offset, int length) throws IOException {
-    out.write(bytes, offset, length);
+    super.write(bytes, offset, length);
     position += length;
   }
 }
