@@ -12,7 +12,7 @@ import carpool.metadata.common.Variable
 import carpool.planner.Prices
 import carpool.shuffle.tasks.SamplingRun
 import carpool.spark.plan.{Exercises, Stage}
-import carpool.spark.stage.{SparkWork, StageOptions, StageRuns}
+import carpool.spark.stage.{SparkWork, StageInputs, StageOptions, StageRuns}
 import carpool.spark.task.{InputWriter, SampleWriter, ScrapWriter}
 import org.slf4j.LoggerFactory
 
@@ -72,14 +72,16 @@ private[spark] final class WarmUp(podContext: NightContext, runs: StageRuns) {
   } yield ()
 
   /** Each task runs several times and drops its rows, so the compilers see more than the link does. */
-  private def rehearse(stage: Stage): Future[Any] = runs.prepare(stage).flatMap { case (_, inputs) =>
-    def runWith[R](writer: InputWriter[R]): Future[Any] = unlessEnded {
-      val work =
-        new SparkWork[R, R](podContext, "warm-up", stageOptions.priority, inputs, writer, identity)
-      SamplingRun.run(podContext.pod, work, (0 until inputs.count).map(Int.box).asJava).asScala
-    }
-    if (stage.partitioning.isEmpty) runWith(ScrapWriter(stage.schema))
-    else runWith(SampleWriter(stage.schema, inputs.bound.router, inputs.shares, None))
+  private def rehearse(stage: Stage): Future[Any] = runs.prepare(stage).flatMap {
+    case (_, inputs) if stage.partitioning.isEmpty => runAll(inputs, ScrapWriter(stage.schema))
+    case (_, inputs) =>
+      runAll(inputs, SampleWriter(stage.schema, inputs.bound.router, inputs.shares, None))
+  }
+
+  private def runAll[R](inputs: StageInputs, writer: InputWriter[R]): Future[Any] = unlessEnded {
+    val work =
+      new SparkWork[R, R](podContext, "warm-up", stageOptions.priority, inputs, writer, identity)
+    SamplingRun.run(podContext.pod, work, (0 until inputs.count).map(Int.box).asJava).asScala
   }
 
   private def unlessEnded[T](next: => Future[T]): Future[T] =
