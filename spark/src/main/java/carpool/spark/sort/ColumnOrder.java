@@ -28,6 +28,7 @@ public final class ColumnOrder {
 
   private final StructType schema;
   private final List<SortKey> keys;
+  private final boolean hasOnlyIntegers;
   private final PageRow left;
   private final PageRow right;
 
@@ -40,8 +41,13 @@ public final class ColumnOrder {
   public ColumnOrder(StructType schema, List<SortKey> keys) {
     this.schema = schema;
     this.keys = List.copyOf(keys);
+    hasOnlyIntegers = keys.stream().allMatch(key -> kindOf(key) == ColumnKind.INTEGER);
     left = new PageRow(schema);
     right = new PageRow(schema);
+  }
+
+  private ColumnKind kindOf(SortKey key) {
+    return ColumnKind.of(schema.apply(key.ordinal()).dataType());
   }
 
   public StructType schema() {
@@ -75,10 +81,29 @@ public final class ColumnOrder {
   }
 
   int compare(Page page, int row, Page otherPage, int otherRow) {
+    if (hasOnlyIntegers) {
+      return compareIntegers(page, row, otherPage, otherRow);
+    }
     if (byAllKeys == null) {
       byAllKeys = ordering(keys);
     }
     return byAllKeys.compare(left.at(page, row), right.at(otherPage, otherRow));
+  }
+
+  private int compareIntegers(Page page, int row, Page otherPage, int otherRow) {
+    left.at(page, row);
+    right.at(otherPage, otherRow);
+    for (SortKey key : keys) {
+      boolean isNull = left.isNullAt(key.ordinal());
+      if (isNull != right.isNullAt(key.ordinal())) {
+        return isNull == key.nullsFirst() ? -1 : 1;
+      }
+      int sign = Long.compare(left.getLong(key.ordinal()), right.getLong(key.ordinal()));
+      if (sign != 0) {
+        return key.ascending() ? sign : -sign;
+      }
+    }
+    return 0;
   }
 
   /** The numbers of the rows in sorted order. All pages but the last are full, and share texts. */
@@ -110,7 +135,7 @@ public final class ColumnOrder {
     long[][] values = Arrays.stream(pages).map(page -> page.values[column]).toArray(long[][]::new);
     Text text = pages[0].texts[column];
     long flip = key.ascending() ? 0 : -1;
-    switch (ColumnKind.of(schema.apply(column).dataType())) {
+    switch (kindOf(key)) {
       case INTEGER -> sort.by(integers(values, flip));
       case FLOAT -> sort.by(floatingPoint(values, true, flip));
       case DOUBLE -> sort.by(floatingPoint(values, false, flip));
