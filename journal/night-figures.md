@@ -77,3 +77,21 @@ This is the night of 30M rows on 15 nodes again, with a new seed. In each run of
 | Next night, MB on the link | 1,687, 1,697, 1,721 | 332, 333, 332 | 0.20 | 0.25 |
 
 The first night of 24d70f09 was a tenth slower than in the earlier comparison, which flatters those two ratios. The new first night keeps only 24 of 32 cores busy, where the old one kept 27, so it now also waits for something other than cores.
+
+## Alternating with stock Spark (3880b97e)
+
+Each run was a cold night over all 30M rows, with seed 211, on another machine of the same size. All of Carpool's outputs equalled DuckDB's rows, as did those of Spark's first run. Spark's other two were not checked.
+
+| | Stock Spark 4.1.3 | 3880b97e | Ratio of medians | With `--coding 1`, once |
+|---|---|---|--:|--:|
+| Night, seconds | 488.9, 482.3, 490.3 | 89.2, 114.6, 108.7 | 0.22 | 103.4 |
+| Night, CPU seconds | 4,594, 4,667, 4,916 | 2,171, 2,940, 2,518 | 0.54 | 1,880 |
+| Night, MB on the link | 15,218, 15,241, 15,266 | 1,168, 1,199, 1,169 | 0.077 | 2,354 |
+| Of those, MB of shuffles | | 859, 876, 856 | | 2,227 |
+| Of those, MB of outputs' copies | | 244, 253, 243 | | 84 |
+| Load, seconds | | 37.3, 41.4, 39.9 | | 37.0 |
+
+**Carpool was 4.5 times as fast, and not the 5.3 that separate runs had suggested.** The machine slowed after the first round: DuckDB's check of the same outputs took 85, 108 and 103 s.
+That costs Carpool, which waits for the cores, far more than Spark, which waits for the link.
+
+**Coding halved the bytes, but saved only 14% of the time,** against the uncoded night that ran just before the first coded one. That night needed the link for only 64 of its 103 s.
