@@ -105,6 +105,14 @@ class LinkBytesTest {
 
     Report report = pool.report().job("fetching");
     assertThat((double) sent / report.figure("fetched_chunk_bytes")).isBetween(0.9, 1.25);
+    JsonNode table =
+        pool.carpool("tables", "--json").json().findParents("name").stream()
+            .filter(it -> it.get("name").asText().equals("spread"))
+            .findFirst()
+            .orElseThrow();
+    assertThat(report.figure("fetched_chunk_bytes"))
+        .as("no chunk is fetched twice, and a task's node has some")
+        .isLessThan(table.required("bytes").asLong());
     assertThat(report.figure("computed_shuffle_bytes")).isLessThan(1_000);
     assertThat(report.figure("shuffle_bytes"))
         .isLessThan(report.maxShuffleBytes(pool.nodes().size()));
