@@ -23,6 +23,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class LinkBytesTest {
   private static final int ROWS = 8_000_000;
+  private static final long TASK_AND_ZOOKEEPER_BYTES = 1_500_000;
 
   private final TestPool pool = new TestPool("link-bytes");
   private Path even;
@@ -86,12 +87,13 @@ class LinkBytesTest {
 
     long sent = pool.linkBytesOf(() -> pool.carpool("run", job).succeeds());
 
-    assertThat((double) sent / pool.report().figure("shuffle_bytes")).isBetween(0.9, 1.25);
+    long reported = pool.report().figure("shuffle_bytes");
+    assertThat((double) sent).isBetween(0.9 * reported, 1.25 * reported + TASK_AND_ZOOKEEPER_BYTES);
     long predicted =
         pool.carpool("explain", "--json", job).json().findValues("predicted_bytes").stream()
             .mapToLong(JsonNode::asLong)
             .sum();
-    assertThat((double) predicted / sent).isBetween(0.6, 1.4);
+    assertThat((double) predicted / reported).isBetween(0.6, 1.4);
   }
 
   @Test
@@ -129,8 +131,7 @@ class LinkBytesTest {
 
     long sent = pool.linkBytesOf(() -> pool.carpool("run", "--coding", 4, job).succeeds());
 
-    long forTasksAndZooKeeper = 1_500_000;
-    assertThat((double) sent - forTasksAndZooKeeper)
+    assertThat((double) sent - TASK_AND_ZOOKEEPER_BYTES)
         .isLessThan(1.5 * pool.report().figure("computed_shuffle_bytes"));
   }
 

@@ -21,4 +21,11 @@ public sealed interface Audience {
 
   /** Each partition is read beside a chunk, on all of these holders of the chunk. */
   record Holders(List<List<Integer>> nodesByPartition) implements Audience {}
+
+  /**
+   * The stage's only partition is read by tasks on all nodes.
+   *
+   * @param minBytes a smaller stage goes to one owner, and its reader must pass it on
+   */
+  record EveryNode(long minBytes) implements Audience {}
 }

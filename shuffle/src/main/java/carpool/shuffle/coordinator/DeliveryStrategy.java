@@ -37,7 +37,10 @@ interface DeliveryStrategy {
           .orElse(new ListenerStrategy(writers))
           .orElse(new RoundsStrategy());
     }
-    return new GatherStrategy().orElse(new RoundsStrategy());
+    DeliveryStrategy toOwners = new GatherStrategy().orElse(new RoundsStrategy());
+    return plan.audience() instanceof Audience.EveryNode all
+        ? new EveryNodeStrategy(all, toOwners)
+        : toOwners;
   }
 
   /** Whichever of the two starts first delivers the stage. This one is asked first. */

@@ -400,6 +400,11 @@ public final class Shuffle {
     return delivery.holders(partition);
   }
 
+  /** Whether its audience is {@link Audience.EveryNode}, and it was large enough for that. */
+  public boolean isOnEveryNode() {
+    return plan.audience() instanceof Audience.EveryNode && holders(0).size() > 1;
+  }
+
   /** The node that overheard the frames for the partition's owner, and so has most of it. */
   public Optional<Integer> listener(int partition) {
     return delivery.listener(partition);

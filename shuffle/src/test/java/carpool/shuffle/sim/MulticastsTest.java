@@ -68,6 +68,17 @@ class MulticastsTest {
   }
 
   @Test
+  void aBroadcastReachesTwelveNodesForAboutWhatOneOwnerCosts() {
+    Scenario scenario = scenario(false).withABroadcast();
+    ShuffleMetrics toOne = lastShuffle(run(scenario, new Audience.EveryNode(Long.MAX_VALUE)));
+    ShuffleMetrics toAll = lastShuffle(run(scenario, new Audience.EveryNode(100_000)));
+
+    assertThat(toOne.frameBytes).isZero();
+    assertThat(toAll.pulls).isZero();
+    assertThat((double) toAll.measuredBytes() / toOne.measuredBytes()).isBetween(1.0, 1.5);
+  }
+
+  @Test
   void framesThatAHolderLostAreFetched() {
     Scenario scenario = scenario(true, new Strike(Fault.FRAME_LOSS, 3, 0, Scenario.FOR_EVER));
 

@@ -156,6 +156,21 @@ record Scenario(
         seed, nodes, layout, holders, r, hasTwins, false, job, strikes, bufferBytes);
   }
 
+  /** The same, but its second stage has one partition, as a broadcast does. */
+  Scenario withABroadcast() {
+    Job changed =
+        new Job(
+            job.chunks(),
+            job.firstPartitions(),
+            1,
+            job.pieceBytes(),
+            job.skewed(),
+            job.emptyOdds(),
+            job.whimOdds());
+    return new Scenario(
+        seed, nodes, layout, holders, r, twins, false, changed, strikes, bufferBytes);
+  }
+
   /** As if the second stage's partitions were replies to the table's first chunks. */
   Audience holdersOfChunks() {
     return new Audience.Holders(

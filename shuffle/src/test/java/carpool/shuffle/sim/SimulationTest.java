@@ -66,6 +66,13 @@ class SimulationTest {
         world -> world.audience = world.scenario.holdersOfChunks());
   }
 
+  @Test
+  void thePromisesHoldWhenABroadcastGoesToEveryNode() throws Exception {
+    runEverySeed(
+        seed -> (seed % 3 == 0 ? Scenario.inPasses(seed) : Scenario.of(seed)).withABroadcast(),
+        world -> world.audience = new Audience.EveryNode(100));
+  }
+
   private void runEverySeed(LongFunction<Scenario> scenarios) throws Exception {
     runEverySeed(scenarios, world -> {});
   }

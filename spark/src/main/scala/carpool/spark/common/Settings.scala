@@ -41,7 +41,8 @@ object Settings {
     // journal/fingerprints.md.
     "spark.sql.exchange.reuse" -> "false",
     "spark.sql.execution.reuseSubquery" -> "false",
-    // A broadcast crosses the link once for every node. A coded shuffle crosses it a quarter time.
+    // A broadcast crosses the link once, or without multicast once for every node. A coded shuffle
+    // crosses it a quarter time.
     "spark.sql.autoBroadcastJoinThreshold" -> "2m",
     // These two would filter one side of a join by the other's keys, before it is shuffled. That
     // adds subqueries, which would hide shuffles from Carpool and tie a scan to one job. Turn them

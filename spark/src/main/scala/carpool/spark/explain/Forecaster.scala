@@ -20,6 +20,7 @@ import carpool.spark.columnar.Shares
 import carpool.spark.common.Failures
 import carpool.spark.plan.{JobPlan, Snapshot, Stage, StageBroadcast}
 import carpool.spark.stage.{
+  Audiences,
   CodingRules,
   CostEstimate,
   Destinations,
@@ -163,18 +164,40 @@ private final class Forecaster(
     )
   }
 
-  /** Each executor fetches a copy, except one on the driver's own machine, as the report has it. */
+  private def isMulticast(rows: Stage, nodes: Seq[NodeSpec]): Boolean = {
+    val inputs = rows.scans.map(_.snapshot.chunks.size).sum + rows.inputs.map(_.partitions).sum
+    hasMulticast && Audiences.mayMulticast(rows) && !SharedExecutor.serves(
+      poolDir,
+      nodes.head.pod
+    ) &&
+    estimator.of(rows).bytes >= Audiences.minMulticastBytes(nodes.size, inputs)
+  }
+
+  /**
+   * Unless the rows were multicast, each executor fetches a copy. As in the report, that of one on the
+   * driver's own machine is not counted.
+   */
   private def broadcastsTo(stage: Stage, nodes: Seq[NodeSpec]): Seq[Forecast.Shuffle] =
-    stage.plan.collect { case StageBroadcast(rows, _, _) =>
-      val copies =
-        if (SharedExecutor.serves(poolDir, nodes.head.pod)) 1
-        else if (nodes.forall(_.isOnLoopback)) nodes.size
-        else nodes.size - 1
-      val estimate = estimator.of(rows)
-      val bytes = (estimate.bytes * copies).round
-      val description = s"${rows.shortId} broadcast to $copies executor(s)"
-      val why = "each executor needs all its rows"
-      new Forecast.Shuffle(rows.shortId, description, null, 1, why, bytes, bytes, estimate.isRough)
+    stage.plan.collect {
+      case StageBroadcast(rows, _, _) if !isMulticast(rows, nodes) =>
+        val copies =
+          if (SharedExecutor.serves(poolDir, nodes.head.pod)) 1
+          else if (nodes.forall(_.isOnLoopback)) nodes.size
+          else nodes.size - 1
+        val estimate = estimator.of(rows)
+        val bytes = (estimate.bytes * copies).round
+        val description = s"${rows.shortId} broadcast to $copies executor(s)"
+        val why = "each executor needs all its rows"
+        new Forecast.Shuffle(
+          rows.shortId,
+          description,
+          null,
+          1,
+          why,
+          bytes,
+          bytes,
+          estimate.isRough
+        )
     }
 
   /** Of rows that are made, and are wanted, on each node in proportion to its cores. */

@@ -46,6 +46,9 @@ trait Binder {
   /** The blocks of a stage that has one partition. */
   def fetch(stage: Stage): Array[Byte]
 
+  /** The same blocks, if every node has been sent them. */
+  def delivered(stage: Stage): Option[JoinRows.Delivered] = None
+
   /** Whether a last stage's rows all go to a [[PartFormat]], and so need not be unsafe rows. */
   def writesFiles: Boolean = false
 
@@ -61,13 +64,15 @@ trait Binder {
  * @param sample of its keys, if it is partitioned by range or by stripes
  * @param isSpreadOnPurpose false if its rows are shuffled only to bring equal or near keys together,
  *   and not because the user asked for them to be spread over the nodes
+ * @param isBroadcast whether a join will read all its rows on every node
  */
 class Stage(
     val plan: SparkPlan,
     val partitioning: Option[Partitioning],
     val sample: Option[Stage],
     val salt: String,
-    val isSpreadOnPurpose: Boolean = true
+    val isSpreadOnPurpose: Boolean = true,
+    val isBroadcast: Boolean = false
 ) {
   val schema: StructType = plan.schema
 
@@ -163,9 +168,12 @@ class Stage(
 
   private val stripeFiles = Some(plan).collect { case files: StripeFilesExec => files }
 
+  /** The stages of which its joins read all the rows in every task. */
+  val joined: Seq[Stage] = plan.collect { case broadcast: StageBroadcast => broadcast.stage }
+
   /** The stages whose rows the driver needs before this one can start. */
   val fetched: Seq[Stage] =
-    plan.collect { case broadcast: StageBroadcast => broadcast.stage } ++
+    joined ++
       Subqueries.stagesIn(plan, partitioning) ++ sample ++ stripeFiles.flatMap(_ =>
         inputs.head.sample
       )
@@ -217,10 +225,12 @@ class Stage(
         val partitions = (0 until stage.partitions).map(binder.partition(stage, _))
         BlockScanExec(output, stage.schema, columns, partitions)
       case StageBroadcast(stage, mode, output) =>
-        val blocks = plan.session.sparkContext.broadcast(binder.fetch(stage))
-        broadcasts += new BroadcastCost(Internals.sentBytes(blocks))
-        tables += blocks
-        RowsBroadcastExec(output, new RowsBroadcast(blocks, stage.schema, mode))
+        val blocks = binder.fetch(stage)
+        val rows = binder.delivered(stage).getOrElse(new JoinRows.Enclosed(blocks))
+        val sent = plan.session.sparkContext.broadcast[JoinRows](rows)
+        broadcasts += new BroadcastCost(Internals.sentBytes(sent))
+        tables += sent
+        RowsBroadcastExec(output, new RowsBroadcast(sent, blocks, stage.schema, mode))
       case files: StripeFilesExec => files.child
       case operator: Bindable => operator.bind(binder.chunk)
     }

@@ -36,7 +36,7 @@ private[plan] final class StageCutter(
           StageScan(once(exchange)(shuffle(exchange))).copy(output = exchange.output)
         }
       case exchange @ BroadcastExchangeExec(mode, child) =>
-        StageBroadcast(once(exchange)(gather(cut(child))), mode, child.output)
+        StageBroadcast(once(exchange)(broadcast(cut(child))), mode, child.output)
     }
     own.foreach(requireKnownFiles)
     own.transformAllExpressions(cutSubquery)
@@ -60,6 +60,9 @@ private[plan] final class StageCutter(
     }
 
   def gather(plan: SparkPlan): Stage = new Stage(plan, Some(SinglePartition), None, salt)
+
+  private def broadcast(plan: SparkPlan): Stage =
+    new Stage(plan, Some(SinglePartition), None, salt, isBroadcast = true)
 
   private def shuffle(exchange: ShuffleExchangeExec): Stage = {
     val plan = cut(exchange.child)

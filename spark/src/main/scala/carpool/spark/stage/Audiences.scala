@@ -5,7 +5,7 @@ import scala.jdk.CollectionConverters._
 
 import carpool.shuffle.coordinator.Audience
 import carpool.spark.columnar.Shares
-import carpool.spark.plan.ToHolders
+import carpool.spark.plan.{Stage, ToHolders}
 
 /** Chooses who hears a stage's frames besides its partitions' owners. */
 private[spark] object Audiences {
@@ -13,14 +13,25 @@ private[spark] object Audiences {
   /** No last stage is faster than this, since it must at least write its files. */
   private val WrittenBytesPerCpuSecond = 20e6
 
-  def of(inputs: StageInputs, options: StageOptions): Audience =
+  def of(podContext: StageContext, inputs: StageInputs, options: StageOptions): Audience =
     inputs.replyReceivers match {
       case Some(receivers) =>
         new Audience.Holders(receivers.nodes.map(_.map(Int.box).asJava).asJava)
+      // A shared executor needs only one copy for all its nodes.
+      case None
+          if mayMulticast(inputs.stage) && podContext.hasMulticast && podContext.home.nonEmpty =>
+        new Audience.EveryNode(minMulticastBytes(podContext.nodes.size, inputs.count))
       case None if inputs.destinations.feedsOutput =>
         new Audience.OwnersAndReplicaWriters(listeningPays(options, _), options.isNeeded)
       case None => Audience.OWNERS
     }
+
+  /** A node that loses a multicast may need it made again, so the rows must come out the same. */
+  def mayMulticast(stage: Stage): Boolean =
+    stage.isBroadcast && stage.lineage.forall(_.mayBeSampled)
+
+  /** From this size on, the rows take several times what a round costs each node in calls. */
+  def minMulticastBytes(nodes: Int, inputs: Int): Long = 12000L + 50L * nodes + 100L * inputs
 
   /**
    * Listening costs only an inbox, so it is enough that replica writers could pay. Whether they do

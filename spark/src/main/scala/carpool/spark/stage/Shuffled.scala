@@ -46,6 +46,9 @@ private[spark] final case class Shuffled(
   /** The name of its data on the nodes. */
   def id: Digest = exchange.id
 
+  /** Whether it is a broadcast that was multicast. A node that missed it fetches it in [[deliver]]. */
+  val isOnEveryNode: Boolean = exchange.isOnEveryNode
+
   val totalBytes: Long = (0 until shares.count).map(exchange.bytes).sum + keptBytes
 
   /** Of the runs that earlier nights have left. */

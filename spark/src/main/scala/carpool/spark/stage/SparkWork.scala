@@ -179,7 +179,8 @@ private[spark] final class SparkWork[W, R](
       tasks.flatMap(partitionsOf).groupMap(_._1)(_._2).map { case (from, partitions) =>
         from.deliver(tasks.head.node, partitions)
       }
-    CompletableFuture.allOf(deliveries.toSeq: _*)
+    val broadcasts = stage.multicastsRead.map(_.deliver(tasks.head.node, Seq(0)))
+    CompletableFuture.allOf(deliveries.toSeq ++ broadcasts: _*)
   }
 
   private def submit(
@@ -252,7 +253,7 @@ private[spark] final class SparkWork[W, R](
       task.finished(outcome.results.asJava)
     case Some(failure) =>
       if (failure.blame == FailureKind.INPUT)
-        partitionsOf(task).foreach(_._1.distrust(task.node))
+        (partitionsOf(task).map(_._1) ++ stage.multicastsRead).foreach(_.distrust(task.node))
       if (failure.blame == FailureKind.GONE) stage.moved.look()
       task.failed(failure)
   }

@@ -78,6 +78,10 @@ private[spark] final class StageInputs(
 
   private val sourcesByStage = earlier.transform((_, from) => from.sourcesFor(stage))
 
+  /** Those of its joins' broadcasts that were multicast. Every task needs them on its node. */
+  val multicastsRead: Seq[Shuffled] =
+    stage.joined.distinctBy(_.id).map(earlier).filter(_.isOnEveryNode)
+
   val bound: Stage.Bound = stage.bind(new Binder {
     // A file that was shipped with the job is no table's.
     override def chunk(file: StoredFile) =
@@ -85,6 +89,10 @@ private[spark] final class StageInputs(
     override def partition(from: Stage, partition: Int) =
       sourcesByStage(from)(partition)
     override def fetch(from: Stage) = fetched(from)
+    override def delivered(from: Stage) =
+      Some(earlier(from))
+        .filter(_.isOnEveryNode)
+        .map(it => new JoinRows.Delivered(it.exchange.handle(0)))
     override def writesFiles = true
     override def sendsBytecode = true
   })

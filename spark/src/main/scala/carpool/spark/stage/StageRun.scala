@@ -8,7 +8,7 @@ import scala.jdk.OptionConverters._
 import carpool.link.Digest
 import carpool.metadata.metrics.{CostMetrics, KeptRunsReport, StageReport, StageSize}
 import carpool.planner.BlockSizes
-import carpool.shuffle.coordinator.{AcceptedChecksums, Shuffle, ShuffleMetrics}
+import carpool.shuffle.coordinator.{AcceptedChecksums, Audience, Shuffle, ShuffleMetrics}
 import carpool.shuffle.health.{Setback, StageFailure}
 import carpool.shuffle.health.StageFailure.FailureKind
 import carpool.shuffle.protocol.MapReport
@@ -153,12 +153,17 @@ private[spark] final class StageRun(
     val layouts = inputs.layouts.map { case (input, layout) => Int.box(input) -> layout }.asJava
     val (shares, to) = (inputs.shares, inputs.destinations)
     val ridingBytes = maxRidingBytes(inputs)
+    val audience = Audiences.of(podContext, inputs, stageOptions)
+    // A broadcast is small, and the maps that read it can only start once it has come.
+    val linkPriority =
+      if (audience.isInstanceOf[Audience.EveryNode]) -1
+      else kept.foldRight(stageOptions.linkPriority)(_.linkPriority(_))
     val plan =
       new Shuffle.Plan(
         id,
         shares.count,
         coding.r,
-        kept.foldRight(stageOptions.linkPriority)(_.linkPriority(_)),
+        linkPriority,
         // Shares differ in size by design, since each is cut for its owner.
         stageOptions.seatsBySize && !shares.isMerged && to.isUsual && to.isFree,
         layouts,
@@ -166,7 +171,7 @@ private[spark] final class StageRun(
         stage.partitions == 1 && to.isFree,
         to.joined.toJava,
         maxGatheredBytes(inputs).max(2L * ridingBytes * inputs.count),
-        Audiences.of(inputs, stageOptions)
+        audience
       )
     val sampled = inputs.spread(SampledInputs).toSet
     val writer =

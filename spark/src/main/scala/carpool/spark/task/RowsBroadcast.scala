@@ -32,18 +32,24 @@ final case class RowsBroadcastExec(output: Seq[Attribute], relation: RowsBroadca
 /**
  * Sends the rows as columnar blocks, a fraction of the size of Spark's hash table, and lets each
  * process build the table once for itself.
+ *
+ * @param ownBlocks for the process that makes it, which looks at the table to generate the join's code
  */
-final class RowsBroadcast(blocks: Broadcast[Array[Byte]], schema: StructType, mode: BroadcastMode)
-    extends Broadcast[Any](blocks.id) {
+final class RowsBroadcast(
+    rows: Broadcast[JoinRows],
+    @transient private val ownBlocks: Array[Byte],
+    schema: StructType,
+    mode: BroadcastMode
+) extends Broadcast[Any](rows.id) {
 
   override protected def getValue(): Any = {
-    val bytes = blocks.value
+    val bytes = if (ownBlocks == null) rows.value.blocks else ownBlocks
     BroadcastTables.getOrBuild(bytes, mode)(RowsBroadcast.build(bytes, schema, mode))
   }
 
-  override protected def doUnpersist(blocking: Boolean): Unit = blocks.unpersist(blocking)
+  override protected def doUnpersist(blocking: Boolean): Unit = rows.unpersist(blocking)
 
-  override protected def doDestroy(blocking: Boolean): Unit = blocks.destroy()
+  override protected def doDestroy(blocking: Boolean): Unit = rows.destroy()
 }
 
 object RowsBroadcast {
