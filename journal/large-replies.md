@@ -32,6 +32,7 @@ on the cold night, and on the next night a reply of 2.3 MB and a request for the
 
 ## Not done
 
-- No reply of that size has run. The table above is arithmetic. Replies in shares have run on six real nodes, and with 320 chunks against simulated ones (`WideNightTest`).
+- No reply of Larkspur's size has run, so the table above is arithmetic. Replies in shares have run on six real nodes. A real driver has run one of 5.4 million pieces against 60 simulated nodes, two of which died (`WideReplyTest`).
+  Its 5,000 chunks made 333 shares. The driver's loop worked for 6 of 57 s, and its old generation held 120 MB. Simulated daemons keep no pieces, so that says nothing of a daemon's heap.
 - The output still has a file for each chunk. At Larkspur that is a manifest of about 6 MB, with files of 250 MB.
 - A dedupe's reply lists the rows that stay, at about 1.2 bytes each. For job 23 the rows that go would be a hundredth of that.

@@ -28,3 +28,7 @@ These keep Spark's broadcast:
 - a program's joins, whose rows are part of the code that it ships.
 
 The size up to which a table is broadcast is unchanged. Raising it would change jobs' files, and would cost K copies on a network without multicast.
+
+## What it gave
+
+`MulticastBroadcastTest` has the kernel count a join on four nodes: the whole job sends under twice the rows' bytes, where five copies were due before. It has not been measured on a whole workload, or on a wide pod.

@@ -44,9 +44,12 @@ A holder reads its rows to their end even if no reply is left. At first it did n
 | Send a dedupe the numbers of the dropped rows | About 0 | It is far worse for "the latest row of each key", and the plan cannot tell the two apart. Not built |
 | Multicast every reply to every node | The same | It needs no new kind of round, but every disk takes every reply |
 
-**Widths are estimated, not sampled.** The catalog has each table's measured bytes, which are divided among its columns by type. A sampling stage would be more exact. But the choice
-would then come after jobs have agreed on their shared scans, which would go on carrying the wide columns, and `explain` could not show it. To make up for that, a plan must send no more than
-Spark's own under each of 15 extreme guesses: filters that keep all or a hundredth, joins that repeat rows four times, strings of a third or twice the width, and no multicast.
+**Widths are measured by the loader.** It encodes a scattered eighth of its sample, since a sorted column takes more in a shuffle's piece than in its chunk, and the catalog keeps one byte for each column (`ColumnBytes`).
+A sampling stage at the job's start would also see its filters. But the choice would then come after jobs have agreed on their shared scans, which would go on carrying the wide columns, and `explain` could not show it.
+Until revision 3 a table's bytes were divided among its columns by type. That remains for older tables, other jobs' outputs and tables of over 256 columns, and it cannot tell a long string from a short one (`MeasuredWidthsTest`).
+
+What filters and joins do is still a guess. So a plan must send no more than Spark's own under each of 15 extreme guesses: filters that keep all or a hundredth, joins that repeat rows four times,
+unmeasured strings of a third or twice the width, and no multicast.
 
 **Replies are tried in series.** A first reply often only breaks even, and pays because the next shuffle becomes a request.
 
@@ -93,6 +96,14 @@ With replies they sent 89.8 and 32.6 MB, and without them 128.4 and 47.8. That i
 The 15% was fitted to job 42, and has not been tried on other workloads.
 
 [large-replies.md](large-replies.md) goes on with very large tables and kept requests.
+
+[cheaper-replies.md](cheaper-replies.md) has revision 3, and a workload that the rules were not fitted to.
+
+## Programs
+
+A program's query gets replies if its rows are only saved. A reply stage is shipped as any other, with the chunks that it answers (`ReplySpec`). A script's forecast of its shuffles is made with the same replies, and its requests are kept.
+
+**A wrong guess.** We expected Spark's sort by partition folders to keep a reply away from such a save. But a program's save to a path is sorted only as its parts are delivered, so it got one, and every chunk would have left a file in every folder. It now gets none.
 
 ## Which jobs get replies
 

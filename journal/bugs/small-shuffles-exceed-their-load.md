@@ -42,6 +42,8 @@ There is no such row for a mirrored pod of 40, so the floor on wide pods is know
 In the simulation, a stage of 15 inputs with a load of under 4 kB on six machines now stays within 1.5 times that (`OwnersTest`). It has not been measured on real machines, and the floors above were not measured again.
 Rows do not ride on one host, for a program, or for the sides of a join.
 
+In one run of the full night, at 30 million rows on 15 nodes of one host, only job 40 broke the ratio: it sent 46 kB for a load of 21. Jobs 38 and 37 came next, at 1.35 and 1.27.
+
 **Cost.** A small stage sends nothing until all its maps are done, and one node reduces it. Daemons keep up to 16 more idle connections.
 
 **For users.** A shuffle of under 2 kB a node, or a join or repartition of under about 1 MB, can send several times its load.
