@@ -53,6 +53,7 @@ mostly taken once, on a busy machine; [BENCHMARKS.md](../BENCHMARKS.md) has the 
 - [A stable sort](stable-sort.md)
 - [The sort keeps rows in columns](columnar-sort.md)
 - [Reducers pass rows on in pages](paged-rows.md)
+- [Compiling each generated loop once, and the roofline beside DuckDB](fewer-compilations.md)
 - [A window operator in generated code](window-operator.md)
 - [The memory of broadcast joins](broadcast-tables.md)
 - [Writing the output files](output-files.md)

@@ -95,6 +95,8 @@ row's partition. Moving the twelve columns once at 10 GB/s would take about 30 c
 
 ## What is left
 
+The warm-up, filtered maps and aligned Parquet files were [taken up later](fewer-compilations.md).
+
 - **The warm-up runs out of time on the 15 nodes.** By arithmetic its rows need most of its 10 s on a link of 294 Mbit/s. Fewer rows, mapped several times and dropped, would spare the link. Not built.
 - Tasks allocate about 45 GB for 3 million rows. The largest parts are sorts' pages, strings' views and the copies made in reading runs.
 - A filtered map still passes each row through Spark's iterator. We estimate 10 s of the night for that.
