@@ -1,6 +1,7 @@
 package carpool.metadata;
 
 import carpool.coding.Layout;
+import carpool.link.Digest;
 import carpool.metadata.catalog.Segment;
 import carpool.metadata.catalog.Table;
 import carpool.metadata.catalog.TableSnapshot;
@@ -18,7 +19,10 @@ import carpool.metadata.jobs.KeptOutput;
 import carpool.metadata.jobs.Output;
 import carpool.metadata.spec.StoredFile;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
@@ -90,6 +94,24 @@ public final class BlobReferences {
     return new Inventory(leases, unfinished(all), storedTables(), written, shipped);
   }
 
+  /** By digest, the jobs of the output files that a recorded plan would give again. */
+  public Map<Digest, String> repeatableOutputs() {
+    Map<Digest, String> jobs = new HashMap<>();
+    Set<Digest> others = new HashSet<>();
+    for (Document<KeptOutput> kept : outputs.all()) {
+      Output output = kept.value().output();
+      for (StoredFile file : output.files()) {
+        if (output.choices() != null && !output.varies()) {
+          jobs.put(file.digest(), ZnodePaths.nameOf(kept.path()));
+        } else {
+          others.add(file.digest());
+        }
+      }
+    }
+    jobs.keySet().removeAll(others);
+    return jobs;
+  }
+
   /**
    * The latest tables and the stored shards, and then the older versions that nights still read.
    * Linearizable.
@@ -119,6 +141,11 @@ public final class BlobReferences {
       latest = tables.all();
     }
     return Stream.concat(latest.stream(), storedShards.stream()).toList();
+  }
+
+  /** It may be a moment out of date. */
+  public Set<String> unfinishedJobs() {
+    return unfinished(tags());
   }
 
   private static Set<String> unfinished(List<JobTag> tags) {

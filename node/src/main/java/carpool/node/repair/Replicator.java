@@ -25,6 +25,7 @@ import java.util.TreeSet;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -71,6 +72,7 @@ final class Replicator implements AutoCloseable {
   private final Timeouts patience;
   private final ExecutorService threads;
   private final AbsentNodes roster;
+  private final RepairPace pace = new RepairPace();
   private Set<Integer> absentAtLastPass = Set.of();
 
   /** A node of this pod has been away since a pass last began with all of them up. */
@@ -117,6 +119,7 @@ final class Replicator implements AutoCloseable {
     // A node of any pod that returns, or a new host or rack, may let copies be put further apart.
     boolean isCalm =
         hasPassed
+            && !pace.hasBacklog()
             && absent.isEmpty()
             && absentAtLastPass.isEmpty()
             && !hasRetirees()
@@ -164,7 +167,7 @@ final class Replicator implements AutoCloseable {
     gone.removeAll(live);
     LOG.warn("this node's disk cannot store {} of its copies, so others are to", lost.size());
     Repair repair = new Repair(new Placement(spec), new Peers(client)::copy, live, gone, gone);
-    repairAndRecord(repair, needs);
+    repairAndRecord(repair, needs.stream().filter(repair::isDue).toList(), () -> false);
   }
 
   @Override
@@ -204,9 +207,28 @@ final class Replicator implements AutoCloseable {
     Set<Integer> gone = holdersOf(needs);
     gone.retainAll(absent);
     gone.removeAll(stillHolding(peers.stats(gone), needs));
-    if (repairAndRecord(repair(spec, peers, gone), needs)) {
+    Repair repair = repair(spec, peers, gone);
+    List<Repair.Need> due = needs.stream().filter(repair::isDue).toList();
+    BooleanSupplier jobsRun = () -> !pool.holdings().unfinishedJobs().isEmpty();
+    int tried = repairAndRecord(repair, due, jobsRun);
+    if (tried == due.size()) {
+      pace.clear();
+    } else {
+      tried += repairAndRecord(repair, paced(repair, due.subList(tried, due.size())), () -> false);
+    }
+    if (tried > 0) {
       MirroredHolders.recordStandIns(pool, pod);
     }
+  }
+
+  private List<Repair.Need> paced(Repair repair, List<Repair.Need> due) {
+    Map<Digest, String> repeatable = pool.holdings().repeatableOutputs();
+    Set<String> unfinished = pool.holdings().unfinishedJobs();
+    return pace.choose(
+        due,
+        need -> RepairPace.Urgency.of(need, repair, repeatable, unfinished),
+        pool.journal().linkBytesPerSecond().orElse(Double.POSITIVE_INFINITY),
+        System.nanoTime());
   }
 
   private static Set<Integer> holdersOf(List<Repair.Need> needs) {
@@ -236,17 +258,19 @@ final class Replicator implements AutoCloseable {
         .collect(Collectors.toSet());
   }
 
-  /** Returns whether any of the needs was due. */
-  private boolean repairAndRecord(Repair repair, List<Repair.Need> needs)
+  /** Returns how many it had tried when it was told to stop, or had tried all. */
+  private int repairAndRecord(Repair repair, List<Repair.Need> due, BooleanSupplier mustStop)
       throws InterruptedException {
     Set<Integer> gone = repair.gone();
-    List<Repair.Need> due = needs.stream().filter(repair::isDue).toList();
     for (int from = 0; from < due.size(); from += REPAIRS_A_RECORD) {
+      if (mustStop.getAsBoolean()) {
+        return from;
+      }
       List<Repair.Need> some = due.subList(from, Math.min(due.size(), from + REPAIRS_A_RECORD));
       int changed = record(carryOut(repair, some), gone);
       LOG.info("gave new holders to {} of {} files; nodes {} are gone", changed, some.size(), gone);
     }
-    return !due.isEmpty();
+    return due.size();
   }
 
   private Repair repair(PoolSpec spec, Peers peers, Set<Integer> gone) {

@@ -60,6 +60,12 @@ public record Repair(
     }
   }
 
+  /** Whether the copies that are left would outlive another fault, and one of them is in scope. */
+  public boolean lacksOnlySpareCopies(Need need) {
+    List<Integer> left = need.file().holders().stream().filter(live::contains).toList();
+    return left.size() >= 2 && left.stream().anyMatch(need.scope()) && isSafe(need, left);
+  }
+
   public boolean isDue(Need need) {
     List<Integer> holders = need.file().holders();
     List<Integer> present = present(holders);

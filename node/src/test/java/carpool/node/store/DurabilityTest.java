@@ -16,6 +16,7 @@ import carpool.metadata.jobs.Job;
 import carpool.metadata.jobs.JobRecord;
 import carpool.metadata.jobs.Night;
 import carpool.metadata.jobs.Output;
+import carpool.metadata.jobs.PlanChoices;
 import carpool.metadata.spec.NodeSpec;
 import carpool.metadata.spec.StoredFile;
 import carpool.node.Eventually;
@@ -29,6 +30,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Callable;
@@ -444,6 +446,35 @@ class DurabilityTest {
   }
 
   @Test
+  void whileAJobRunsOnANarrowLinkOnlyWhatCouldBeMadeAgainWaitsForItsRepair() throws Exception {
+    load("t", 1, 3);
+    commitOutput("program", 2, 3);
+    List<String> queries = List.of("first", "second", "third");
+    for (String query : queries) {
+      commitOutput(query, 2, 3, new PlanChoices("", 0, 1, List.of(), List.of(), Map.of()));
+    }
+    pool.journal().noteLink(1);
+    Job running = new Job("running", "sql", "select 1");
+    pool.journal().submit(new Night("later", List.of(running), 0, true, false, 0));
+    nodes.elect(1);
+
+    nodes.stop(3);
+
+    Eventually.holds(() -> assertThat(chunkOf("t").holders()).hasSize(2).doesNotContain(3));
+    Eventually.holds(() -> assertThat(partOf("program").holders()).hasSize(2).doesNotContain(3));
+    Thread.sleep(2_000); // Several more passes.
+    assertThat(queries)
+        .filteredOn(query -> partOf(query).holders().contains(3))
+        .hasSizeGreaterThan(1);
+
+    pool.journal().cancel(List.of("running"));
+    for (String query : queries) {
+      Eventually.holds(() -> assertThat(partOf(query).holders()).hasSize(2).doesNotContain(3));
+      assertIntact(partOf(query));
+    }
+  }
+
+  @Test
   void blobsAreServedWhileZooKeeperIsAway() throws Exception {
     StoredFile chunk = load("t", 1, 2);
     nodes.stop(1, 2, 3, 0);
@@ -491,15 +522,20 @@ class DurabilityTest {
 
   /** A job of one file, stored as an executor would. */
   private StoredFile commitOutput(String name, int writer, int second) throws Exception {
+    return commitOutput(name, writer, second, null);
+  }
+
+  private StoredFile commitOutput(String name, int writer, int second, PlanChoices plan)
+      throws Exception {
     Job job = new Job(name, "sql", "select 1");
-    pool.journal().submit(new Night("night", List.of(job), 0, true, false, 0));
+    pool.journal().submit(new Night(name, List.of(job), 0, true, false, 0));
     byte[] bytes = TestStore.randomBytes(900, ++seed);
     StoredFile part =
         new StoredFile("part-0", Digest.of(bytes), bytes.length, 1, List.of(writer, second));
     Files.write(nodes.spec.node(writer).scratch().resolve("part"), bytes);
     await(client.keep(writer, "part", part.digest(), part.bytes()));
     await(client.copy(second, part));
-    Output output = new Output("fingerprint", List.of(part));
+    Output output = new Output("fingerprint", List.of(part), null, Map.of(), plan);
     pool.journal()
         .takeOver(0)
         .update(

@@ -1,0 +1,70 @@
+package carpool.node.repair;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import carpool.link.Digest;
+import carpool.metadata.spec.StoredFile;
+import carpool.node.repair.RepairPace.Urgency;
+import carpool.node.store.Repair;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class RepairPaceTest {
+  private static final long MB = 1_000_000;
+
+  /** Repairs that can wait get 1 MB a second of this. */
+  private static final double LINK_BYTES_PER_SECOND = 25 * MB;
+
+  private final RepairPace pace = new RepairPace();
+  private final Map<Repair.Need, Urgency> due = new LinkedHashMap<>();
+
+  @Test
+  void theMostUrgentAndThenTheSmallestGoFirst() {
+    add("chunk", 1, Urgency.SPARE);
+    add("yesterday", 1, Urgency.SUPERSEDED);
+    add("large", 2, Urgency.REPEATABLE);
+    add("small", 1, Urgency.REPEATABLE);
+    add("last", 3, Urgency.IRREPLACEABLE);
+
+    assertThat(passAt(0)).containsExactly("last", "small", "large", "yesterday", "chunk");
+    assertThat(pace.hasBacklog()).isFalse();
+  }
+
+  @Test
+  void repairsThatCanWaitKeepToTheirPartOfTheLink() {
+    IntStream.range(0, 100).forEach(i -> add("part" + i, 30, Urgency.REPEATABLE));
+
+    IntStream.rangeClosed(0, 60).forEach(pass -> passAt(10 * pass));
+
+    assertThat(30 * (100 - due.size())).isBetween(600, 650);
+  }
+
+  @Test
+  void anIrreplaceableFileNeverWaitsAndNoOtherForOverHalfAnHour() {
+    add("first", 10_000, Urgency.SPARE);
+    add("second", 20_000, Urgency.SPARE);
+    assertThat(passAt(0)).containsExactly("first");
+
+    add("last", 30_000, Urgency.IRREPLACEABLE);
+    assertThat(passAt(10)).containsExactly("last");
+    assertThat(passAt(1_800)).isEmpty();
+    assertThat(passAt(1_801)).containsExactly("second");
+  }
+
+  private void add(String name, long megabytes, Urgency urgency) {
+    StoredFile file = new StoredFile(name, new Digest(0, 0), megabytes * MB, 1, List.of(0, 1));
+    due.put(new Repair.Need(file, 2, List.of()), urgency);
+  }
+
+  private List<String> passAt(long seconds) {
+    List<Repair.Need> chosen =
+        pace.choose(
+            List.copyOf(due.keySet()), due::get, LINK_BYTES_PER_SECOND, SECONDS.toNanos(seconds));
+    chosen.forEach(due::remove);
+    return chosen.stream().map(need -> need.file().name()).toList();
+  }
+}
