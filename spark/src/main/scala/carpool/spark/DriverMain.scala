@@ -31,6 +31,8 @@ object DriverMain {
       if (crew.isPresent) (crew.get, crew.get.pods.asScala.toSeq.map(_.toInt))
       else (node, Seq(node.pod))
     val attempts = pods.map(pod => pod -> pool.journal.takeOver(pod))
+    // The daemons now start executors, which wait for this driver.
+    attempts.foreach { case (_, attempt) => Driver.publish(site, attempt, ready = false) }
     LocalNode.serve(id => pool.spec.node(id))
     val session = SparkSession
       .builder()

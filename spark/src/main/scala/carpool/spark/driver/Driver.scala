@@ -23,7 +23,7 @@ import carpool.spark.host.{ProgramPlaces, ProgramProcesses}
 import carpool.spark.night.{CrashSuspectQueue, Leader, NightRunner, WarmUp}
 import org.apache.spark.carpool.BlockFolders
 import org.apache.spark.internal.Logging
-import org.apache.spark.scheduler.carpool.PinnedCluster
+import org.apache.spark.scheduler.carpool.{PinnedCluster, StartingDriver}
 import org.apache.spark.sql.SparkSession
 
 /** One Spark driver, and what its pods have in common. Only a crew's has more than one pod. */
@@ -57,10 +57,6 @@ final class Driver(
   def serve(attempts: Seq[(Int, Attempt)]): Unit = {
     every(Driver.ScratchCheckMillis)(blockFolders.loss.foreach(endForItsDisk))
     val url = PinnedCluster.driverUrl(session.sparkContext)
-    def publish(attempt: Attempt, ready: Boolean) = attempt.publishDriver(
-      new DriverAddress(attempt.epoch, home.fold(DriverAddress.CREW)(_.id), url, ready)
-    )
-    attempts.foreach { case (_, attempt) => publish(attempt, ready = false) }
     val clusters = attempts.map { case (pod, attempt) => new PodContext(this, pod, attempt) }
     clusters.foreach(new HealthMonitor(_).start())
     val runners = clusters.map(new NightRunner(_))
@@ -75,7 +71,7 @@ final class Driver(
     runners.foreach(_.serve())
     new Leader(clusters.head, clusters.map(_.podId).toSet).serve()
     attempts.foreach { case (pod, attempt) => pool.membership.drive(pod, attempt.epoch) }
-    attempts.foreach { case (_, attempt) => publish(attempt, ready = true) }
+    attempts.foreach { case (_, attempt) => Driver.publish(site, attempt, ready = true) }
     Thread.currentThread().join()
   }
 
@@ -119,4 +115,14 @@ final class Driver(
 private[spark] object Driver {
   private val IdleCheckMillis = 30000L
   private val ScratchCheckMillis = 500L
+
+  /** Tells the pod's daemons where their driver listens, or soon will. */
+  def publish(site: SparkSite, attempt: Attempt, ready: Boolean): Unit = {
+    val node = site match {
+      case home: NodeSpec => home.id
+      case _ => DriverAddress.CREW
+    }
+    val url = StartingDriver.url(site.address, site.driverPort)
+    attempt.publishDriver(new DriverAddress(attempt.epoch, node, url, ready))
+  }
 }

@@ -30,6 +30,7 @@ object Tasks {
       "--cores" -> cores.toString,
       "--app-id" -> PinnedCluster.Master
     ).flatMap { case (option, value) => Seq(option, value) }
+    StartingDriver.await(driverUrl, address)
     CoarseGrainedExecutorBackend.run(
       CoarseGrainedExecutorBackend.parseArguments(options, getClass.getName),
       (rpc, parsed, env, profile) => {
