@@ -92,6 +92,7 @@ mostly taken once, on a busy machine; [BENCHMARKS.md](../BENCHMARKS.md) has the 
 - [Losing a node of a wide pod](wide-pod-faults.md)
 - [A new driver adopts the parts that are already written](finished-parts.md)
 - [Idle nodes take queued tasks](task-stealing.md)
+- [Nodes that only lag](lagging-nodes.md)
 - [An executor that only collects garbage](out-of-memory.md)
 - [Files that are out of reach, and programs on a faulty node](out-of-reach.md)
 - [Jobs that kill drivers](deadly-jobs.md)

@@ -31,7 +31,7 @@ The night took 21.3 and 22.2 s and sent 11 MB without a fault. That is far too s
 | A rolling restart begins. It outlasted the night, and one task was repeated | 23 | 12 |
 
 **Wrong guess: that a lost node costs its share of the work.** Mostly it cost bytes. Its pair's parts had no replica writer, and were copied: 11.3 MB for a job that had shuffled 5 MB in all.
-`StandInWriters` now has one other node fetch such parts' rows and write them again, if that takes under three quarters of the copies' bytes. Here it took 2.9 MB. The report counts those bytes with the shuffle.
+`StandInWriters` now has one other node fetch such parts' rows and write them again, if that takes under three quarters of the copies' bytes. Here it took 2.9 MB.
 
 **Repairs share the link with the night.** A killed node had one of the two copies of earlier outputs, and these are copied again at once. That is the likely reason why it costs more than a paused one, and for most of a rack's bytes. Making them wait would leave those outputs on one disk for longer.
 

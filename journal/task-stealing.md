@@ -14,7 +14,7 @@ Only the last was built.
 is short of a node, and does the same for inputs that are placed again. A healthy pod's tasks are cut as before.
 
 **When a task moves.** Its wait is estimated from this stage's tasks ahead of it. It moves if its rows would arrive 1.5 s before that, at the link's rate and behind the rows of the tasks that have already moved. The cost counts whole shares,
-since that is what travels, and so a node that has fetched a share is preferred for its other partitions. While no node has failed, moves may fetch only 3% of the stage's input: a coded stage sends about a fifth of it, and P6 allows half of that again.
+since that is what travels, and so a node that has fetched a share is preferred for its other partitions. While all nodes are available, moves may fetch only 3% of the stage's input. Until one has failed, all of a shuffle's readers also [share what P6 allows](lagging-nodes.md).
 Only tasks that have not started move, and never a replica, so nothing is repeated and no group of a code shrinks.
 
 `SpreadingTest` has 400 partitions of 5 s on 20 nodes, in simulated time. The stage usually takes 100 s. It takes 110 s with a node absent or slowed to a tenth, and 105 s with one lost in the stage.

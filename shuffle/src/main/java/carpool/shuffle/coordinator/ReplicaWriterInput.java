@@ -12,6 +12,19 @@ public interface ReplicaWriterInput {
   /** The nodes that have all of an input's rows already. Both partners do, if both listened. */
   List<Integer> holders(int input);
 
+  /** The other nodes that have fetched an input's rows, as for another job. */
+  default List<Integer> fetchers(int input) {
+    return List.of();
+  }
+
+  /**
+   * Starts to bring these inputs' rows to a stand-in writer, whose tasks would otherwise fetch them
+   * at the shuffle's cost. Completes with the bytes that this put on the link.
+   */
+  default CompletableFuture<Long> supplyStandIn(List<Integer> inputs, int node) {
+    return CompletableFuture.completedFuture(0L);
+  }
+
   /**
    * Is writing twice cheaper than copying the files?
    *

@@ -135,7 +135,7 @@ final class ReplicaWriters implements TaskScheduler.Listener<Part> {
     Map<Integer, List<Integer>> partners = new TreeMap<>();
     for (int input = 0; input < work.inputs(); input++) {
       List<Integer> holders = new ArrayList<>(rows.holders(input));
-      int first = holders.size() < 2 ? Ownership.NONE : work.firstCandidate(input);
+      int first = holders.size() < 2 ? Ownership.NONE : ownerOrItsSuccessor(input);
       if (holders.contains(first) && pod.isAvailable(first)) {
         Collections.rotate(holders, -holders.indexOf(first));
         holders.removeIf(node -> !pod.isAvailable(node) || !pod.areApart(first, node));
@@ -147,12 +147,14 @@ final class ReplicaWriters implements TaskScheduler.Listener<Part> {
     return partners;
   }
 
+  private int ownerOrItsSuccessor(int input) {
+    int owner = work.firstCandidate(input);
+    return pod.isAvailable(owner) ? owner : firstWriter.applyAsInt(input);
+  }
+
   /** An input that only some nodes can run, such as a chunk, gets none. */
   private Map<Integer, List<Integer>> standIns(
       Map<Integer, List<Integer>> partners, double growth) {
-    if (!pod.isShortOfNodes()) {
-      return Map.of();
-    }
     List<Integer> alone =
         IntStream.range(0, work.inputs())
             .filter(input -> !partners.containsKey(input) && !skipped.get(input))
@@ -160,7 +162,7 @@ final class ReplicaWriters implements TaskScheduler.Listener<Part> {
             .filter(input -> work.candidates(input).size() >= pod.members().size())
             .boxed()
             .toList();
-    return new StandInWriters(pod, work, rows).choose(alone, firstWriter, growth);
+    return new StandInWriters(pod, work, rows, metrics).choose(alone, firstWriter, growth);
   }
 
   private List<Integer> choose() {

@@ -93,7 +93,8 @@ final class RoundCoordinator {
   }
 
   private CompletableFuture<Void> open(int plans) {
-    return RoundPlan.of(stage, inputs, node -> pod.isAvailable(node) && !failed.contains(node))
+    // A round needs only daemons, so a node whose executor is late takes part.
+    return RoundPlan.of(stage, inputs, node -> !pod.hasFailed(node) && !failed.contains(node))
         .thenCompose(made -> open(made, plans));
   }
 

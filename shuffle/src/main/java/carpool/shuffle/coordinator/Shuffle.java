@@ -128,6 +128,7 @@ public final class Shuffle {
   private final ShuffleMetrics metrics;
   private final MapOutputTracker outputs;
   private final Deliveries deliveries;
+  private final ExtraFetches extraFetches;
   private final DeliveryStrategy strategy;
   private final CompletableFuture<Void> ready = new CompletableFuture<>();
   private final SortedMap<Integer, List<Integer>> mappersByInput = new TreeMap<>();
@@ -169,6 +170,7 @@ public final class Shuffle {
         new MapOutputTracker(pod, work, metrics, this::onAccepted, ready::completeExceptionally);
     this.deliveries =
         new Deliveries(pod, plan.id(), pod.newId(), outputs, metrics, this::checksumOf);
+    this.extraFetches = new ExtraFetches(metrics, this::bytes, this::holders);
     this.strategy = DeliveryStrategy.of(plan, work.reruns());
     this.partitionBytes = new long[plan.partitions()];
     this.partitionChecksums = Stream.generate(ChecksumSum::new).limit(plan.partitions()).toList();
@@ -477,6 +479,19 @@ public final class Shuffle {
   /** Completes when the node has verified every piece of these partitions. */
   public CompletableFuture<Void> deliver(int node, List<Integer> partitions) {
     return deliveries.deliver(node, partitions, inputs, new BitSet());
+  }
+
+  public ExtraFetches extraFetches() {
+    return extraFetches;
+  }
+
+  /** As {@link #deliver}, for an output's second copy. Completes with the bytes that it sent. */
+  public CompletableFuture<Long> deliverToReplicaWriter(int node, List<Integer> partitions) {
+    ShuffleMetrics apart = new ShuffleMetrics();
+    return deliveries
+        .countedIn(apart)
+        .deliver(node, extraFetches.addFetcher(node, partitions), inputs, new BitSet())
+        .handle((ignored, failure) -> apart.measuredBytes());
   }
 
   /**

@@ -25,17 +25,20 @@ final class StandInWriters {
   private final NodeTracker pod;
   private final Work<Part> work;
   private final ReplicaWriterInput rows;
+  private final ShuffleMetrics metrics;
   private final Map<Integer, Integer> givenByNode = new HashMap<>();
 
-  StandInWriters(NodeTracker pod, Work<Part> work, ReplicaWriterInput rows) {
+  StandInWriters(
+      NodeTracker pod, Work<Part> work, ReplicaWriterInput rows, ShuffleMetrics metrics) {
+    this.metrics = metrics;
     this.pod = pod;
     this.work = work;
     this.rows = rows;
   }
 
   /**
-   * By input, its writer. Those that are left out are better copied. The inputs of one first writer
-   * stay together, since their rows may travel as one share.
+   * By input, its writer, which starts to fetch the rows. Those that are left out are better
+   * copied. The inputs of one first writer stay together, since their rows may travel as one share.
    *
    * @param growth the bytes of a part for each byte of its input
    */
@@ -57,15 +60,14 @@ final class StandInWriters {
               .ifPresent(
                   node -> {
                     givenByNode.merge(node, group.size(), Integer::sum);
+                    rows.supplyStandIn(group, node).thenAccept(bytes -> metrics.copyBytes += bytes);
                     group.forEach(input -> writers.put(input, List.of(node)));
                   });
         });
     return writers;
   }
 
-  /**
-   * A node that has the rows, as when the tasks were moved away from it, or else the least busy.
-   */
+  /** A node that has the rows, as when it stood in for another job, or else the least busy. */
   private Optional<Integer> cheapest(int first, List<Integer> group, List<Member> available) {
     Predicate<Integer> isFit = node -> pod.isAvailable(node) && pod.areApart(first, node);
     Optional<Integer> leastBusy =
@@ -77,7 +79,10 @@ final class StandInWriters {
                     node ->
                         pod.cores()
                             .tasksPerCore(node, givenByNode.getOrDefault(node, 0) + group.size())));
-    return Stream.concat(rows.holders(group.get(0)).stream().filter(isFit), leastBusy.stream())
+    return Stream.of(
+            rows.holders(group.get(0)), rows.fetchers(group.get(0)), leastBusy.stream().toList())
+        .flatMap(List::stream)
+        .filter(isFit)
         .min(Comparator.comparingLong(node -> work.bytesToDeliver(group, node)));
   }
 }

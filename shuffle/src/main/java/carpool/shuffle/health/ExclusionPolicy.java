@@ -30,6 +30,7 @@ final class ExclusionPolicy {
     int failuresInARow;
     long failedAtMillis;
     String reason;
+    boolean onlyLags;
     long excludedUntilMillis = Long.MIN_VALUE;
     long nextExclusionMillis = FIRST_EXCLUSION_MILLIS;
   }
@@ -47,6 +48,11 @@ final class ExclusionPolicy {
 
   boolean isExcluded(int node, long nowMillis) {
     return nowMillis < of(node).excludedUntilMillis;
+  }
+
+  /** Is it excluded for more than that its tasks were late? */
+  boolean isExcludedAsFaulty(int node, long nowMillis) {
+    return isExcluded(node, nowMillis) && !of(node).onlyLags;
   }
 
   /** Why the node was last excluded, or null if it never was. */
@@ -85,7 +91,7 @@ final class ExclusionPolicy {
     State state = of(node);
     state.lagMillis = Math.max(0, state.lagMillis + lagMillis);
     if (state.lagMillis > MAX_LAG_MILLIS_PER_CORE * nodes.capacity(node)) {
-      exclude(node, "it is much slower than its peers", nowMillis);
+      exclude(node, "it is much slower than its peers", true, nowMillis);
     }
   }
 
@@ -94,8 +100,13 @@ final class ExclusionPolicy {
    * nodes excluded that have over a quarter of the pod's cores.
    */
   void exclude(int node, String reason, long nowMillis) {
+    exclude(node, reason, false, nowMillis);
+  }
+
+  private void exclude(int node, String reason, boolean isForLag, long nowMillis) {
     State state = of(node);
     state.lagMillis = 0;
+    state.onlyLags = isForLag && (state.onlyLags || !isExcluded(node, nowMillis));
     if (!isExcluded(node, nowMillis) && canSpare(node, nowMillis)) {
       if (state.excludedUntilMillis + MAX_EXCLUSION_MILLIS < nowMillis) {
         state.nextExclusionMillis = FIRST_EXCLUSION_MILLIS;

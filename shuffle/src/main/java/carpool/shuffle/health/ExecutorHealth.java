@@ -1,5 +1,6 @@
 package carpool.shuffle.health;
 
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 
@@ -8,10 +9,13 @@ import java.util.concurrent.ConcurrentHashMap;
  * ExclusionPolicy} how tasks fare, in time that leaves out the driver's own pauses.
  */
 public final class ExecutorHealth {
+  /** An executor on an overloaded host may be silent for this long. */
+  private static final long MAX_SLOW_ANSWER_MILLIS = 15_000;
+
   private final NodeTracker pod;
   private final ExclusionPolicy exclusions;
   private final Set<Integer> present = ConcurrentHashMap.newKeySet();
-  private final Set<Integer> silent = ConcurrentHashMap.newKeySet();
+  private final Map<Integer, Long> silentSinceMillis = new ConcurrentHashMap<>();
 
   ExecutorHealth(NodeTracker pod, PodMembership membership) {
     this.pod = pod;
@@ -19,7 +23,11 @@ public final class ExecutorHealth {
   }
 
   public void setPresent(int node, boolean isPresent) {
-    include(present, node, isPresent);
+    if (isPresent) {
+      present.add(node);
+    } else {
+      present.remove(node);
+    }
   }
 
   /**
@@ -27,14 +35,10 @@ public final class ExecutorHealth {
    * since it may only be collecting garbage.
    */
   public void setSilent(int node, boolean isSilent) {
-    include(silent, node, isSilent);
-  }
-
-  private static void include(Set<Integer> nodes, int node, boolean isIncluded) {
-    if (isIncluded) {
-      nodes.add(node);
+    if (isSilent) {
+      silentSinceMillis.putIfAbsent(node, nowMillis());
     } else {
-      nodes.remove(node);
+      silentSinceMillis.remove(node);
     }
   }
 
@@ -43,12 +47,22 @@ public final class ExecutorHealth {
   }
 
   boolean isSound(int node) {
-    return isPresent(node) && !silent.contains(node) && !exclusions.isExcluded(node, nowMillis());
+    return isPresent(node)
+        && !silentSinceMillis.containsKey(node)
+        && !exclusions.isExcluded(node, nowMillis());
+  }
+
+  /** Is more wrong with it than a lack of processor time could explain? */
+  boolean hasFailed(int node) {
+    long nowMillis = nowMillis();
+    return !isPresent(node)
+        || nowMillis - silentSinceMillis.getOrDefault(node, nowMillis) > MAX_SLOW_ANSWER_MILLIS
+        || exclusions.isExcludedAsFaulty(node, nowMillis);
   }
 
   /** What is wrong with one that is not sound, for the operator. */
   String trouble(int node) {
-    if (silent.contains(node)) {
+    if (silentSinceMillis.containsKey(node)) {
       return "its executor does not answer";
     }
     return isPresent(node) ? exclusions.reason(node) : "it has no executor";

@@ -16,6 +16,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * The driver's view of its nodes. It may be wrong in either direction: that costs time only, since
@@ -167,6 +168,26 @@ public final class NodeTracker {
   /** Is some member lost, excluded or draining, so that others have its work? */
   public boolean isShortOfNodes() {
     return !members().stream().allMatch(member -> isAvailable(member.node()));
+  }
+
+  /**
+   * Is the node unavailable, and not just because its executor is late? On an overloaded host that
+   * happens to sound nodes, and P6 must hold there too.
+   */
+  public boolean hasFailed(int node) {
+    return !isReachable(node)
+        || network.isTolerated(node)
+        || membership.isDraining(node)
+        || executors.hasFailed(node);
+  }
+
+  public boolean hasFailedMembers() {
+    return members().stream().anyMatch(member -> hasFailed(member.node()));
+  }
+
+  /** Those that are unavailable only because their executors are late. */
+  public Stream<Integer> laggingMembers() {
+    return members().stream().map(Member::node).filter(it -> !isAvailable(it) && !hasFailed(it));
   }
 
   public double capacity(int node) {

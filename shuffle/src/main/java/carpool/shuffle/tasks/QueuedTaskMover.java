@@ -102,7 +102,7 @@ final class QueuedTaskMover<R> {
           .anyMatch(other -> other.hasStarted() || isMoving.test(other.node()))) {
         return false;
       }
-      Optional<Integer> better = betterNode(index, hasRoom, isMoving);
+      Optional<Integer> better = betterNode(index, hasRoom, isMoving, isLongHeld);
       if (better.isEmpty()) {
         return false;
       }
@@ -118,7 +118,7 @@ final class QueuedTaskMover<R> {
 
   /** If all of an input's candidates are held, any node is one: it can fetch the input. */
   private Optional<Integer> betterNode(
-      int index, Predicate<Integer> hasRoom, Predicate<Integer> isMoving) {
+      int index, Predicate<Integer> hasRoom, Predicate<Integer> isMoving, boolean isLongHeld) {
     InputState<R> input = tasks.input(index);
     Predicate<Integer> isUntried =
         node -> placement.mayAlsoTry(index, node) && !input.heldNodes.contains(node);
@@ -126,6 +126,11 @@ final class QueuedTaskMover<R> {
         placement.candidates(index).stream().filter(isUntried.and(hasRoom.or(isMoving))).toList();
     return (candidates.isEmpty() ? pod.members().stream().map(Member::node) : candidates.stream())
         .filter(isUntried.and(hasRoom))
-        .findFirst();
+        .findFirst()
+        .flatMap(
+            node ->
+                isLongHeld
+                    ? Optional.of(node)
+                    : placement.orAHolder(index, node, isUntried.and(isMoving)));
   }
 }

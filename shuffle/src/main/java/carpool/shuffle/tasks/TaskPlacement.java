@@ -7,7 +7,9 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Chooses the node on which an input runs next, whether as its first task, a retry or a copy. */
 final class TaskPlacement<R> {
@@ -21,11 +23,18 @@ final class TaskPlacement<R> {
   /** So may one that has failed this often for other reasons than a crash. */
   private static final int MAX_EXCLUDED_FAILURES = 4;
 
+  /** A task that is so many times too slow is copied at any cost in bytes. */
+  private static final int STUCK_FACTOR = 5;
+
+  /** The nodes that have an input's rows are among so many of its first candidates. */
+  private static final int LIKELY_HOLDERS = 8;
+
   private final NodeTracker pod;
   private final Work<R> work;
   private final TaskSet<R> tasks;
   private final MemoryRetries memory;
   private final CrashIsolation crashes;
+  private final StragglerDetector stragglers;
   private final Consumer<StageFailure> failStage;
 
   TaskPlacement(
@@ -34,12 +43,14 @@ final class TaskPlacement<R> {
       TaskSet<R> tasks,
       MemoryRetries memory,
       CrashIsolation crashes,
+      StragglerDetector stragglers,
       Consumer<StageFailure> failStage) {
     this.pod = pod;
     this.work = work;
     this.tasks = tasks;
     this.memory = memory;
     this.crashes = crashes;
+    this.stragglers = stragglers;
     this.failStage = failStage;
   }
 
@@ -49,7 +60,7 @@ final class TaskPlacement<R> {
     if (input.copiesYielded > 0 && !input.running.isEmpty()) {
       return freeCoreForCopy(index, Long.MAX_VALUE);
     }
-    Optional<Integer> best = input.bestOf(candidates(index), pod);
+    Optional<Integer> best = input.bestOf(affordableCandidates(index), pod);
     long now = pod.clock().nowMillis();
     if (best.isPresent() || !input.running.isEmpty()) {
       input.strandedSinceMillis = null;
@@ -68,7 +79,67 @@ final class TaskPlacement<R> {
                         && RetryPolicy.mayTry(input, node, now))
             .filter(node -> makeRoom(index, node));
     chosen.ifPresent(node -> crashes.recordPlacement(input, node));
+    chosen.ifPresent(node -> work.reserveDelivery(index, node));
     return chosen;
+  }
+
+  /**
+   * One node that lags by itself is faulty, and its work goes wherever it must. Where several lag,
+   * their host is overloaded or their rows are hard, and an input stays with the nodes that have
+   * its rows rather than break P6. See journal/lagging-nodes.md.
+   */
+  private List<Integer> affordableCandidates(int index) {
+    InputState<R> input = tasks.input(index);
+    List<Integer> all = candidates(index);
+    Predicate<Integer> isAffordable = node -> work.canAffordToDeliver(List.of(index), node);
+    Predicate<Integer> isSound = node -> !pod.hasFailed(node) && input.trusts(node);
+    Optional<Integer> usual =
+        all.stream()
+            .filter(isSound.and(pod::isAvailable))
+            .filter(it -> !input.runsOn(it))
+            .findFirst();
+    if (usual.stream().allMatch(isAffordable) || !severalLag(input) || isStuck(input)) {
+      return all;
+    }
+    List<Integer> affordable =
+        all.stream().filter(isSound).limit(LIKELY_HOLDERS).filter(isAffordable).toList();
+    return affordable.isEmpty() ? all : affordable;
+  }
+
+  private boolean severalLag(InputState<R> input) {
+    Stream<Integer> late =
+        input.running.stream().filter(task -> !tasks.attemptOf(task).awaited).map(Task::node);
+    return Stream.concat(late, pod.laggingMembers()).distinct().limit(2).count() > 1;
+  }
+
+  private boolean isStuck(InputState<R> input) {
+    return !input.running.isEmpty() && input.running.stream().allMatch(this::isStuck);
+  }
+
+  private boolean isStuck(Task<R> task) {
+    long allowedMillis = stragglers.roughlyAllowedMillis(tasks.attemptOf(task).bytes);
+    return task.hasStarted() && task.runningMillis() > STUCK_FACTOR * allowedMillis;
+  }
+
+  /**
+   * Where a queued input should go in place of {@code wanted}, if that node's fetch would break P6
+   * and several nodes have the rows. Empty if none of those will do. The rows are counted as
+   * fetched.
+   */
+  Optional<Integer> orAHolder(int index, int wanted, Predicate<Integer> willDo) {
+    if (!work.canAffordToDeliver(List.of(index), wanted)) {
+      List<Integer> holders =
+          candidates(index).stream()
+              .filter(node -> !pod.hasFailed(node))
+              .limit(LIKELY_HOLDERS)
+              .filter(node -> work.bytesToDeliver(List.of(index), node) == 0)
+              .toList();
+      if (holders.size() > 1) {
+        return holders.stream().filter(willDo).findFirst();
+      }
+    }
+    work.reserveDelivery(index, wanted);
+    return Optional.of(wanted);
   }
 
   private StageFailure noNodeFor(int index) {
@@ -163,7 +234,7 @@ final class TaskPlacement<R> {
   }
 
   private boolean hasHope(int input) {
-    return candidates(input).stream()
+    return affordableCandidates(input).stream()
         .anyMatch(node -> pod.isAvailable(node) && tasks.input(input).trusts(node));
   }
 }

@@ -83,7 +83,7 @@ public final class TaskScheduler<R> {
     this.stragglers = new StragglerDetector(pod.sharesAnExecutor());
     this.memory = new MemoryRetries(pod, work);
     this.crashes = new CrashIsolation(pod);
-    this.placement = new TaskPlacement<>(pod, work, tasks, memory, crashes, this::fail);
+    this.placement = new TaskPlacement<>(pod, work, tasks, memory, crashes, stragglers, this::fail);
     this.failures =
         new TaskFailures<>(pod, work, tasks, memory, crashes, this::fail, this::failNamingKey);
     this.speculator = new Speculator<>(pod, tasks, placement, stragglers);
@@ -111,13 +111,16 @@ public final class TaskScheduler<R> {
 
   private void begin(Map<Integer, List<Integer>> nodesByInput) {
     Map<Integer, List<Integer>> inputsByNode = new TreeMap<>();
+    // TaskPlacement then decides which inputs can afford to leave the nodes that have their rows.
+    boolean severalLag = pod.laggingMembers().count() > 1;
     IntConsumer sort =
-        input ->
-            nodesByInput
-                .getOrDefault(input, List.of())
-                .forEach(
-                    node ->
-                        inputsByNode.computeIfAbsent(node, key -> new ArrayList<>()).add(input));
+        input -> {
+          List<Integer> nodes = nodesByInput.getOrDefault(input, List.of());
+          if (!severalLag || !mustFetch(input, nodes)) {
+            nodes.forEach(
+                it -> inputsByNode.computeIfAbsent(it, key -> new ArrayList<>()).add(input));
+          }
+        };
     List<Task<R>> first = new ArrayList<>();
     pod.loop()
         .inSlices(tasks.inputCount(), sort)
@@ -137,6 +140,12 @@ public final class TaskScheduler<R> {
               advance();
             })
         .exceptionally(this::failUnexpectedly);
+  }
+
+  private boolean mustFetch(int input, List<Integer> nodes) {
+    return nodes.size() == 1
+        && !tasks.input(input).hasResult
+        && work.bytesToFetch(input, nodes.get(0)) > 0;
   }
 
   private boolean isLarge() {

@@ -26,10 +26,7 @@ final class TaskStealer<R> {
   /** Tasks may wait this long for their launch on a node that has a core for them. */
   private static final long LAUNCH_MILLIS = 1_000;
 
-  /**
-   * While no node has failed, moved tasks may fetch this part of the stage's input. A coded shuffle
-   * sends a fifth of its bytes or more, and P6 allows half of that again.
-   */
+  /** While all nodes are available, moved tasks may fetch this part of the stage's input. */
   private static final double FETCHED_PART = 0.03;
 
   private static final int MAX_MOVES_OF_AN_INPUT = 2;
@@ -181,7 +178,7 @@ final class TaskStealer<R> {
             ? nowMillis
             : Math.max(nowMillis, fetchedAtMillis) + (long) (move.fetchedBytes / linkBytesPerMilli);
     if (arrivalMillis + MIN_GAIN_MILLIS < nowMillis + waitMillis
-        && (move.fetchedBytes <= budgetBytes() || pod.isShortOfNodes())
+        && mayFetch(task, move)
         && task.preventStart()) {
       budgetBytes = Math.max(0, budgetBytes() - move.fetchedBytes);
       fetchedAtMillis = Math.max(fetchedAtMillis, arrivalMillis);
@@ -189,6 +186,13 @@ final class TaskStealer<R> {
       task.inputs().forEach(input -> tasks.input(input).heldNodes.add(task.node()));
       tasks.launch(Map.of(move.node, task.inputs()));
     }
+  }
+
+  /** A node that only lags is no failure, and many stages may read one shuffle. */
+  private boolean mayFetch(Task<R> task, Move move) {
+    return pod.hasFailedMembers()
+        || (move.fetchedBytes <= budgetBytes() || pod.isShortOfNodes())
+            && work.canAffordToDeliver(task.inputs(), move.node);
   }
 
   private long budgetBytes() {

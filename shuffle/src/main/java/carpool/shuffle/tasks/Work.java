@@ -33,6 +33,14 @@ public interface Work<R> {
     return inputs.stream().mapToLong(input -> bytesToFetch(input, node)).sum();
   }
 
+  /** Would the shuffles that these inputs read keep P6 if the node fetched their rows too? */
+  default boolean canAffordToDeliver(List<Integer> inputs, int node) {
+    return true;
+  }
+
+  /** Counts the rows as fetched, for a task that is about to be launched together with others. */
+  default void reserveDelivery(int input, int node) {}
+
   /** For messages, such as "chunk 7 of table scans". */
   String describe(int input);
 

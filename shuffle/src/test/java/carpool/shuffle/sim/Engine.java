@@ -72,6 +72,9 @@ final class Engine<R> implements Work<R> {
     int owner = earlier.get().owner(input);
     int first =
         world.scenario.codedTwins() && input % 2 == 1 ? world.scenario.twinOf(owner) : owner;
+    if (world.prefersHolders) {
+      all = Stream.concat(earlier.get().holders(input).stream(), all);
+    }
     return Stream.concat(Stream.of(first), all).distinct().toList();
   }
 

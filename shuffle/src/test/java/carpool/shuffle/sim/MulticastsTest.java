@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import carpool.shuffle.coordinator.Audience;
 import carpool.shuffle.coordinator.ShuffleMetrics;
 import carpool.shuffle.sim.Scenario.Strike;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -76,6 +77,38 @@ class MulticastsTest {
     assertThat(toOne.frameBytes).isZero();
     assertThat(toAll.pulls).isZero();
     assertThat((double) toAll.measuredBytes() / toOne.measuredBytes()).isBetween(1.0, 1.5);
+  }
+
+  @Test
+  void nodesWhoseExecutorsAreLateStillSendAndHearTheFrames() {
+    Scenario scenario = scenario(true);
+    List<Integer> late = new ArrayList<>();
+
+    World world =
+        World.run(
+            scenario,
+            before -> {
+              before.audience = scenario.holdersOfChunks();
+              before.prefersHolders = true;
+              makeTwoMappersLag(before, late);
+            },
+            end -> {});
+
+    assertThat(late).hasSize(2).isEqualTo(world.driver().pod.laggingMembers().toList());
+    assertThat(lastShuffle(world).measuredBytes())
+        .isLessThan(lastShuffle(world).computedBytes * 3 / 2);
+    assertThat(lastShuffle(world).pulls).isZero();
+  }
+
+  private static void makeTwoMappersLag(World world, List<Integer> late) {
+    if (world.drivers.isEmpty()
+        || world.driver().shuffles.size() < 2
+        || lastShuffle(world).ranOn.size() < 2) {
+      world.events.after(1, () -> makeTwoMappersLag(world, late));
+    } else {
+      lastShuffle(world).ranOn.stream().limit(2).forEach(late::add);
+      late.forEach(node -> world.driver().pod.executors().setSilent(node, true));
+    }
   }
 
   @Test

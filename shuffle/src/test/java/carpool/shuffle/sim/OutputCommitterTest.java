@@ -185,9 +185,30 @@ class OutputCommitterTest {
           stage.finish(1, standIn, LATER_PART);
 
           assertThat(stage.copiedTo).isEmpty();
+          assertThat(stage.committer.tally().copyBytes).isEqualTo(2 * stage.rowBytes);
           assertThat(stage.done.getNow(null))
               .hasSize(2)
               .allSatisfy(it -> assertThat(it.holders()).containsOnly(stage.owner, standIn));
+        });
+  }
+
+  @Test
+  void aNodeThatHasFetchedTheRowsForAnotherJobStandsInAgain() {
+    withStage(
+        true,
+        stage -> {
+          NodeTracker pod = stage.world.driver().pod;
+          int fetcher =
+              stage.nodes().filter(node -> pod.areApart(stage.owner, node)).max().orElseThrow();
+          stage.fetchers.add(fetcher);
+          IntStream.range(0, 100).forEach(task -> pod.cores().assign(fetcher));
+          stage.rowBytes = PART.bytes() / 3;
+          pod.executors().exclude(stage.partner, "it is slow");
+
+          stage.finish(0, stage.owner, PART);
+
+          assertThat(stage.tasks).extracting(Task::node).containsOnly(stage.owner, fetcher);
+          assertThat(stage.committer.tally().copyBytes).isZero();
         });
   }
 
@@ -227,6 +248,7 @@ class OutputCommitterTest {
     final int partner;
     final List<Task<Part>> tasks = new ArrayList<>();
     final List<Integer> copiedTo = new ArrayList<>();
+    final List<Integer> fetchers = new ArrayList<>();
     final OutputCommitter committer;
     final Set<Integer> emptied = new HashSet<>();
     final Set<Integer> unanswering = new HashSet<>();
@@ -296,7 +318,17 @@ class OutputCommitterTest {
 
     @Override
     public long bytesToFetch(int input, int node) {
-      return holders(input).contains(node) ? 0 : rowBytes;
+      return holders(input).contains(node) || fetchers.contains(node) ? 0 : rowBytes;
+    }
+
+    @Override
+    public List<Integer> fetchers(int input) {
+      return fetchers;
+    }
+
+    @Override
+    public CompletableFuture<Long> supplyStandIn(List<Integer> inputs, int node) {
+      return CompletableFuture.completedFuture(bytesToDeliver(inputs, node));
     }
 
     @Override

@@ -14,7 +14,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** A reduce stage on the real task scheduler. Both partners of a pair have the pair's rows. */
-final class ReduceStage implements Work<Integer>, TaskScheduler.Listener<Integer> {
+class ReduceStage implements Work<Integer>, TaskScheduler.Listener<Integer> {
   static final long INPUT_MILLIS = 5_000;
 
   final PairedPod pod;
@@ -67,6 +67,10 @@ final class ReduceStage implements Work<Integer>, TaskScheduler.Listener<Integer
         .toList();
   }
 
+  int slownessOf(Task<Integer> task) {
+    return task.node() == pod.victim ? pod.victimsSlowness : 1;
+  }
+
   private List<Integer> holders(int input) {
     int owner = input % (2 * pairs);
     return List.of(owner, owner ^ 1);
@@ -108,10 +112,7 @@ final class ReduceStage implements Work<Integer>, TaskScheduler.Listener<Integer
   public void run(List<Task<Integer>> tasks) {
     for (Task<Integer> task : tasks) {
       fetchedBytes += bytesToDeliver(task.inputs(), task.node());
-      long millis =
-          task.inputs().size()
-              * INPUT_MILLIS
-              * (task.node() == pod.victim ? pod.victimsSlowness : 1);
+      long millis = task.inputs().size() * INPUT_MILLIS * slownessOf(task);
       pod.executors.submit(
           new Executors.Run(task, millis, false, () -> starts.addAll(task.inputs())));
     }

@@ -50,6 +50,9 @@ final class World {
   /** Who is sent the second stage's partitions, besides their owners. */
   Audience audience = Audience.OWNERS;
 
+  /** Whether a partition's other holders come right after its owner, as in the real engine. */
+  boolean prefersHolders;
+
   private long driverHeardAtMillis;
 
   private World(Scenario scenario, FileSystem disks) {

@@ -29,6 +29,18 @@ private[spark] final class ReplicaRows(
     .map(Int.box)
     .asJava
 
+  override def fetchers(input: Int): java.util.List[Integer] =
+    shuffles.toSeq.flatten.flatMap(_.fetchers(input)).distinct.map(Int.box).asJava
+
+  override def supplyStandIn(
+      partitions: java.util.List[Integer],
+      node: Int
+  ): CompletableFuture[java.lang.Long] = {
+    val sent =
+      shuffles.toSeq.flatten.map(_.deliverToStandIn(node, partitions.asScala.toSeq.map(_.toInt)))
+    CompletableFuture.allOf(sent: _*).thenApply(_ => sent.map(_.join.toLong).sum)
+  }
+
   override def pays(outputBytes: Long, taskMillis: Long, isSent: Boolean): Boolean =
     (if (isSent) Some(0.0)
      else shuffles.map(_.filter(_.replicaWriter(0).isEmpty).map(bytesToSendAgain).sum))

@@ -36,8 +36,6 @@ private[spark] final case class Shuffled(
 ) {
   private val receivers = mutable.Set.empty[(Int, Int)]
 
-  private val sharesAskedFor = mutable.Set.empty[(Int, Int)]
-
   /** Tasks are grouped by what they read. Hashing the fields would visit every partition. */
   override def hashCode: Int = exchange.hashCode
 
@@ -111,18 +109,33 @@ private[spark] final case class Shuffled(
     }
 
   private def deliverShares(node: Int, partitions: Seq[Int]): CompletableFuture[Void] = {
-    val wanted = partitions.map(shares.shareOf).distinct
-    sharesAskedFor ++= wanted.map(node -> _)
-    exchange.deliver(node, wanted.map(Int.box).asJava)
+    reserveDelivery(node, partitions)
+    exchange.deliver(node, sharesOf(partitions))
   }
 
+  private def sharesOf(partitions: Seq[Int]): java.util.List[Integer] =
+    partitions.map(shares.shareOf).distinct.map(Int.box).asJava
+
+  /** Counts tonight's rows of these partitions as fetched by the node. */
+  def reserveDelivery(node: Int, partitions: Seq[Int]): Unit =
+    exchange.extraFetches.reserve(node, sharesOf(partitions))
+
+  /** Brings tonight's rows to a stand-in writer, and gives the bytes that this sent. */
+  def deliverToStandIn(node: Int, partitions: Seq[Int]): CompletableFuture[java.lang.Long] =
+    exchange.deliverToReplicaWriter(node, sharesOf(partitions))
+
+  /** The nodes other than its [[holders]] that have the partition or are fetching it. */
+  def fetchers(partition: Int): Seq[Int] =
+    exchange.extraFetches.fetchers(shares.shareOf(partition)).asScala.toSeq.map(_.toInt)
+
+  /** Would the shuffle keep P6 if the node fetched these partitions too? */
+  def canAffordToDeliver(node: Int, partitions: Seq[Int]): Boolean =
+    exchange.extraFetches.canAfford(bytesToDeliver(node, partitions))
+
   /** What [[deliver]] would send. Whole shares travel, each once to a node. */
-  def bytesToDeliver(node: Int, partitions: Seq[Int]): Long = partitions
-    .map(shares.shareOf)
-    .distinct
-    .filterNot(share => sharesAskedFor(node -> share) || exchange.holders(share).contains(node))
-    .map(exchange.bytes)
-    .sum + kept.fold(0L)(it => partitions.distinct.map(it.bytesLacking(node, _)).sum)
+  def bytesToDeliver(node: Int, partitions: Seq[Int]): Long =
+    exchange.extraFetches.bytesLacking(node, sharesOf(partitions)) +
+      kept.fold(0L)(it => partitions.distinct.map(it.bytesLacking(node, _)).sum)
 
   /** A task found its partition damaged or missing, so the next delivery to the node checks again. */
   def distrust(node: Int): Unit = kept.fold(exchange.distrust(node))(_.distrust(node))

@@ -87,11 +87,17 @@ private[spark] final class SparkWork[W, R](
     .partitionsOf(input)
     .collect { case (from, p) if !from.holders(p).contains(node) => from.bytes(p) }
     .sum
-  override def bytesToDeliver(inputs: java.util.List[Integer], node: Int): Long = inputs.asScala
-    .flatMap(stage.partitionsOf(_))
-    .groupMap(_._1)(_._2)
-    .map { case (from, partitions) => from.bytesToDeliver(node, partitions.toSeq) }
-    .sum
+  override def bytesToDeliver(inputs: java.util.List[Integer], node: Int): Long =
+    partitionsByShuffle(inputs).map { case (from, some) => from.bytesToDeliver(node, some) }.sum
+
+  override def canAffordToDeliver(inputs: java.util.List[Integer], node: Int): Boolean =
+    partitionsByShuffle(inputs).forall { case (from, some) => from.canAffordToDeliver(node, some) }
+
+  override def reserveDelivery(input: Int, node: Int): Unit =
+    for ((from, partition) <- stage.partitionsOf(input)) from.reserveDelivery(node, Seq(partition))
+
+  private def partitionsByShuffle(inputs: java.util.List[Integer]): Map[Shuffled, Seq[Int]] =
+    inputs.asScala.toSeq.flatMap(stage.partitionsOf(_)).groupMap(_._1)(_._2)
   override def describe(input: Int): String = stage.describe(input)
   override def describeLargestKey(input: Int): CompletableFuture[java.util.Optional[String]] =
     writer match {
