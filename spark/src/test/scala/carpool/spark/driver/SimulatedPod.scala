@@ -10,7 +10,7 @@ import carpool.shuffle.coordinator.Part
 import carpool.shuffle.protocol.ShuffleRequest.BodyCase
 import carpool.shuffle.protocol._
 import carpool.spark.runs.Slice
-import carpool.spark.task.{InputWriter, Outcome, PieceWriter, Written}
+import carpool.spark.task._
 import org.apache.spark.{Partition, SparkContext}
 import org.apache.spark.scheduler.carpool.SimulatedExecutor
 
@@ -31,6 +31,7 @@ private[spark] final class SimulatedPod(
   private var executors = Map.empty[Int, SimulatedExecutor]
 
   val tasksRun = new AtomicInteger
+  val mapsRun = new AtomicInteger
   val partsWritten = new AtomicInteger
 
   /** Completes when a daemon is first told to send frames. */
@@ -88,6 +89,8 @@ private[spark] final class SimulatedPod(
     val results = splits.next().toList.map { split =>
       writer match {
         case pieces: PieceWriter => map(split.index, pieces.shares.count)
+        case _: FirstBytesWriter => 0L
+        case _: SampleWriter => Sample(1000000000, 150000000)
         case _ =>
           partsWritten.incrementAndGet()
           Written(
@@ -101,7 +104,10 @@ private[spark] final class SimulatedPod(
   }
 
   private def map(input: Int, shares: Int): Array[Byte] = {
-    def sizes = Array.fill(shares)(ThreadLocalRandom.current.nextLong(210000, 232000))
+    mapsRun.incrementAndGet()
+    // The driver may read a stage of one partition, and there are no rows to give it.
+    def sizes = if (shares == 1) Array(0L)
+    else Array.fill(shares)(ThreadLocalRandom.current.nextLong(210000, 232000))
     val status = statusByShares.computeIfAbsent(
       shares,
       _ => new MapReport(0, new Digest(0, 0), sizes).toStatus

@@ -27,12 +27,13 @@ import org.junit.jupiter.api.Assertions.assertFalse
  * A real driver, with Spark's scheduler and a real ZooKeeper, over a [[SimulatedPod]] of 60 nodes, or
  * of 600 with `-Dcarpool.scale=larkspur`. A driver cannot be stopped, so it ends with its process.
  *
- * @param chunksByTable its mirrored tables
+ * @param chunksByTable its mirrored tables. One of a single chunk is tiny.
  */
 private[spark] final class WideDriver(
     chunksByTable: Map[String, Int],
     taskMillis: Long,
-    patience: FiniteDuration
+    patience: FiniteDuration,
+    columnsOf: String => String = _ => WideDriver.Columns
 ) extends AutoCloseable {
   private val counts = if (WideDriver.isLarkspur) Seq(80, 400, 120) else Seq(8, 40, 12)
   private val spec = specIn(
@@ -132,17 +133,20 @@ private[spark] final class WideDriver(
       new StoredFile(
         s"chunk-$i",
         new Digest(name.hashCode.toLong, i.toLong),
-        150000000,
-        7500000,
+        if (chunks > 1) 150000000 else 5000,
+        if (chunks > 1) 7500000 else 500,
         cut.holders
       )
     }
-    // With an array the stage trains no codebook, for which the executors would need real rows.
-    val schema = StructType.fromDDL("id BIGINT, at BIGINT, stops ARRAY<INT>").json
+    val schema = StructType.fromDDL(columnsOf(name)).json
     new Table(name, schema, Seq(new Segment("s", layout, files.asJava)).asJava)
   }
 }
 
 private[spark] object WideDriver {
+
+  /** With an array a stage trains no codebook, for which the executors would need real rows. */
+  private val Columns = "id BIGINT, at BIGINT, stops ARRAY<INT>"
+
   val isLarkspur: Boolean = System.getProperty("carpool.scale") == "larkspur"
 }
