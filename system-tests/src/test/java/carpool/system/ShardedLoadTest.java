@@ -52,6 +52,7 @@ class ShardedLoadTest {
     pool.carpool("up").succeeds();
     assertThat(load("2/3", shards.get(2)).succeeds().out()).contains("lacks 1 shard");
     // It also outlives a node that holds some of its chunks.
+    assertThat(pool.nodes().get(4).folder().resolve("blobs").files()).isNotEmpty();
     pool.carpool("replace", pool.nodes().get(4).name(), "heir").succeeds();
     assertThat(load("0/3", shards.get(0)).succeeds().out()).contains("complete: 300,000 rows");
     assertThat(load("1/3", shards.get(1)).succeeds().out()).contains("nothing to load");
