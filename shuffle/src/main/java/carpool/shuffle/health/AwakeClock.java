@@ -9,20 +9,25 @@ public final class AwakeClock {
   /** A longer time between two ticks is a pause. */
   private static final long MAX_TICK_MILLIS = 500;
 
-  private record Tick(long loopMillis, long awakeMillis) {}
+  private record Tick(long loopMillis, long awakeMillis, boolean isHeld) {}
 
   private final Loop loop;
   private volatile Tick last;
 
   AwakeClock(Loop loop) {
     this.loop = loop;
-    this.last = new Tick(loop.nowMillis(), loop.nowMillis());
+    this.last = new Tick(loop.nowMillis(), loop.nowMillis(), false);
   }
 
   /** Call it on the loop, several times a second. */
   void tick() {
+    setHeld(last.isHeld);
+  }
+
+  /** It also stands still while the engine's scheduler is behind. Call this on the loop. */
+  public void setHeld(boolean isHeld) {
     long loopMillis = loop.nowMillis();
-    last = new Tick(loopMillis, at(loopMillis));
+    last = new Tick(loopMillis, at(loopMillis), isHeld);
   }
 
   /** From any thread. */
@@ -32,6 +37,7 @@ public final class AwakeClock {
 
   private long at(long loopMillis) {
     Tick tick = last;
-    return tick.awakeMillis + Math.min(MAX_TICK_MILLIS, loopMillis - tick.loopMillis);
+    return tick.awakeMillis
+        + Math.min(tick.isHeld ? 0 : MAX_TICK_MILLIS, loopMillis - tick.loopMillis);
   }
 }

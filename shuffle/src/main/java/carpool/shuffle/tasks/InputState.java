@@ -101,6 +101,14 @@ final class InputState<R> {
    * room for the result, any node is one: it can fetch the input from them.
    */
   Optional<Integer> bestOf(List<Integer> candidates, NodeTracker pod) {
+    if (fullNodes.isEmpty()) {
+      // A wide pod has hundreds of candidates, and one of the first is nearly always the best.
+      for (int node : candidates) {
+        if (pod.isAvailable(node) && trusts(node) && !runsOn(node)) {
+          return Optional.of(node);
+        }
+      }
+    }
     List<Integer> working = candidates.stream().filter(pod::canWork).toList();
     boolean allAreFull = !working.isEmpty() && fullNodes.containsAll(working);
     return (allAreFull ? pod.members().stream().map(Member::node) : working.stream())

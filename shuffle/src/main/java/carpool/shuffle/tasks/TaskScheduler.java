@@ -35,6 +35,10 @@ public final class TaskScheduler<R> {
   private static final long TICK_MILLIS = 250;
   private static final long MAX_TICK_MILLIS = 2_000;
   private static final int OUTCOMES_A_TURN = 64;
+
+  /** Placing an input lists all the nodes. So many are listed in one turn of the loop. */
+  private static final int CANDIDATES_A_TURN = 300_000;
+
   private static final long MAX_KEY_SEARCH_MILLIS = 60_000;
 
   public interface Listener<R> {
@@ -250,8 +254,9 @@ public final class TaskScheduler<R> {
     advancing = true;
     Map<Integer, List<Integer>> inputsByNode = new TreeMap<>();
     int settled = 0;
+    int placed = 0;
     while (!tasks.isStopped() && !tasks.changed.isEmpty() && !pod.network().isInDoubt()) {
-      if (settled == Loop.SLICE) {
+      if (settled == Loop.SLICE || placed * pod.members().size() > CANDIDATES_A_TURN) {
         advanceLater();
         break;
       }
@@ -264,6 +269,7 @@ public final class TaskScheduler<R> {
         settle(index);
         settled++;
       } else {
+        placed++;
         placement
             .place(index)
             .ifPresentOrElse(

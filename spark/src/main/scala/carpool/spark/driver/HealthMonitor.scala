@@ -7,7 +7,7 @@ import scala.concurrent.duration._
 import scala.jdk.CollectionConverters._
 import scala.jdk.OptionConverters._
 
-import org.apache.spark.scheduler.carpool.{KilledTask, NodeExecutor}
+import org.apache.spark.scheduler.carpool.{KilledTask, NodeExecutor, PinnedCluster}
 
 import carpool.metadata.membership.HealthReport
 import carpool.metadata.membership.HealthReport.Ailment
@@ -31,6 +31,8 @@ final class HealthMonitor(podContext: PodContext) {
   private var published =
     new HealthReport(podContext.attempt.epoch, java.util.Map.of(), inherited.handovers)
   private var publishing: Future[Unit] = Future.unit
+  private var schedulerEcho: Future[Any] = Future.unit
+  private var isSchedulerBehind = false
   private var isEnding = false
 
   /** Stale while ZooKeeper is out of reach, which is then no reason to stay. */
@@ -48,6 +50,7 @@ final class HealthMonitor(podContext: PodContext) {
         else if (inherited.ailments.get(node) == Ailment.CUT_OFF) pod.network.assumeCutOff(node)
       }
     }
+    podContext.loop.execute(() => watchScheduler())
     val stalls = new StallLogger(podContext.loop, MaxStallMillis, log.warn(_))
     podContext.every(TickMillis) {
       stalls.check()
@@ -58,9 +61,17 @@ final class HealthMonitor(podContext: PodContext) {
     }
   }
 
+  /** While Spark's scheduler is behind, tasks neither start nor end, and no node is to blame. */
+  private def watchScheduler(): Unit = {
+    podContext.loop.schedule(TickMillis, () => watchScheduler())
+    isSchedulerBehind = !schedulerEcho.isCompleted
+    pod.clock.setHeld(isSchedulerBehind)
+    if (!isSchedulerBehind) schedulerEcho = PinnedCluster.catchUp(podContext.session.sparkContext)
+  }
+
   private def tick(registered: Seq[NodeExecutor], killed: Seq[KilledTask]): Unit = if (!isEnding) {
     executors.tick(registered)
-    reaper.tick(killed)
+    if (!isSchedulerBehind) reaper.tick(killed)
     if (podContext.nodes.exists(node => ailment(node.id).nonEmpty)) readLive()
     val reason = home.flatMap(_ => policy.check(live).toScala)
     val ailments = for {

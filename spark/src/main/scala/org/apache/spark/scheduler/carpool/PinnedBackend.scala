@@ -10,6 +10,7 @@ import org.apache.spark.SparkContext
 import org.apache.spark.rpc.{RpcCallContext, RpcEndpointRef, RpcEnv, RpcTimeout}
 import org.apache.spark.scheduler.{ExecutorProcessLost, TaskSchedulerImpl}
 import org.apache.spark.scheduler.cluster.CoarseGrainedClusterMessages.{
+  IsExecutorAlive,
   RegisterExecutor,
   ReviveOffers,
   TaskThreadDump
@@ -64,6 +65,9 @@ private class PinnedBackend(scheduler: TaskSchedulerImpl, env: RpcEnv)
     node <- PinnedCluster.nodeOf(id)
     endpoint <- endpoints.get(id)
   } yield new NodeExecutor(id, node, endpoint, this)
+
+  def echo(): Future[Any] =
+    driverEndpoint.ask[Any](IsExecutorAlive(""), new RpcTimeout(10.minutes, "the scheduler's echo"))
 
   def drop(id: String, reason: String): Unit =
     removeExecutor(id, ExecutorProcessLost(reason, causedByApp = false))

@@ -2,6 +2,8 @@ package org.apache.spark.scheduler.carpool
 
 import java.util.concurrent.ConcurrentHashMap
 
+import scala.concurrent.Future
+
 import org.apache.spark.SparkContext
 import org.apache.spark.carpool.MonotonicHeartbeats
 import org.apache.spark.rpc.RpcEndpointAddress
@@ -72,6 +74,10 @@ object PinnedCluster {
     val served = sc.getExecutorIds().map(nodeOf).toSet
     node => served(None) || served(Some(node))
   }
+
+  /** Completes when the scheduler has dealt with all that executors have reported so far. */
+  def catchUp(sc: SparkContext): Future[Any] =
+    sc.schedulerBackend.asInstanceOf[PinnedBackend].echo()
 
   /** Pins the next job that this thread submits, until the returned job is closed. */
   def pin(sc: SparkContext, pins: Pins): PinnedJob = {

@@ -4,7 +4,7 @@ import scala.collection.mutable
 import scala.jdk.CollectionConverters._
 
 import org.apache.spark.SparkContext
-import org.apache.spark.scheduler.{TaskInfo, TaskSchedulerImpl, TaskSet, TaskSetManager}
+import org.apache.spark.scheduler._
 
 /** Spark's task scheduler, with what its pinned jobs have in common. Its lock guards that too. */
 private class PinnedScheduler(context: SparkContext) extends TaskSchedulerImpl(context) {
@@ -17,6 +17,19 @@ private class PinnedScheduler(context: SparkContext) extends TaskSchedulerImpl(c
 
   /** The executors that are being replaced, and must be given no task. */
   val closed = mutable.Set.empty[String]
+
+  /** The nodes whose cores are on offer just now. A shared executor's are those of no one node. */
+  var offered: Set[Option[Int]] = Set.empty
+
+  /** Spark would offer every executor to every job, and after a fault there are thousands of jobs. */
+  override def resourceOffers(
+      offers: IndexedSeq[WorkerOffer],
+      isAllFreeResources: Boolean
+  ): Seq[Seq[TaskDescription]] = synchronized {
+    val free = offers.filter(_.cores > 0)
+    offered = free.map(offer => PinnedCluster.nodeOf(offer.executorId)).toSet
+    super.resourceOffers(free, isAllFreeResources)
+  }
 
   override def createTaskSetManager(tasks: TaskSet, maxFailures: Int): TaskSetManager =
     PinnedCluster.jobOf(tasks).fold(super.createTaskSetManager(tasks, maxFailures)) { job =>

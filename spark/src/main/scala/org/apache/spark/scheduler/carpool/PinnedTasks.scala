@@ -21,6 +21,12 @@ private class PinnedTasks(scheduler: PinnedScheduler, all: TaskSet, val pins: Pi
   private val binary = InlineBinary.of(tasks.head)
   private val executorsWithBinary = mutable.Set.empty[String]
 
+  override def isSchedulable: Boolean = !isZombie && queues.nonEmpty && {
+    val offered = scheduler.offered
+    if (offered.size <= queues.size) offered.exists(_.forall(queues.contains))
+    else offered(None) || queues.keysIterator.exists(node => offered(Some(node)))
+  }
+
   override def resourceOffer(
       executorId: String,
       host: String,
