@@ -188,8 +188,11 @@ object LocalNode {
   private val holders = new DynamicVariable(Map.empty[Digest, Seq[Int]])
   @volatile private var specs: Int => NodeSpec = _
 
-  /** Says, once for the process, where nodes are described. */
-  def serve(specOf: Int => NodeSpec): Unit = specs = specOf
+  /** Says where nodes are described, before any task runs. */
+  def serve(specOf: Int => NodeSpec): Unit = {
+    specs = specOf
+    nodes.clear()
+  }
 
   def of(node: Int): LocalNode = nodes.computeIfAbsent(node, id => new LocalNode(specs(id)))
 

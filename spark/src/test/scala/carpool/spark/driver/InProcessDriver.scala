@@ -1,17 +1,15 @@
 package carpool.spark.driver
 
 import java.nio.file.Path
-import java.util.concurrent.{ConcurrentLinkedQueue, Executors, TimeUnit}
+import java.util.concurrent.ConcurrentLinkedQueue
 
-import scala.concurrent.{Await, ExecutionContext, Future}
-import scala.concurrent.duration._
+import scala.concurrent.{ExecutionContext, Future}
 import scala.jdk.CollectionConverters._
 import scala.util.Try
 
 import carpool.metadata.Pool
 import carpool.metadata.journal.Attempt
 import carpool.metadata.spec.{NodeSpec, SparkSite}
-import carpool.node.TwoNodes
 import carpool.node.store.StoreClient
 import carpool.shuffle.health.{Loop, NodeTracker}
 import carpool.spark.host.{ProgramPlaces, ProgramProcesses}
@@ -33,11 +31,10 @@ import org.apache.spark.sql.SparkSession
 private[spark] final class InProcessDriver(
     override val poolDir: Path,
     override val session: SparkSession,
-    override val tasks: TaskLauncher
+    override val tasks: TaskLauncher,
+    runtime: DriverRuntime
 ) extends NightContext
     with AutoCloseable {
-  private val threads = Executors.newCachedThreadPool()
-  private val timers = Executors.newScheduledThreadPool(2)
   @volatile private var isClosed = false
 
   val fatalErrors = new ConcurrentLinkedQueue[Throwable]
@@ -50,12 +47,10 @@ private[spark] final class InProcessDriver(
   override val site: SparkSite = nodes.head
 
   override val loop: Loop = new Loop {
-    private val real = Loop.onThread("pod")
-
-    override def nowMillis(): Long = real.nowMillis
+    override def nowMillis(): Long = runtime.loop.nowMillis
     override def execute(action: Runnable): Unit = schedule(0, action)
     override def schedule(delayMillis: Long, action: Runnable): Unit =
-      real.schedule(delayMillis, () => guarded(action.run()))
+      runtime.loop.schedule(delayMillis, () => guarded(action.run()))
   }
 
   override implicit val onLoop: ExecutionContext =
@@ -67,11 +62,11 @@ private[spark] final class InProcessDriver(
     nodes.map(node => new NodeTracker.Node(node.member, node.name, node.host)).asJava,
     attempt.epoch,
     loop,
-    calls,
-    new java.util.Random
+    runtime.toWorkers(calls),
+    runtime.random
   )
 
-  override val store = new StoreClient(calls)
+  override val store = new StoreClient(runtime.toStores(calls))
   override val stageJournal: StageJournal = new FencedStageJournal(attempt, podId)
   override val files: StageFiles = new PoolStageFiles(pool.holdings, store)
   override private[spark] val turns = new CrashSuspectQueue
@@ -80,27 +75,28 @@ private[spark] final class InProcessDriver(
   override private[spark] lazy val programProcesses = new ProgramProcesses(poolDir)
 
   ask(nodes.foreach(node => pod.executors.setPresent(node.id, true)))
-  TwoNodes.await(() => ask(pod.availableMembers.size) == nodes.size)
+  runtime.await(ask(pod.availableMembers.size) == nodes.size)
 
   /** Runs the pod's unfinished jobs, and those that are submitted later. */
   def serve(outputLimits: OutputWatch.Limits = OutputWatch.Limits()): Unit = {
-    new NightRunner(this).serve()
-    new Leader(this, Set(podId), outputLimits).serve()
     pool.membership.drive(podId, attempt.epoch)
+    new Leader(this, Set(podId), outputLimits).serve()
+    runtime.awaitWatches(2) // By one of them the leader learns that it leads.
+    new NightRunner(this).serve()
   }
 
   /** Evaluates `value` on the loop. */
-  def ask[T](value: => T): T = Await.result(Future(value), 1.minute)
+  def ask[T](value: => T): T = runtime.resultOf(Future(value))
 
   override def background[T](body: => T): Future[T] =
-    Future(body)(ExecutionContext.fromExecutor(threads))
+    Future(body)(ExecutionContext.fromExecutor(runtime))
 
   override def every(millis: Long)(body: => Unit): Unit =
-    timers.scheduleWithFixedDelay(() => guarded(body), 0, millis, TimeUnit.MILLISECONDS)
+    runtime.every(millis, () => guarded(body))
 
   override def nodesWithExecutors: Set[Int] = nodes.map(_.id).toSet
   override def refreshPairs(): Unit = ()
-  override def hasMulticast: Boolean = false
+  override def hasMulticast: Boolean = runtime.hasMulticast
   override def linkBytesPerSecond(bytesToRead: Long): Future[Double] = Future.successful(1e8)
   override def endIfItsDiskMayExplain(failure: Throwable): Unit = ()
 
@@ -110,7 +106,7 @@ private[spark] final class InProcessDriver(
   /** Stops without tidying up, as a driver that is killed does. */
   override def close(): Unit = if (!isClosed) {
     isClosed = true
-    timers.shutdownNow()
+    runtime.close()
     calls.close()
     pool.close()
   }

@@ -23,7 +23,7 @@ import org.apache.spark.sql.{classic, SparkSession}
 
 /**
  * Two real nodes and a local Spark in this JVM, with a table `t` of 100 rows: `id` counts from 1, and
- * `k` is `id % 3`. Tasks find their nodes through a static field, so a JVM can have only one.
+ * `k` is `id % 3`. Tasks find their nodes through a static field, so a JVM can have only one at a time.
  */
 private[spark] final class InProcessPool(root: Path, diskBytes: Long = 1L << 30)
     extends AutoCloseable {
@@ -84,10 +84,13 @@ private[spark] final class InProcessPool(root: Path, diskBytes: Long = 1L << 30)
 
   /** Runs `body` with a new driver, which deposes the last. Throws what would have ended a real one. */
   def withDriver[T](tasks: TaskLauncher = new LocalTaskLauncher)(body: InProcessDriver => T): T =
-    Using.resource(new InProcessDriver(dir, session, tasks)) { driver =>
+    Using.resource(newDriver(tasks, new RealRuntime)) { driver =>
       try body(driver)
       finally Option(driver.fatalErrors.peek).foreach(throw _)
     }
+
+  def newDriver(tasks: TaskLauncher, runtime: DriverRuntime): InProcessDriver =
+    new InProcessDriver(dir, session, tasks, runtime)
 
   /** Submits a night of SQL jobs, each given as its name and its query. */
   def submit(jobs: (String, String)*): Night = submit(again = false, jobs)
@@ -95,10 +98,10 @@ private[spark] final class InProcessPool(root: Path, diskBytes: Long = 1L << 30)
   def submit(again: Boolean, jobs: Seq[(String, String)]): Night =
     submitJobs(again, jobs.map { case (name, sql) => new Job(name, Job.SQL, sql) })
 
-  def submitJobs(again: Boolean, all: Seq[Job]): Night = {
+  def submitJobs(again: Boolean, all: Seq[Job], coding: Int = 1): Night = {
     nights += 1
     pool.journal.submit(
-      new Night(s"night-$nights", all.asJava, 1, true, again, System.currentTimeMillis)
+      new Night(s"night-$nights", all.asJava, coding, true, again, System.currentTimeMillis)
     )
     pool.journal.night(s"night-$nights").get
   }

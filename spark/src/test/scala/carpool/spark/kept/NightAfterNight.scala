@@ -21,8 +21,8 @@ import org.junit.jupiter.api.io.TempDir
  */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 abstract class NightAfterNight {
-  private[kept] var root: Path = _
-  private[kept] var local: InProcessPool = _
+  private[spark] var root: Path = _
+  private[spark] var local: InProcessPool = _
   private val duckDb = DriverManager.getConnection("jdbc:duckdb:")
 
   @BeforeAll def start(@TempDir dir: Path): Unit = {
@@ -38,7 +38,7 @@ abstract class NightAfterNight {
   }
 
   /** A table with a folder for each day, whose source files stay equal to it. */
-  private[kept] final class Log(table: String, days: Int) {
+  private[spark] final class Log(table: String, days: Int) {
     private val source = root.resolve(table)
     private val random = new Random(1)
     private var last = days
@@ -78,7 +78,42 @@ abstract class NightAfterNight {
     }
   }
 
-  private[kept] def loadHubs(prefix: String): Unit = {
+  /** Four jobs on a log and a small table. Each day brings new rows, and one other change. */
+  private[spark] final class ChangingWorkload(random: Random) {
+    private val log = new Log("scans", days = 5)
+    private var (firstDay, least) = (1, 0)
+    private val changes = inTurn[() => Unit](
+      () => log.restate(firstDay + 1),
+      () => { log.dropDay(firstDay); firstDay += 1 },
+      () => loadHubs(s"'h${random.nextInt(99)}'"),
+      () => least += 1
+    )
+
+    var tonight: Seq[(String, String)] = jobs
+
+    loadHubs("'a'")
+
+    /** @param beforeLoad runs before each change to the tables */
+    def nextDay(beforeLoad: () => Unit = () => ()): Unit = {
+      for (change <- Seq(() => log.addDay(), changes.next())) {
+        beforeLoad()
+        change()
+      }
+      tonight = random.shuffle(jobs).drop(random.nextInt(2))
+    }
+
+    /** Each comes once in every round, in a random order. */
+    def inTurn[T](steps: T*): Iterator[T] = Iterator.continually(random.shuffle(steps)).flatten
+
+    private def jobs = Seq(
+      "gaps" -> s"SELECT ts - lag(ts) OVER (PARTITION BY parcel ORDER BY ts) + $least AS gap FROM scans",
+      "notes" -> "SELECT lag(note) OVER (PARTITION BY parcel ORDER BY ts) AS x FROM scans WHERE hub < 5",
+      "recent" -> s"SELECT hub, count(*) AS n FROM scans WHERE day > $firstDay GROUP BY hub",
+      "named" -> "SELECT ts, rank() OVER (PARTITION BY name ORDER BY ts) AS n FROM scans JOIN hubs USING (hub)"
+    )
+  }
+
+  private[spark] def loadHubs(prefix: String): Unit = {
     val file = root.resolve("hubs.csv")
     sql(
       s"CREATE OR REPLACE TABLE hubs AS SELECT range AS hub, $prefix || range % 5 AS name FROM range(12)"
@@ -88,10 +123,10 @@ abstract class NightAfterNight {
     local.load("hubs", file)
   }
 
-  private[kept] def sql(statement: String): Unit =
+  private[spark] def sql(statement: String): Unit =
     Using.resource(duckDb.createStatement)(_.execute(statement))
 
-  private[kept] def run(
+  private[spark] def run(
       driver: InProcessDriver,
       jobs: Seq[(String, String)],
       again: Boolean = false
@@ -105,7 +140,7 @@ abstract class NightAfterNight {
     done
   }
 
-  private[kept] def check(done: JobRecord): Unit = {
+  private[spark] def check(done: JobRecord): Unit = {
     val name = done.job.name
     assertEquals(JobRecord.State.COMPLETE, done.state, done.error)
     val query = done.job.text.split(";").last
@@ -124,18 +159,18 @@ abstract class NightAfterNight {
   }
 
   /** How many chunks of the log the job's shuffles mapped, and how many they did not have to. */
-  private[kept] def tableMaps(done: JobRecord): (Long, Long) = {
+  private[spark] def tableMaps(done: JobRecord): (Long, Long) = {
     val stages = done.stages.asScala.filter(_.description.matches("scans to hash.*")).map(_.figures)
     (stages.map(_.mapsRun).sum, stages.map(_.mapsReused).sum)
   }
 
-  private[kept] def remakes(done: JobRecord): Int =
+  private[spark] def remakes(done: JobRecord): Int =
     done.stages.asScala.count(_.description.endsWith("in place of kept runs"))
 
-  private[kept] def chunks(table: String): Long =
+  private[spark] def chunks(table: String): Long =
     local.pool.catalog.table(table).get.chunks.size.toLong
 
-  private[kept] def runFiles(node: Option[Int] = None): Seq[Path] = for {
+  private[spark] def runFiles(node: Option[Int] = None): Seq[Path] = for {
     spec <- local.pool.spec.nodes.asScala.toSeq if node.forall(_ == spec.id)
     folder = spec.stages.resolve(RunStore.FOLDER) if Files.exists(folder)
     family <- Folders.list(folder).asScala

@@ -19,24 +19,10 @@ class RandomNightsTest extends NightAfterNight {
   private val random = new Random(java.lang.Long.getLong("nights.seed", 1L).longValue)
 
   @Test def everyNightIsRightWhateverCameBefore(): Unit = {
-    val log = new Log("scans", days = 5)
-    var (firstDay, least) = (1, 0)
-    loadHubs("'a'")
-    val changes = inTurn(
-      () => log.restate(firstDay + 1),
-      () => { log.dropDay(firstDay); firstDay += 1 },
-      () => loadHubs(s"'h${random.nextInt(99)}'"),
-      () => least += 1
-    )
-    def jobs = Seq(
-      "gaps" -> s"SELECT ts - lag(ts) OVER (PARTITION BY parcel ORDER BY ts) + $least AS gap FROM scans",
-      "notes" -> "SELECT lag(note) OVER (PARTITION BY parcel ORDER BY ts) AS x FROM scans WHERE hub < 5",
-      "recent" -> s"SELECT hub, count(*) AS n FROM scans WHERE day > $firstDay GROUP BY hub",
-      "named" -> "SELECT ts, rank() OVER (PARTITION BY name ORDER BY ts) AS n FROM scans JOIN hubs USING (hub)"
-    )
-    var tonight = jobs
+    val workload = new ChangingWorkload(random)
+    import workload.{inTurn, tonight}
     def asJobs = tonight.map { case (name, sql) => new Job(name, Job.SQL, sql) }
-    val faults = inTurn(
+    val faults = inTurn[() => Unit](
       () => random.shuffle(runFiles().sorted).take(4).foreach(Damage.All(random.nextInt(2)).strike),
       () => runFiles(node = Some(random.nextInt(2))).foreach(Files.delete),
       () => loseTheDriverOf(asJobs, at = "to files"),
@@ -44,9 +30,7 @@ class RandomNightsTest extends NightAfterNight {
     )
     val reused = for (night <- 0 to Integer.getInteger("nights.count", 8)) yield {
       if (night > 0) {
-        log.addDay()
-        changes.next()()
-        tonight = random.shuffle(jobs).drop(random.nextInt(2))
+        workload.nextDay()
         faults.next()()
       }
       local.withDriver() { driver =>
@@ -56,10 +40,6 @@ class RandomNightsTest extends NightAfterNight {
     }
     assertTrue(2 * reused.count(_ > 0) > reused.size, s"too few nights reused runs: $reused")
   }
-
-  /** Each comes once in every round, in a random order. */
-  private def inTurn(steps: (() => Unit)*): Iterator[() => Unit] =
-    Iterator.continually(random.shuffle(steps)).flatten
 
   /** The next driver finds these jobs begun, up to the tasks whose titles have `at`. */
   private def loseTheDriverOf(jobs: Seq[Job], at: String): Unit = {
