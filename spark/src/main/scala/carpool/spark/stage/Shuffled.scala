@@ -105,7 +105,11 @@ private[spark] final case class Shuffled(
   /** Completes when a task on the node can read these partitions. */
   def deliver(node: Int, partitions: Seq[Int]): CompletableFuture[Void] =
     kept.fold(deliverShares(node, partitions)) {
-      _.deliver(node, partitions).asJava.toCompletableFuture.thenApply[Void](_ => null)
+      // After `asJava`, `thenApply` would leave the loop for a shared pool of threads.
+      _.deliver(node, partitions)
+        .map[Void](_ => null)(ExecutionContext.parasitic)
+        .asJava
+        .toCompletableFuture
     }
 
   private def deliverShares(node: Int, partitions: Seq[Int]): CompletableFuture[Void] = {
