@@ -108,6 +108,32 @@ The P6 invariant now covers offers to twins. Two things are outside the tests, a
 - Nothing asserts that `Twins` gets as far as supplying its twins. It did in 342 of the first 1,000 seeds.
 - The fuzz seed for `Request.Read` names an empty partition. A million mutations of a read of real rows gave no crash and no wrong byte.
 
+## Whole nights, with the real runner
+
+The simulation above has one job, and a model of the runner. So it says nothing of shared shuffles, kept runs, or what one night leaves to the next.
+`NightSimulationTest`, in the `spark` module, runs those from a seed too.
+
+    tools/test NightSimulationTest -Dcarpool.sim.first=7 -Dcarpool.sim.seeds=20
+
+| Real, on simulated time | Real, but each call ends within its event | Modelled |
+|---|---|---|
+| `Leader`, `NightRunner`, admission, stages, kept runs and the coordinator | ZooKeeper and the journal; Spark's planner | The link |
+| Each of four nodes' `ShuffleWorker`, with its files | Tasks, on a local Spark; the blob stores | Spark's scheduler; the election |
+
+A seed has ten nights of three or four jobs, at r = 1 to 3. Each day appends rows, and restates or drops a day, changes the small table or edits a job. One of ten kinds of fault strikes before each night, and one in it.
+No job may fail or hang, and each output must have DuckDB's rows and the reference's bytes. A second test runs a seed twice, and compares the times of all calls, frames and tasks.
+
+| Option | Outcome |
+|---|---|
+| Put the real runner in the simulation above | It needs Spark and ZooKeeper, which the `shuffle` module must not know. A seed would take a minute in place of 15 ms, so the bugs that took thousands of seeds would stay hidden. |
+| Draw faults from a seed, in real time (`RandomNightsTest`) | A failure cannot be repeated. It stays, for the races between real threads. |
+| A second simulation, of few seeds | **Chosen.** |
+
+ZooKeeper's notifications come in real time, so the simulation drops them all, and the driver lives by its polls. Files of the blob stores are never harmed here, and programs do not run.
+
+**The same seed first gave other events.** Our guesses were the audit of outputs, which goes by the real clock, and sets that are ordered by identity. Both were wrong.
+Scala's `asJava` gives a future whose `thenApply` is asynchronous, so each delivery of kept runs left the driver's loop for the JVM's common pool.
+
 ## Known limits
 
 From reading; none is simulated.
