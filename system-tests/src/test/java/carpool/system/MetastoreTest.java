@@ -198,6 +198,8 @@ class MetastoreTest {
 
       Outcome lost = pool.carpool("run", doomed.options(), noDelay, losing);
       pool.carpool("run", doomed.options(), later).failsSaying(message);
+      pool.carpool("run", doomed.options(), pool.job("script", "DROP TABLE IF EXISTS rates"))
+          .failsSaying(message);
 
       assertThat(lost.status()).isEqualTo(1);
       assertThat(lost.err()).contains(message);

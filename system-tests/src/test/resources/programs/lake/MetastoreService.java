@@ -27,6 +27,11 @@ public class MetastoreService {
     }
 
     @Override
+    public void onCreateDatabase(CreateDatabaseEvent event) {
+      hold("create " + event.getDatabase().getName());
+    }
+
+    @Override
     public void onCreateTable(CreateTableEvent event) {
       hold("create", event.getTable());
     }
@@ -54,7 +59,10 @@ public class MetastoreService {
     }
 
     private static void hold(String change, Table table) {
-      String event = "%s %s.%s".formatted(change, table.getDbName(), table.getTableName());
+      hold("%s %s.%s".formatted(change, table.getDbName(), table.getTableName()));
+    }
+
+    private static void hold(String event) {
       var held = new File("held " + event);
       if (new File("hold " + event).renameTo(held)) {
         while (held.exists()) {

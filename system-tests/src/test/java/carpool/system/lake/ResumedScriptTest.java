@@ -26,7 +26,8 @@ import org.junit.jupiter.params.provider.EnumSource;
  * Kills a script's process, its driver or its node within a statement. The script then ends as on
  * stock Spark, or fails and names the statement, and then ends so once its user has decided.
  *
- * <p>Each fault meets a third of the statements, or with {@code -Dresume.all=true} all of them.
+ * <p>The four waves have every statement that writes. Each fault meets one wave, which {@code
+ * -Dresume.wave=3} can choose, or with {@code -Dresume.all=true} all of them.
  */
 class ResumedScriptTest {
   private static final Path PROGRAMS =
@@ -65,7 +66,12 @@ class ResumedScriptTest {
               new Point(7, "total %s"),
               new Point(17, "alter %s.counted", "--skip", null),
               new Point(18, "add 2 to %s.bumped", "--skip", null),
-              new Point(21, "create %s.summary")));
+              new Point(21, "create %s.summary")),
+          List.of(
+              new Point(1, "create %s"),
+              new Point(14, "create %s.counter", "--repeat", "DROP TABLE %s.counter"),
+              new Point(15, "create %s.bumped", "--skip", null),
+              new Point(16, "add 1 to %s.bumped", "--skip", null)));
 
   private final TestPool pool = new TestPool("resumed-script");
   private final FileTree holds = pool.folder().resolve("metastore");
@@ -102,7 +108,9 @@ class ResumedScriptTest {
   @EnumSource
   void theLakeEqualsSparksOrTheJobNamesItsStatement(Fault fault) {
     List<List<Point>> waves =
-        Boolean.getBoolean("resume.all") ? POINTS : List.of(POINTS.get(fault.ordinal()));
+        Boolean.getBoolean("resume.all")
+            ? POINTS
+            : List.of(POINTS.get(Integer.getInteger("resume.wave", fault.ordinal())));
     for (List<Point> wave : waves) {
       List<Trial> trials = wave.stream().map(point -> new Trial(fault, point)).toList();
       trials.forEach(Trial::awaitHeld);
