@@ -32,7 +32,9 @@ final class Footprint {
     this.pod = night.pod;
     List<Job> running = night.heaviest(jobsAtOnce);
     List<StageModel> stages = night.stagesOf(running);
-    this.outputBytes = 2 * night.jobs.stream().mapToDouble(Job::outputBytes).sum();
+    // Where the night is repeated, each job's last output stays until its new one is committed.
+    int nightsOnDisk = pod.shared.workload().newShare() == null ? 1 : 2;
+    this.outputBytes = nightsOnDisk * 2 * night.jobs.stream().mapToDouble(Job::outputBytes).sum();
     this.runningKeptBytes = keptBytes(stages);
     stages.forEach(this::add);
     ownedShuffleBytes +=

@@ -162,8 +162,6 @@ public final class Forecast {
     double evenSeconds = calibration.makespanSeconds(busy.seconds(), running);
     List<Plan.LongestTask> tasks = longestTasks();
     double longestSeconds = tasks.isEmpty() ? 0 : tasks.get(0).seconds();
-    Map<Resource, Double> busyAfterLoss =
-        new BusyTimes(hardware, pods.stream().map(LostNode::new).toList(), jobsAtOnce).seconds();
     return new Plan.Night(
         Math.round(total.linkBytes()),
         Math.round(total.linkBytes() - total.repeatedBytes()),
@@ -175,11 +173,20 @@ public final class Forecast {
         tasks,
         evenSeconds,
         Math.max(evenSeconds, longestSeconds),
-        new Plan.WithLostNode(
-            busyAfterLoss,
-            // A task that the node had begun is repeated.
-            Math.max(calibration.makespanSeconds(busyAfterLoss, running), longestSeconds)
-                + longestSeconds));
+        withLostNode(pods, jobsAtOnce, running, longestSeconds));
+  }
+
+  /** A task that the node had begun is repeated. */
+  private Plan.WithLostNode withLostNode(
+      List<PodNight> pods, int jobsAtOnce, int running, double longestTaskSeconds) {
+    List<LostNode> afterLoss = pods.stream().map(LostNode::new).toList();
+    BusyTimes busy = new BusyTimes(hardware, afterLoss, jobsAtOnce);
+    return new Plan.WithLostNode(
+        Math.round(afterLoss.stream().mapToDouble(pod -> pod.cost().linkBytes()).sum()),
+        busy.disk().byUse(),
+        busy.seconds(),
+        Math.max(calibration.makespanSeconds(busy.seconds(), running), longestTaskSeconds)
+            + longestTaskSeconds);
   }
 
   private List<Plan.LongestTask> longestTasks() {

@@ -13,6 +13,7 @@ import carpool.spark.columnar.{CodebookSample, Shares}
 import carpool.spark.common.Settings
 import carpool.spark.kept.Keepable
 import carpool.spark.plan.{Stage, StageScan, ToHolders}
+import carpool.spark.task.KeySampleExec
 import org.apache.spark.sql.SparkSession
 import org.apache.spark.sql.catalyst.plans.physical.SinglePartition
 
@@ -45,7 +46,7 @@ object FullSizeNight {
         case (table, sample) => samples(table, sample)
       }
       val stages =
-        night.plan(session, samples, measurer.counts).flatMap(_._2.lineage).distinctBy(_.id)
+        night.plan(session, samples, measurer.counts).flatMap(_.last.lineage).distinctBy(_.id)
       inParallel("stages", stages.sortBy(_.lineage.size)) { stage =>
         if (stage.inputs.isEmpty) measurer.sizeOf(stage) else measurer.counts.rows(stage)
         stage.plan.collect { case scan: StageScan => measurer.columnShare(scan) }
@@ -92,8 +93,8 @@ private final class Measurer(night: NightSpec, val samples: NightSamples, val co
   private val sizes = new Memo[Digest, StageSizes]
   private val columnShares = new Memo[(Digest, Set[Int]), Double]
 
-  def sizesOf(jobs: Seq[(String, Stage)]): NightSizes = {
-    val readers = jobs.flatMap(_._2.lineage).groupBy(_.id)
+  def sizesOf(jobs: Seq[PlannedJob]): NightSizes = {
+    val readers = jobs.flatMap(_.last.lineage).groupBy(_.id)
     val sorted = readers.values
       .map(_.head)
       .flatMap { reader =>
@@ -104,12 +105,17 @@ private final class Measurer(night: NightSpec, val samples: NightSamples, val co
       NightSamples.Tables.map(name =>
         TableSizes(name, samples.fullRows(name), samples.fullBytes(name))
       ),
-      jobs.map { case (name, last) =>
+      jobs.map { case job @ PlannedJob(name, _, last) =>
         Console.err.println(s"timing $name")
-        val scans = last.lineage.flatMap(_.plan.collect { case scan: StageScan => scan })
-        val shuffles = last.lineage.init.map { stage =>
-          val readShares = scans.filter(_.stage.id == stage.id).map(columnShare)
-          sizeOf(stage).copy(isSorted = sorted(stage.id), readShares = readShares)
+        val reads = for {
+          reader <- job.stages
+          scan <- reader.plan.collect { case scan: StageScan => scan }
+          part = if (job.isSampler(reader)) partSampled(reader) else 1
+        } yield scan.stage.id -> columnShare(scan) * part
+        val shuffles = job.stages.init.map { stage =>
+          val readShares = reads.filter(_._1 == stage.id).map(_._2)
+          val own = if (job.isSampler(stage)) sizeOfSampler(stage) else sizeOf(stage)
+          own.copy(isSorted = sorted(stage.id), readShares = readShares)
         }
         JobSizes(name, shuffles, sizeOf(last), last.inputs.map(_.shortId).toSet)
       }
@@ -158,6 +164,37 @@ private final class Measurer(night: NightSpec, val samples: NightSamples, val co
     )
   }
 
+  /** It is timed on all the rows that it reads, although a driver's would skip most of them. */
+  private def sizeOfSampler(stage: Stage): StageSizes = sizes(stage.id) {
+    val (sample, part) = (counts.sampleOfSampler(stage), partSampled(stage))
+    val cost = counts.probe(stage, sample).shuffle(Shares.unmerged(1))
+    val result = counts.output(stage, sample)
+    StageSizes(
+      stage.shortId,
+      s"$stage, as a sample",
+      RowCounts.tablesOf(stage),
+      result.rows,
+      result.bytes,
+      cost.cpuSeconds * counts.scaleOfKeySample(stage) * part,
+      (counts.longestTaskShare(stage) / part).min(1),
+      spilledBytes = 0,
+      Some(ShuffleSizes(1, result.bytes, None, 1)),
+      samples.partRead(stage.scans) * part,
+      isKept = false,
+      repliesTo = None
+    )
+  }
+
+  /** The part of its inputs that a driver's sample reads. */
+  private def partSampled(sampler: Stage): Double = {
+    val inputs = counts.tasks(sampler).toDouble
+    sampler.plan match {
+      case _ if sampler.inputs.nonEmpty => 1
+      case _: KeySampleExec => 1.0 / Measurer.ChunksPerKeySample
+      case _ => (Measurer.TriedChunks / inputs).min(1)
+    }
+  }
+
   private def codebookOf(stage: Stage, shares: Shares) = {
     val isTried =
       stage.partitions > 1 && stage.inputs.isEmpty && CodebookSample.suits(stage.schema) &&
@@ -175,4 +212,12 @@ private final class Measurer(night: NightSpec, val samples: NightSamples, val co
         val readBytes = counts.probe(alone, counts.model).bytesInLargeBlocks
         (readBytes.toDouble / counts.output(scan.stage, counts.model).bytes.max(1)).min(1)
       }
+}
+
+private object Measurer {
+
+  /** At Larkspur's size a window's sample reads one chunk in three, and any other reads fewer. */
+  private val ChunksPerKeySample = 3
+
+  private val TriedChunks = 4
 }

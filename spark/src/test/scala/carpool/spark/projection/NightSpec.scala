@@ -51,12 +51,12 @@ private final case class NightSpec(
   def sharesOf(stage: Stage, inputs: Int, inputRows: Double): Shares =
     shareRules.choose(stage, inputs, inputRows, Destinations.usual(stage.partitions))
 
-  /** Each job's last stage, as a driver would plan it for tables of the full size and their keys. */
+  /** Each job, as a driver would plan it for tables of the full size and their keys. */
   def plan(
       session: SparkSession,
       samples: NightSamples,
       counts: RowCounts
-  ): Seq[(String, Stage)] = {
+  ): Seq[PlannedJob] = {
     val layout = storage.withCopies(4)
     val tables = NightSamples.Tables.map { name =>
       val chunks = Seq.tabulate(NightSpec.StandInChunks) { index =>
@@ -79,7 +79,12 @@ private final case class NightSpec(
       )
     FullSizeNight.inParallel("plans", jobNames.zip(plans.map(new SharedScans(plans).stagesOf))) {
       case (name, last) =>
-        name -> AdaptivePlanner.foresee(last, counts.scaleOfKeySample).await(counts.keySample)
+        val samplers = Seq.newBuilder[Stage]
+        val adapted = AdaptivePlanner.foresee(last, counts.scaleOfKeySample).await { sampler =>
+          samplers += sampler
+          counts.keySample(sampler)
+        }
+        PlannedJob(name, samplers.result().distinctBy(_.id), adapted)
     }
   }
 
@@ -91,6 +96,15 @@ private final case class NightSpec(
     else
       NightSpec.edit(sql, s"row_number() $window)", s"count(*) $window ROWS UNBOUNDED PRECEDING)")
   }
+}
+
+/** @param samplers the stages that a driver runs to plan it */
+private final case class PlannedJob(name: String, samplers: Seq[Stage], last: Stage) {
+
+  /** Those that are needed first come first. */
+  val stages: Seq[Stage] = (samplers :+ last).flatMap(_.lineage).distinctBy(_.id)
+
+  def isSampler(stage: Stage): Boolean = samplers.exists(_.id == stage.id)
 }
 
 private object NightSpec {

@@ -56,12 +56,12 @@ private final class RowCounts(night: NightSpec, samples: NightSamples, folder: P
   def output(stage: Stage, sample: Sample): RowFile = run(stage, sample)._1
 
   /** The blocks of a stage that samples keys for the planner, or that tries a whole chunk. */
-  def keySample(stage: Stage): Array[Byte] = {
-    val isSpread = stage.inputs.isEmpty && stage.plan.isInstanceOf[KeySampleExec]
-    Files.readAllBytes(
-      Path.of(output(stage, if (isSpread) Sample.Spread else sampleOf(stage)).path)
-    )
-  }
+  def keySample(stage: Stage): Array[Byte] =
+    Files.readAllBytes(Path.of(output(stage, sampleOfSampler(stage)).path))
+
+  def sampleOfSampler(stage: Stage): Sample =
+    if (stage.inputs.isEmpty && stage.plan.isInstanceOf[KeySampleExec]) Sample.Spread
+    else sampleOf(stage)
 
   def scaleOfKeySample(stage: Stage): Double =
     if (stage.inputs.nonEmpty) night.rows.toDouble / model.rows
