@@ -37,11 +37,11 @@ final class Footprint {
     this.outputBytes = nightsOnDisk * 2 * night.jobs.stream().mapToDouble(Job::outputBytes).sum();
     this.runningKeptBytes = keptBytes(stages);
     stages.forEach(this::add);
-    ownedShuffleBytes +=
-        PodNight.imbalance(
-            stages.stream()
-                .filter(StageModel::isOneSided)
-                .mapToDouble(it -> it.bytes() * it.r() + it.inboxBytes() + it.dividedBytes()));
+    Map<String, Double> bytesById = new LinkedHashMap<>();
+    for (StageModel it : stages) {
+      bytesById.put(it.stage().id(), it.bytes() * it.r() + it.inboxBytes() + it.dividedBytes());
+    }
+    ownedShuffleBytes += night.sides().imbalance(id -> bytesById.getOrDefault(id, 0.0));
     double spilledBytes = 0;
     for (Job job : running) {
       if (night.costs.isWrittenTwice(job)) {

@@ -127,7 +127,11 @@ public record Plan(
   public record DiskWork(long readBytes, long cachedBytes, long writtenBytes, long seeks) {}
 
   /** The same night, if each pod's largest node is lost when it starts. */
-  public record WithLostNode(long linkBytes, Map<DiskUse, DiskWork> disk, Map<Resource, Double> busySeconds, double seconds) {}
+  public record WithLostNode(
+      long linkBytes,
+      Map<DiskUse, DiskWork> disk,
+      Map<Resource, Double> busySeconds,
+      double seconds) {}
 
   /** Counts the task's processor time, and none of its waiting for a disk or the link. */
   public record LongestTask(String job, double seconds) {}

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -14,7 +15,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.ToDoubleFunction;
-import java.util.stream.DoubleStream;
 
 /** The jobs and tables that one pod has been given so far. */
 final class PodNight implements PodLoad {
@@ -24,20 +24,25 @@ final class PodNight implements PodLoad {
   final Set<String> tables = new TreeSet<>();
   private final Map<String, StageModel> stagesById = new LinkedHashMap<>();
   private final Map<String, Cost> oneSidedCosts = new LinkedHashMap<>();
+  private final SideModel firstNightsSides;
   private Cost cost = Cost.NONE;
 
+  /** Null until it is asked for, and again after each new job. */
+  private SideModel sides;
+
   PodNight(PodModel pod) {
-    this(pod, 0);
+    this(pod, 0, null);
   }
 
-  private PodNight(PodModel pod, double reusedShare) {
+  private PodNight(PodModel pod, double reusedShare, SideModel firstNightsSides) {
+    this.firstNightsSides = firstNightsSides;
     this.pod = pod;
     this.costs = new PodCosts(pod, reusedShare);
   }
 
   /** The same jobs on a night that finds this part of their kept stages' runs. */
   PodNight reusing(double reusedShare) {
-    PodNight next = new PodNight(pod, reusedShare);
+    PodNight next = new PodNight(pod, reusedShare, sides());
     jobs.forEach(next::add);
     next.tables.addAll(tables);
     return next;
@@ -58,9 +63,14 @@ final class PodNight implements PodLoad {
         charge(costs.shuffle(stage), Optional.of(stage));
       }
     }
-    Optional<StageModel> largest =
-        stagesOf(List.of(job)).stream().max(Comparator.comparingDouble(StageModel::bytes));
-    charge(costs.reduceAndWrite(job), largest.filter(any -> !costs.isWrittenTwice(job)));
+    // A join's tasks run on the partners that have all its sides.
+    Optional<StageModel> decisive =
+        stagesOf(List.of(job)).stream()
+            .max(
+                Comparator.comparing((StageModel it) -> it.isOneSided() && it.stage().isJoined())
+                    .thenComparingDouble(StageModel::bytes));
+    charge(costs.reduceAndWrite(job), decisive.filter(any -> !costs.isWrittenTwice(job)));
+    sides = null;
     jobs.add(job);
     job.allTables().forEach(tables::add);
   }
@@ -87,13 +97,22 @@ final class PodNight implements PodLoad {
 
   @Override
   public double onBusiestNode(ToDoubleFunction<Cost> measure) {
-    return measure.applyAsDouble(cost)
-        + imbalance(oneSidedCosts.values().stream().mapToDouble(measure));
+    return measure.applyAsDouble(cost) + sides().imbalance(amounts(measure)::get);
   }
 
-  /** By how much two partners typically differ, if each amount falls to one of them by chance. */
-  static double imbalance(DoubleStream amounts) {
-    return Math.sqrt(amounts.map(amount -> amount * amount).sum());
+  SideModel sides() {
+    if (sides == null) {
+      List<Stage> stages =
+          oneSidedCosts.keySet().stream().map(id -> stagesById.get(id).stage()).toList();
+      sides = new SideModel(stages, amounts(it -> it.disk().diskBytes())::get, firstNightsSides);
+    }
+    return sides;
+  }
+
+  private Map<String, Double> amounts(ToDoubleFunction<Cost> measure) {
+    Map<String, Double> amounts = new HashMap<>();
+    oneSidedCosts.forEach((id, own) -> amounts.put(id, measure.applyAsDouble(own)));
+    return amounts;
   }
 
   /** All the copies of its tables. */

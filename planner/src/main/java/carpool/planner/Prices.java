@@ -46,7 +46,7 @@ public record Prices(double linkBytesPerSecond, int cores, double diskBytesPerSe
    * Each mapper scans its chunk, writes its output, and reads that to send or to cancel it. Each
    * receiver writes its inbox, reads it, and writes runs.
    */
-  private static double diskBytes(Family code, int r, Mapping once) {
+  public static double diskBytes(Family code, int r, Mapping once) {
     int receivers = code == Family.MIRRORED && r != 2 ? 2 : 1;
     return r * (once.scannedBytes + 2 * once.bytes) + receivers * 3 * once.bytes;
   }

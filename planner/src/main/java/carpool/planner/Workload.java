@@ -28,6 +28,7 @@ public record Workload(Map<String, Long> tableBytes, List<Job> jobs, Double newS
    * @param scanShare the part of its tables' bytes that is in the columns which it reads
    * @param isSorted whether its owners store it as sorted runs
    * @param isKept whether they keep its runs for later nights
+   * @param isJoined whether tasks read it together with another stage
    * @param repliesTo the table to whose holders its rows go; null unless it is a reply
    * @param readShares for each time that the job which lists it reads it, the part of it that is in
    *     the columns read. If there are none, it is read once, by {@link Job#columnShare}.
@@ -44,6 +45,7 @@ public record Workload(Map<String, Long> tableBytes, List<Job> jobs, Double newS
       double scanShare,
       boolean isSorted,
       boolean isKept,
+      boolean isJoined,
       String repliesTo,
       List<Double> readShares,
       Measured measured) {
@@ -58,6 +60,7 @@ public record Workload(Map<String, Long> tableBytes, List<Job> jobs, Double newS
           BlockSizes.USUAL_ROWS,
           0,
           1,
+          false,
           false,
           false,
           null,
@@ -77,6 +80,7 @@ public record Workload(Map<String, Long> tableBytes, List<Job> jobs, Double newS
           scanShare,
           isSorted,
           isKept,
+          isJoined,
           repliesTo,
           readShares,
           measured == null ? null : measured.scaled(factor));

@@ -228,6 +228,7 @@ class ForecastTest {
             1,
             false,
             false,
+            false,
             null,
             List.of(),
             measured);

@@ -52,6 +52,7 @@ class LargeNightTest {
             1,
             true,
             true,
+            false,
             null,
             List.of(),
             KEPT.measured());
@@ -122,7 +123,20 @@ class LargeNightTest {
       List<String> tables, boolean isKept, String repliesTo, List<Double> readShares) {
     var measured = new Measured(Limits.partitions(TB, 4 * NODES), TB, null, 0);
     return new Stage(
-        "a", tables, TB, 1e4, true, 2000, 0, 1, true, isKept, repliesTo, readShares, measured);
+        "a",
+        tables,
+        TB,
+        1e4,
+        true,
+        2000,
+        0,
+        1,
+        true,
+        isKept,
+        false,
+        repliesTo,
+        readShares,
+        measured);
   }
 
   private static Job job(Stage stage, long outputBytes) {

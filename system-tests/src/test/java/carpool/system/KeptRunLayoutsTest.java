@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import carpool.system.harness.Parcels;
 import carpool.system.harness.Report;
 import carpool.system.harness.TestPool;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 
@@ -22,6 +23,24 @@ class KeptRunLayoutsTest {
       // Which partner receives a stage follows the number of stages before it.
       assertSendsLittle(pool, 10, first, pool.job("added", "SELECT 1 AS one"));
       assertSendsLittle(pool, 11, first);
+    }
+  }
+
+  /** One uncoded stage comes between the two, so taking turns would give them the same partners. */
+  @Test
+  void twoStagesAtOnceAreKeptByDifferentPartners() {
+    try (var pool = pool("kept-partners")) {
+      pool.up("--nodes", "6,0,0", "--pods", 1, "--share-executors");
+      pool.carpool("load", "--code", "mirrored", "parcels", days(pool, 0, 10)).succeeds();
+      pool.run(
+          2,
+          pool.job("narrow", "SELECT /*+ REPARTITION(id) */ id, seal FROM parcels"),
+          pool.job("single", "SELECT /*+ REPARTITION(1) */ id, seal, day FROM parcels"),
+          pool.job("wide", "SELECT /*+ REPARTITION(seal) */ * FROM parcels"));
+
+      assertThat(pool.nodes())
+          .allMatch(node -> Files.exists(node.folder().root().resolve("stages/runs")))
+          .allMatch(node -> node.folder().resolve("stages/runs").bytes() > 0);
     }
   }
 

@@ -175,6 +175,7 @@ public record Sizes(Map<String, String> tables, Map<String, Job> jobs) {
           Double scanShare,
       @JsonPropertyDescription("True if its owners store it as sorted runs.") boolean sorted,
       @JsonPropertyDescription("True if they keep its runs for later nights.") boolean kept,
+      @JsonPropertyDescription("True if it is a side of a shuffled join.") boolean joined,
       @JsonPropertyDescription("If it is a reply: the table to whose holders it goes.")
           @JsonProperty("replies_to")
           String repliesTo,
@@ -205,6 +206,7 @@ public record Sizes(Map<String, String> tables, Map<String, Job> jobs) {
           share("scan_share", scanShare, 1),
           sorted,
           kept,
+          joined,
           repliesTo == null ? null : repliesTo.toLowerCase(Locale.ROOT),
           requireNonNullElse(readShares, List.<Double>of()).stream()
               .map(it -> share("read_shares", it, 1))

@@ -3,6 +3,8 @@ package carpool.spark.stage
 import scala.concurrent.Future
 import scala.jdk.CollectionConverters._
 
+import carpool.coding.{Family, PartnerSides}
+import carpool.planner.Prices
 import carpool.spark.columnar.codebook.Codebook
 import carpool.spark.plan.Stage
 import carpool.spark.task.{Sample, SampleWriter}
@@ -19,6 +21,8 @@ private[spark] final class CodingPolicy(podContext: StageContext) {
 
   private def rules = new CodingRules(podContext.nodes)
 
+  private val sides = new PartnerSides
+
   def choose(
       stage: Stage,
       inputs: StageInputs,
@@ -32,6 +36,35 @@ private[spark] final class CodingPolicy(podContext: StageContext) {
     rules
       .withoutTrial(stage, layout, tableBytes, forced, podContext.hasMulticast, prices)
       .fold(byTrial(stage, inputs, codebook, tableBytes, stageOptions, sampling))(Future.successful)
+  }
+
+  /**
+   * At r=2 on mirrored pairs, the parity of a stage's priority says which partners run it. This gives
+   * the priority that has the stage join its kept runs, or else go to the partners with less to do.
+   * Stages that are joined always take the first partners.
+   *
+   * @param ended completes when no job needs the stage any more
+   */
+  def linkPriority(
+      options: StageOptions,
+      inputs: StageInputs,
+      coding: Coding,
+      keepingSide: Option[Int],
+      ended: Future[Unit]
+  ): Int = {
+    val planned = options.linkPriority
+    if (coding.r != 2 || !inputs.layouts.values.exists(_.family == Family.MIRRORED)) planned
+    else {
+      val side =
+        if (inputs.destinations.joined.nonEmpty) 0
+        else keepingSide.getOrElse(sides.lighter(planned & 1))
+      val scanned = CostEstimate.scanned(inputs.stage)
+      val bytes = coding.trialBytes.getOrElse(CostEstimate.passedOn(inputs.stage, scanned))
+      val diskBytes = Prices.diskBytes(Family.MIRRORED, 2, new Prices.Mapping(scanned, bytes, 0))
+      val remove = sides.add(side, (diskBytes + options.readers.map(CostEstimate.read).sum).round)
+      ended.foreach(_ => remove.run())
+      planned + ((planned ^ side) & 1)
+    }
   }
 
   private def byTrial(
@@ -70,7 +103,7 @@ private[spark] final class CodingPolicy(podContext: StageContext) {
       val coding =
         CodingRules.cheapest(layout, loadAt, size, stageOptions.outputs, prices)
       log.info(s"r=${coding.r} for $label: ${CodingRules.figures(bytes, cpuSeconds, prices)}")
-      coding
+      coding.copy(trialBytes = Some(bytes))
     }
   }
 }

@@ -38,7 +38,8 @@ private[spark] object CostEstimate {
 
   private def written(stage: Stage): Double = passedOn(stage, read(stage))
 
-  private def read(stage: Stage): Double = scanned(stage) + stage.plan.collect {
+  /** The columns that it reads from tables and from shuffles. */
+  def read(stage: Stage): Double = scanned(stage) + stage.plan.collect {
     case StageScan(from, columns, _) => written(from) * columns.size / math.max(1, from.schema.size)
   }.sum
 }

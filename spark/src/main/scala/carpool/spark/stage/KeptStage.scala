@@ -62,7 +62,7 @@ private[stage] final class KeptStage private (
     }
 
   /** Which partner of their pairs, 0 or 1, most of the runs' keepers are. */
-  private val keepingSide: Option[Int] = {
+  val keepingSide: Option[Int] = {
     val sides = podContext.pod.pairs.asScala.flatMap(_.asScala.map(_.toInt).zipWithIndex).toMap
     (0 until stage.partitions)
       .flatMap(partition => KeptPartitions.keepers(runsOf(partition)).flatMap(sides.get))
@@ -70,9 +70,6 @@ private[stage] final class KeptStage private (
       .maxByOption(_._2)
       .map(_._1)
   }
-
-  /** At r=2 a priority's parity says which partners receive the stage. Those should be the keepers. */
-  def linkPriority(planned: Int): Int = planned + keepingSide.fold(0)(side => (planned ^ side) & 1)
 
   /** The name and the inputs of tonight's shuffle, which has the slices that are not kept. */
   def fresh: Future[(Digest, StageInputs)] =

@@ -32,8 +32,16 @@ private[spark] final case class StageOptions(
     roomBytes: Long = Long.MaxValue
 )
 
-/** The r that a stage runs at, and why if that is 1. */
-private[spark] final case class Coding(r: Int, uncodedReason: Option[String])
+/**
+ * The r that a stage runs at, and why if that is 1.
+ *
+ * @param trialBytes what the stage will shuffle, if a trial has shown that
+ */
+private[spark] final case class Coding(
+    r: Int,
+    uncodedReason: Option[String],
+    trialBytes: Option[Double] = None
+)
 
 private[spark] object Coding {
   def uncoded(reason: String): Coding = Coding(1, Some(reason))

@@ -153,11 +153,12 @@ private[spark] final class StageRun(
     val layouts = inputs.layouts.map { case (input, layout) => Int.box(input) -> layout }.asJava
     val (shares, to) = (inputs.shares, inputs.destinations)
     val ridingBytes = maxRidingBytes(inputs)
+    val keepingSide = kept.flatMap(_.keepingSide)
     val audience = Audiences.of(podContext, inputs, stageOptions)
     // A broadcast is small, and the maps that read it can only start once it has come.
     val linkPriority =
       if (audience.isInstanceOf[Audience.EveryNode]) -1
-      else kept.foldRight(stageOptions.linkPriority)(_.linkPriority(_))
+      else policy.linkPriority(stageOptions, inputs, coding, keepingSide, ended.future)
     val plan =
       new Shuffle.Plan(
         id,
