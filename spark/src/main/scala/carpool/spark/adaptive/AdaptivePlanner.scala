@@ -18,8 +18,10 @@ object AdaptivePlanner {
       SplitWindows,
       KeptPartitions,
       FiltersAtHolders,
+      UnevenAggregates,
       DistinctsByGroup,
-      UselessPartials
+      UselessPartials,
+      NeighbourKeys
     )
 
   /**

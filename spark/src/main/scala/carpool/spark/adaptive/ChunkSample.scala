@@ -3,12 +3,14 @@ package carpool.spark.adaptive
 import scala.collection.immutable.BitSet
 
 import carpool.spark.plan.{ChunkScan, StageScan}
+import carpool.spark.task.RowNumbersExec
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.expressions.aggregate.{AggregateExpression, Count, Partial}
 import org.apache.spark.sql.execution._
-import org.apache.spark.sql.execution.aggregate.HashAggregateExec
+import org.apache.spark.sql.execution.aggregate.{BaseAggregateExec, HashAggregateExec}
 import org.apache.spark.sql.execution.exchange.BroadcastExchangeExec
 import org.apache.spark.sql.execution.joins.BroadcastHashJoinExec
+import org.apache.spark.sql.execution.window.WindowGroupLimitExec
 
 /**
  * Tries a map on a few whole chunks, to see what a partial aggregate makes of them. The answer
@@ -20,24 +22,52 @@ private object ChunkSample {
   /** A sample is at most this part of the table, which bounds what a useless one costs. */
   private val ChunksPerSample = 8
 
-  def ofTable(scan: ChunkScan): Option[ChunkScan] = {
-    val places = scan.snapshot.places.toIndexedSeq
-    val count = (places.size / ChunksPerSample).min(MaxChunks)
-    val chosen = (0 until count).map(i => places((2 * i + 1) * places.size / (2 * count)))
-    Option.when(count > 0)(scan.copy(snapshot = scan.snapshot.only(BitSet.fromSpecific(chosen))))
+  def ofTable(scan: ChunkScan): Option[ChunkScan] = only(scan) { (places, count) =>
+    (0 until count).map(i => places((2 * i + 1) * places.size / (2 * count)))
   }
 
   /** The plan on a few chunks of its table, if it only maps a table of at least so many rows. */
-  def of(rows: SparkPlan, minRows: Long): Option[SparkPlan] = rows match {
-    case scan: ChunkScan =>
-      ofTable(scan).filter(_ => scan.snapshot.chunks.map(_.rows).sum >= minRows)
-    case _: ProjectExec | _: FilterExec =>
-      of(rows.children.head, minRows).map(child => rows.withNewChildren(Seq(child)))
-    case join: BroadcastHashJoinExec =>
-      val streamed = join.children.indexWhere(!_.isInstanceOf[BroadcastExchangeExec])
-      of(join.children(streamed), minRows)
-        .map(child => join.withNewChildren(join.children.updated(streamed, child)))
-    case _ => None
+  def of(rows: SparkPlan, minRows: Long): Option[SparkPlan] = replaced(rows, minRows, ofTable) {
+    case _: ProjectExec | _: FilterExec => true
+    case _ => false
+  }
+
+  /**
+   * The same for all that a map may do before its shuffle. It takes the chunks with the least digests,
+   * which an append seldom changes, so that a choice from it seldom spoils kept runs.
+   */
+  def ofMap(rows: SparkPlan, minRows: Long): Option[SparkPlan] = {
+    def byDigest(scan: ChunkScan) = only(scan) { (places, count) =>
+      places.zip(scan.snapshot.chunks).sortBy(_._2.digest.low).take(count).map(_._1)
+    }
+    replaced(rows, minRows, byDigest) {
+      case step if !step.expressions.forall(_.deterministic) => false
+      case _: ProjectExec | _: FilterExec | _: ExpandExec | _: RowNumbersExec => true
+      case _: BaseAggregateExec | _: SortExec | _: WindowGroupLimitExec => true
+      case _ => false
+    }
+  }
+
+  private def only(scan: ChunkScan)(choose: (IndexedSeq[Int], Int) => Seq[Int]) = {
+    val places = scan.snapshot.places.toIndexedSeq
+    val count = (places.size / ChunksPerSample).min(MaxChunks)
+    Option.when(count > 0) {
+      scan.copy(snapshot = scan.snapshot.only(BitSet.fromSpecific(choose(places, count))))
+    }
+  }
+
+  private def replaced(rows: SparkPlan, minRows: Long, sample: ChunkScan => Option[ChunkScan])(
+      isAllowed: SparkPlan => Boolean
+  ): Option[SparkPlan] = {
+    def through(side: Int) = replaced(rows.children(side), minRows, sample)(isAllowed)
+      .map(child => rows.withNewChildren(rows.children.updated(side, child)))
+    rows match {
+      case scan: ChunkScan =>
+        if (scan.snapshot.chunks.map(_.rows).sum >= minRows) sample(scan) else None
+      case join: BroadcastHashJoinExec =>
+        through(join.children.indexWhere(!_.isInstanceOf[BroadcastExchangeExec]))
+      case _ => if (isAllowed(rows)) through(0) else None
+    }
   }
 
   /** Whether a scan that other jobs shuffle anyway may stand in for this exchange, at no cost. */

@@ -19,7 +19,7 @@ private object UselessRides {
   /** A shuffle of the table can be coded and kept, and one of a shared stage's rows cannot. */
   private val MinGain = 4
 
-  /** One key in so many is sampled, with all its rows. */
+  /** Of a shuffle with few partitions, one key in so many is sampled, with all its rows. */
   private val KeysPerSample = 32L
 
   def apply(context: AdaptiveContext): Decision[Draft] = {
@@ -33,18 +33,23 @@ private object UselessRides {
 
   private def pays(ride: Shortcuts.Aggregate, context: AdaptiveContext): Decision[Boolean] = {
     def groups(sample: SparkPlan, weight: Double) = {
-      val counts = InputCountExec(ride.over(sample))
+      val counts = InputCountExec(sample)
       val scale = context.scaleOf.fold(weight)(_(context.draft.gather(counts)))
       context.rowsOf(counts).map(_.map(_.getLong(1)).sum * scale)
     }
     val tableRows = ride.table.snapshot.chunks.map(_.rows).sum.toDouble
     ChunkSample.ofTable(ride.table).fold[Decision[Boolean]](Made(false)) { chunks =>
-      groups(chunks, tableRows / chunks.snapshot.chunks.map(_.rows).sum.max(1)).flatMap { own =>
-        if (own < MinGroupsPerRow * tableRows) Made(false)
-        else {
-          val sample = if (context.scaleOf.isEmpty) someKeys(ride) else ride.shuffle
-          groups(sample, KeysPerSample.toDouble).map(_ * MinGain <= own)
-        }
+      groups(ride.over(chunks), tableRows / chunks.snapshot.chunks.map(_.rows).sum.max(1)).flatMap {
+        own =>
+          if (own < MinGroupsPerRow * tableRows) Made(false)
+          else {
+            val (sample, weight) = SomeInputsExec.stepFor(ride.keys.partitions) match {
+              case _ if context.scaleOf.nonEmpty => (ride.over(ride.shuffle), 1)
+              case Some(step) => (SomeInputsExec(step, ride.over(ride.shuffle)), step)
+              case None => (ride.over(someKeys(ride)), KeysPerSample.toInt)
+            }
+            groups(sample, weight.toDouble).map(_ * MinGain <= own)
+          }
       }
     }
   }

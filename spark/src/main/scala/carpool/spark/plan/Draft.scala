@@ -3,7 +3,7 @@ package carpool.spark.plan
 import carpool.spark.plan.rules.UserFunctions
 import carpool.spark.task.Choice
 import org.apache.spark.sql.execution.SparkPlan
-import org.apache.spark.sql.execution.exchange.Exchange
+import org.apache.spark.sql.execution.exchange.{Exchange, ShuffleExchangeExec}
 import org.apache.spark.sql.execution.joins.BaseJoinExec
 import org.apache.spark.sql.execution.window.WindowExecBase
 
@@ -44,9 +44,11 @@ final class Draft private[plan] (
 
   /** A part of the query, with the stages that it reads in place of its exchanges. */
   def cut(rows: SparkPlan): SparkPlan = {
-    val prepared = stripes.foldRight(JobPlan.prepare(rows))(_.inPart(_))
+    val prepared = prepare(rows)
     cutter(prepared).cut(prepared)
   }
+
+  private def prepare(rows: SparkPlan) = stripes.foldRight(JobPlan.prepare(rows))(_.inPart(_))
 
   /** None if it has no replies. */
   def withoutReplies: Option[Draft] =
@@ -64,6 +66,16 @@ final class Draft private[plan] (
     case _: Exchange => readTwice.nonEmpty && readTwice(canonical.of(operator))
     case _ => mayChange(operator) && inSubqueries.nonEmpty && inSubqueries(canonical.of(operator))
   })
+
+  /** Whether a stage that other jobs share stands in for any exchange in this part of the query. */
+  def isShared(rows: SparkPlan): Boolean = {
+    val prepared = prepare(rows)
+    val shortcut = shortcuts.in(prepared)
+    prepared.collect { case exchange: ShuffleExchangeExec => exchange }.exists(shortcut(_).nonEmpty)
+  }
+
+  /** Tells the exchanges that two parts of the query share. */
+  lazy val isReadTwice: SparkPlan => Boolean = CanonicalPlans.readTwiceIn(executed)
 
   /** Whether nobody could tell if these rows were never computed. */
   def mayBeSkipped(rows: SparkPlan): Boolean =

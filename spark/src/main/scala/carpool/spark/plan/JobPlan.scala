@@ -11,6 +11,7 @@ import carpool.metadata.common.UserError
 import carpool.metadata.jobs.{Decisions, Job}
 import carpool.spark.output.ParquetPart
 import carpool.spark.plan.rules.{
+  AggregatesByJoinKeys,
   DistinctsInQueryOrder,
   HiddenRandomness,
   IntervalKeys,
@@ -206,7 +207,8 @@ object JobPlan {
     session.conf.set(SQLConf.SHUFFLE_PARTITIONS.key, count.toLong)
     val executed =
       if (isHinted && revision == 0) SkewedJoins.executedPlan(query, count)
-      else if (revision > 0) Replies(withoutCodegen(query.executedPlan), revision)
+      else if (revision > 0)
+        Replies(withFewerExchanges(withoutCodegen(query.executedPlan), revision), revision)
       else query.executedPlan
     val names = query.analyzed.output.map(_.name)
     def planOf(chosen: SparkPlan, withoutReply: Option[() => JobPlan]) = session.withActive {
@@ -228,6 +230,19 @@ object JobPlan {
     else if (decisions.stripedKey != null) planOf(query.executedPlan, None)
     else planOf(executed, Some(() => planOf(query.executedPlan, None)))
   }
+
+  /** A subquery or a cached query may have to agree with another copy of an operator, ties and all. */
+  private def withFewerExchanges(plan: SparkPlan, revision: Int): SparkPlan =
+    if (
+      revision < 3 || plan.subqueriesAll.nonEmpty || plan.exists(CachedTables.isRoot) || Recursion
+        .isIn(plan)
+    ) plan
+    else {
+      def tableRows(rows: SparkPlan) =
+        rows.collect { case scan: ChunkScan => scan.snapshot.plannedRows }.maxOption.getOrElse(0L)
+      new AggregatesByJoinKeys(JobSettings.minRowsToSplit(plan.session), tableRows)
+        .apply(plan, CanonicalPlans.readTwiceIn(plan))
+    }
 
   /** Carpool's own, after Spark's. */
   def optimizations(revision: Int = Choices.Revision): Seq[Rule[LogicalPlan]] =

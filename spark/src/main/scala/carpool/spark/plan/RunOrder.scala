@@ -1,7 +1,7 @@
 package carpool.spark.plan
 
 import carpool.spark.task.SizeExec
-import carpool.spark.plan.rules.{Aggregates, StableSortExec}
+import carpool.spark.plan.rules.{Aggregates, NeighbourPartitioning, StableSortExec}
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.plans.physical.{HashPartitioning, RangePartitioning}
 import org.apache.spark.sql.execution._
@@ -21,7 +21,7 @@ final class RunOrder(shuffle: Stage) {
   /** The positions in the shuffle's rows of those of the key's first parts that are plain columns. */
   val columns: Seq[Int] = {
     val keys = shuffle.partitioning match {
-      case Some(hash: HashPartitioning) => hash.expressions
+      case Some(hash: HashPartitioning) => hash.expressions.map(NeighbourPartitioning.wholeKey)
       case Some(ByStripes(key, _)) => Seq(key)
       case Some(range: RangePartitioning) => range.ordering.takeWhile(ascends).map(_.child)
       case _ => Nil

@@ -5,7 +5,7 @@ import scala.util.chaining._
 
 import carpool.metadata.common.UserError
 import carpool.planner.Limits.ENOUGH_PARTITIONS
-import carpool.spark.plan.rules.UserFunctions
+import carpool.spark.plan.rules.{NeighbourPartitioning, UserFunctions}
 import org.apache.spark.carpool.EnterFile
 import org.apache.spark.sql.catalyst.expressions.{ScalarSubquery => _, _}
 import org.apache.spark.sql.catalyst.plans.physical._
@@ -82,6 +82,7 @@ private[plan] final class StageCutter(
         )
       case striped: ByStripes =>
         new Stage(plan, Some(striped), Some(gather(striped.of.samplePlan)), salt, isAsked)
+      case near: NeighbourPartitioning => new Stage(plan, Some(near.asHash), None, salt, isAsked)
       case other => new Stage(plan, Some(other), None, salt, isAsked)
     }
   }

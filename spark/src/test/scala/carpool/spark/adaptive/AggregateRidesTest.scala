@@ -3,6 +3,7 @@ package carpool.spark.adaptive
 import java.nio.file.Path
 
 import carpool.spark.plan.JobSettings
+import carpool.spark.task.RowsBroadcast
 import org.apache.spark.sql.execution.aggregate.BaseAggregateExec
 import org.junit.jupiter.api._
 import org.junit.jupiter.api.Assertions.{assertEquals, assertFalse, assertTrue}
@@ -56,6 +57,22 @@ class AggregateRidesTest {
 
   @Test def noneRidesOnAShuffleWithAHotKey(): Unit =
     assertFalse(rides(Daily.replace("FROM t", "FROM hot"), window("hot"), window("hot")))
+
+  @Test def ofManyPartitionsOnlyAFewAreSampled(): Unit =
+    for (
+      (sql, shrinks) <- Seq(
+        Daily -> true,
+        "SELECT truck, id, count(*) FROM t GROUP BY 1, 2" -> false
+      )
+    ) {
+      val queries = Seq(sql, window("t"), window("t", "speed"))
+      val shared = jobs.runWith(queries.map(jobs.plan(_, Settings, partitions = 256)))
+      val sample = shared.probes.find(_.inputs.nonEmpty).get
+      val groups = RowsBroadcast.decode(jobs.newReference().fetch(sample), sample.schema)
+      assertEquals(16, groups.count(_.getLong(1) > 0))
+      assertEquals(shrinks, shared.last.inputs.head.scans.isEmpty, sql)
+      assertEquals(jobs.onStockSpark(sql), shared.sorted)
+    }
 
   private def window(rows: String, columns: String = "*") =
     s"SELECT $columns, lag(id) OVER (PARTITION BY truck ORDER BY id) AS before FROM $rows"

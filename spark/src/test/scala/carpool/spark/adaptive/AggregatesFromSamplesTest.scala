@@ -56,7 +56,8 @@ class AggregatesFromSamplesTest {
 
   @Test def aLargeGroupIsStillSpreadByItsValues(): Unit = {
     val result = checked("SELECT hot, count(DISTINCT id), count(DISTINCT price) FROM t GROUP BY 1")
-    assertEquals((1, 3), (result.probes.size, steps(result).size))
+    val ownProbes = result.probes.filterNot(_.plan.isInstanceOf[ValueStepsExec])
+    assertEquals((1, 3), (ownProbes.size, steps(result).size))
   }
 
   @Test def whatFollowsNeedsNoOtherShuffle(): Unit = {

@@ -6,14 +6,16 @@ import java.util.concurrent.{Callable, Executors}
 import scala.jdk.CollectionConverters._
 import scala.jdk.OptionConverters._
 import scala.util.Using
+import scala.util.hashing.byteswap64
 
 import carpool.link.Digest
 import carpool.planner.{BlockSizes, Spills}
+import carpool.spark.adaptive.SomeInputsExec
 import carpool.spark.columnar.{CodebookSample, Shares}
 import carpool.spark.common.Settings
 import carpool.spark.kept.Keepable
 import carpool.spark.plan.{Stage, StageScan, ToHolders}
-import carpool.spark.task.KeySampleExec
+import carpool.spark.task.{InputCountExec, KeySampleExec}
 import org.apache.spark.sql.SparkSession
 import org.apache.spark.sql.catalyst.plans.physical.SinglePartition
 
@@ -101,6 +103,7 @@ private final class Measurer(night: NightSpec, val samples: NightSamples, val co
         reader.inputs.filter(counts.readsSorted(reader, _)).map(_.id)
       }
       .toSet
+    val joined = readers.values.map(_.head.inputs.map(_.id).toSet).filter(_.size > 1).flatten.toSet
     NightSizes(
       NightSamples.Tables.map(name =>
         TableSizes(name, samples.fullRows(name), samples.fullBytes(name))
@@ -115,7 +118,11 @@ private final class Measurer(night: NightSpec, val samples: NightSamples, val co
         val shuffles = job.stages.init.map { stage =>
           val readShares = reads.filter(_._1 == stage.id).map(_._2)
           val own = if (job.isSampler(stage)) sizeOfSampler(stage) else sizeOf(stage)
-          own.copy(isSorted = sorted(stage.id), readShares = readShares)
+          own.copy(
+            isSorted = sorted(stage.id),
+            isJoined = joined(stage.id),
+            readShares = readShares
+          )
         }
         JobSizes(name, shuffles, sizeOf(last), last.inputs.map(_.shortId).toSet)
       }
@@ -128,7 +135,7 @@ private final class Measurer(night: NightSpec, val samples: NightSamples, val co
     val (cost, shuffle) =
       if (stage.partitioning.isEmpty) (probe.writeFile(), None)
       else if (ToHolders.of(stage).nonEmpty) {
-        val bytes = counts.output(stage, counts.model).repliedBy(counts.tasks(stage)).bytes
+        val bytes = counts.output(stage, counts.model).repliedBy(answeringTasks(stage)).bytes
         val cost = probe.shuffle(Shares.unmerged(stage.partitions)).copy(bytes = bytes)
         (cost, Some(ShuffleSizes(night.chunks, scaled(bytes), None, counts.fullestShare(stage))))
       } else {
@@ -164,6 +171,14 @@ private final class Measurer(night: NightSpec, val samples: NightSamples, val co
     )
   }
 
+  /** By a row's number, the task of the reply that answers it. */
+  private def answeringTasks(reply: Stage): Long => Int = reply.inputs match {
+    case Seq(request) if request.inputs.isEmpty =>
+      val partitions = counts.probe(request, Sample.Chunk).partitionsByRowNumber()
+      number => partitions((number % partitions.length).toInt)
+    case _ => number => Math.floorMod(byteswap64(number), counts.tasks(reply))
+  }
+
   /** It is timed on all the rows that it reads, although a driver's would skip most of them. */
   private def sizeOfSampler(stage: Stage): StageSizes = sizes(stage.id) {
     val (sample, part) = (counts.sampleOfSampler(stage), partSampled(stage))
@@ -189,6 +204,8 @@ private final class Measurer(night: NightSpec, val samples: NightSamples, val co
   private def partSampled(sampler: Stage): Double = {
     val inputs = counts.tasks(sampler).toDouble
     sampler.plan match {
+      case _: InputCountExec if sampler.inputs.nonEmpty =>
+        1.0 / SomeInputsExec.stepFor(inputs.toInt).getOrElse(1)
       case _ if sampler.inputs.nonEmpty => 1
       case _: KeySampleExec => 1.0 / Measurer.ChunksPerKeySample
       case _ => (Measurer.TriedChunks / inputs).min(1)

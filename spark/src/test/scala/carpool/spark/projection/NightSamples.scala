@@ -6,7 +6,6 @@ import java.sql.DriverManager
 
 import scala.jdk.OptionConverters._
 import scala.util.Using
-import scala.util.hashing.byteswap64
 
 import carpool.link.Digest
 import carpool.spark.columnar.chunk.{ChunkReader, ChunkWriter}
@@ -56,9 +55,9 @@ private final case class RowFile(
 
   def read(): Array[InternalRow] = RowsBroadcast.decode(Files.readAllBytes(Path.of(path)), schema)
 
-  /** As so many tasks would write a reply. Each answers few of a chunk's rows, which lie far apart. */
-  def repliedBy(tasks: Int): RowFile = {
-    val byTask = read().groupBy(row => Math.floorMod(byteswap64(row.getLong(1)), tasks))
+  /** As many tasks would write a reply, if each answered the rows whose numbers `taskOf` gives it. */
+  def repliedBy(taskOf: Long => Int): RowFile = {
+    val byTask = read().groupBy(row => taskOf(row.getLong(1)))
     RowFile.write(s"$path.replied", schema, byTask.valuesIterator.flatten)
   }
 

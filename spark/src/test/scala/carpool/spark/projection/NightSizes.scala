@@ -48,6 +48,7 @@ private final case class StageSizes(
     isKept: Boolean,
     repliesTo: Option[String],
     isSorted: Boolean = false,
+    isJoined: Boolean = false,
     readShares: Seq[Double] = Nil
 ) {
   def taskKeys: Seq[String] =
@@ -63,8 +64,9 @@ private final case class StageSizes(
       Option.when(tables.nonEmpty)(f"scan_share = $scanShare%.3f") ++
       Option.when(isSorted)("sorted = true") ++
       Option.when(isKept)("kept = true") ++
+      Option.when(isJoined)("joined = true") ++
       repliesTo.map(table => s"""replies_to = "$table"""") ++
-      Seq(readShares.map(share => f"$share%.2f").mkString("read_shares = [", ", ", "]")) ++
+      Seq(readShares.map(share => f"$share%.3f").mkString("read_shares = [", ", ", "]")) ++
       Option.when(feedsOutput)("feeds_output = true") :+
       measured.mkString("measured = { ", ", ", " }")
     f"  # $description: $rows%,d rows\n  { ${keys.mkString(", ")} },"

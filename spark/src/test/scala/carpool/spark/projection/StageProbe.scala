@@ -17,6 +17,7 @@ import carpool.spark.task.{
   FileCuts,
   RoutedEncoder,
   Router,
+  RowNumbersExec,
   SpreadExec
 }
 import carpool.spark.window.{RangeRouter, RouteToRangesExec, WindowKeys}
@@ -71,6 +72,17 @@ private final class StageProbe(
         rows.tapEach(row => if (counts.nonEmpty) counts(route(row)) += 1)
       )
       file -> hotShare(counts)
+    }._1
+  }
+
+  /** For a request: the partition of each of its rows, in the order of the chunk. */
+  def partitionsByRowNumber(): Array[Int] = {
+    val number = stage.plan.collectFirst { case numbers: RowNumbersExec => numbers.number }.get
+    val (column, router) = (stage.plan.output.indexWhere(_.exprId == number.exprId), bound.router)
+    run { rows =>
+      val route = router.open()
+      val both = rows.map(row => row.getLong(column) * router.partitions + route(row))
+      both.toArray.sorted.map(it => (it % router.partitions).toInt)
     }._1
   }
 

@@ -1,7 +1,7 @@
 package carpool.spark.plan.rules
 
 import org.apache.spark.sql.catalyst.expressions._
-import org.apache.spark.sql.catalyst.plans.physical.HashPartitioning
+import org.apache.spark.sql.catalyst.plans.physical.HashPartitioningLike
 import org.apache.spark.sql.execution._
 import org.apache.spark.sql.execution.exchange.ShuffleExchangeExec
 import org.apache.spark.sql.execution.window.WindowExec
@@ -31,7 +31,7 @@ final class LateColumns(isReadTwice: SparkPlan => Boolean) extends PredicateHelp
   /** Windows with their sorts, from the top down, and the exchange beneath them. */
   private object Windows {
     def unapply(plan: SparkPlan): Option[(Seq[SparkPlan], ShuffleExchangeExec)] = plan match {
-      case exchange @ ShuffleExchangeExec(_: HashPartitioning, _, _, _) => Some(Nil -> exchange)
+      case exchange @ ShuffleExchangeExec(_: HashPartitioningLike, _, _, _) => Some(Nil -> exchange)
       case _: WindowExec | _: StableSortExec | _: ProjectExec if isCheapOrWindow(plan) =>
         unapply(plan.children.head).map { case (steps, exchange) => (plan +: steps, exchange) }
       case _ => None
@@ -87,7 +87,7 @@ final class LateColumns(isReadTwice: SparkPlan => Boolean) extends PredicateHelp
 
   private def readBy(steps: Seq[SparkPlan], exchange: ShuffleExchangeExec): AttributeSet =
     AttributeSet(steps.filterNot(_.isInstanceOf[ProjectExec]).flatMap(_.references)) ++
-      exchange.outputPartitioning.asInstanceOf[HashPartitioning].references
+      exchange.outputPartitioning.asInstanceOf[HashPartitioningLike].references
 
   /**
    * A window must see the rows that a later filter drops, but only the columns that it reads. The

@@ -1,0 +1,75 @@
+package carpool.spark.adaptive
+
+import java.nio.file.Path
+
+import carpool.spark.plan.{JobSettings, Stage}
+import org.junit.jupiter.api._
+import org.junit.jupiter.api.Assertions.{assertEquals, assertTrue}
+import org.junit.jupiter.api.io.TempDir
+
+/** Tests `AggregatesByJoinKeys` and [[UnevenAggregates]]. */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+class AggregatesByJoinKeysTest {
+  private val Settings = LocalJobs.NoBroadcasts + (JobSettings.MinRowsToSplitKey -> "200")
+
+  private var jobs: LocalJobs = _
+
+  @BeforeAll def load(@TempDir folder: Path): Unit = {
+    jobs = new LocalJobs(folder)
+    jobs.load(
+      "scans",
+      """SELECT id, nullif(pmod(xxhash64(id), 3000), 7) AS parcel, id DIV 4000 AS day, id % 40 AS hub,
+        |  if(id % 4 = 0, NULL, id % 3000) AS sparse, pmod(hash(id), 100) / 4D AS kg
+        |FROM range(24000)""".stripMargin,
+      chunks = 6
+    )
+    jobs.load(
+      "bills",
+      "SELECT id % 2500 + 900 AS parcel, id % 6 AS day, id AS amount FROM range(4000)"
+    )
+  }
+
+  @AfterAll def stop(): Unit = jobs.close()
+
+  private def loads(key: String = "parcel", rest: String = "GROUP BY 1, 2, 3") =
+    s"(SELECT $key AS k, day, id % 2 AS truck, sum(kg) AS kg FROM scans $rest) l"
+
+  private def joined(groups: String, kind: String = "") =
+    s"SELECT * FROM $groups $kind JOIN bills b ON b.parcel = l.k"
+
+  @Test def theGroupsAreMadeWhereTheyAreJoined(): Unit = for (
+    sql <- Seq("", "LEFT", "RIGHT", "FULL", "ANTI").map(joined(loads(), _)) ++ Seq(
+      joined(loads("parcel + 1")),
+      s"SELECT * FROM bills b JOIN ${loads()} ON l.day = b.day AND l.k = b.parcel"
+    )
+  ) assertEquals(2, shuffles(jobs.checked(sql, Settings).last), sql)
+
+  @Test def keysThatAreHotOrFewGetTheirSecondShuffleBack(): Unit = for (
+    groups <- Seq(loads("sparse"), loads("hub"), loads(rest = "WHERE parcel < 90 GROUP BY 1, 2, 3"))
+  ) {
+    val sql = joined(groups, "LEFT")
+    assertEquals(2, shuffles(jobs.plan(sql, Settings).stages), sql)
+    assertEquals(3, shuffles(jobs.checked(sql, Settings).last), sql)
+  }
+
+  @Test def otherPlansStayAsTheyWere(): Unit = {
+    val plans = Seq(
+      jobs.plan(joined(loads(rest = "GROUP BY 1, 2, 3 HAVING kg > 40")), Settings),
+      jobs.plan(s"SELECT * FROM ${loads()} JOIN bills b ON b.parcel = l.k + l.day", Settings),
+      jobs.plan(joined(loads()), LocalJobs.NoBroadcasts),
+      jobs.plan(joined(loads()), Settings, revision = 2)
+    )
+    assertEquals(Seq(3, 3, 3, 3), plans.map(it => shuffles(it.stages)))
+  }
+
+  @Test def theAggregateCanThenShareAShuffleByThatKey(): Unit = {
+    val sql = joined(loads(), "LEFT").replace("sum(kg)", "max(kg)")
+    val window = "SELECT *, lag(id) OVER (PARTITION BY parcel ORDER BY id) FROM scans"
+    val shared = jobs.runWith(Seq(sql, window).map(jobs.plan(_, Settings)))
+    assertEquals(jobs.checked(sql, Settings).parts, shared.parts)
+    assertEquals(2, shuffles(shared.last))
+    assertTrue(shared.last.inputs.exists(_.schema.fieldNames.contains("hub")))
+  }
+
+  private def shuffles(last: Stage): Int = last.lineage.count(_.partitions > 1)
+}
