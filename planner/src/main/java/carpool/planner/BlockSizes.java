@@ -32,6 +32,8 @@ public final class BlockSizes {
 
   private static final double MIN_ROWS_WITHOUT_PAIRS = 1e6;
 
+  private static final double MAX_MORE_SHARES_BY_PARTNER = 1.15;
+
   /** Dividing reads a share, writes it and reads it again, so fewer readers gain nothing. */
   private static final int MIN_DIVIDED_PARTITIONS = 4;
 
@@ -86,6 +88,14 @@ public final class BlockSizes {
       size *= 2;
     }
     return size;
+  }
+
+  /**
+   * Whether each partner gets shares of its own, so that only one of them need read or divide a
+   * share. That makes the blocks of small nodes smaller.
+   */
+  public static boolean sharesByPartnerPay(double sharesByPartner, double sharesByPair) {
+    return sharesByPartner <= MAX_MORE_SHARES_BY_PARTNER * sharesByPair;
   }
 
   /**

@@ -110,9 +110,9 @@ final class PodCosts {
     return List.of(pod.shared.workload().jobsThatRead(stage) > 1 ? job.columnShare() : 1);
   }
 
-  /** Partners take a share's partitions in turn, so each of them divides all of it. */
+  /** Each node that reads any of a share divides all of it. */
   private Cost divide(StageModel stage) {
-    double copies = stage.dividedShare() * stage.receivers();
+    double copies = stage.dividedShare() * stage.readingNodes();
     DiskTraffic disk =
         DiskTraffic.NONE
             .plusRead(DiskUse.DIVIDE, stage.bytes() * copies, exchange.seeksToRead(stage) * copies)
@@ -131,14 +131,14 @@ final class PodCosts {
 
   /**
    * Of a divided share a reducer reads only its own partition, and only its job's columns. Of
-   * another share it reads everything, and so does each partner, since they take its partitions in
-   * turn. The reducers of one share run at about the same time but not in step, so the page cache
-   * serves the later ones as far as it holds the shares that are being read.
+   * another share it reads everything. The reducers of one share run at about the same time but not
+   * in step, so the page cache serves the later ones as far as it holds the shares that are being
+   * read.
    */
   private Cost read(Job job, StageModel stage, double columns) {
     double undivided = 1 - stage.dividedShare();
     double readers = stage.shares().readers();
-    double nodes = Math.min(stage.receivers(), readers);
+    double nodes = Math.min(stage.readingNodes(), readers);
     double runningBytes = stage.bytes() * nodes * pod.cores / pod.partitions(job);
     DiskTraffic once =
         DiskTraffic.NONE.plusRead(
@@ -150,7 +150,7 @@ final class PodCosts {
             .withCachedShare(Math.min(1, pod.pageCacheBytes / runningBytes))
             .plus(once.times(nodes - 1))
             .plusRead(DiskUse.REDUCE, stage.bytes() * undivided, once.seeks())
-            .plusRead(DiskUse.REDUCE, columns * stage.dividedBytes() / stage.receivers(), 0);
+            .plusRead(DiskUse.REDUCE, columns * stage.dividedBytes() / stage.readingNodes(), 0);
     // With a codebook a reducer skips the others' rows, but cannot skip columns.
     double decodedInVainBytes =
         stage.hasCodebook() ? 0 : stage.bytes() * undivided * (readers - 1) * columns;

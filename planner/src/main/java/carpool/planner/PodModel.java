@@ -197,12 +197,14 @@ final class PodModel {
     long partitions = partitions(job);
     if (stage.repliesTo() != null) {
       return reply(stage, stored(stage.repliesTo()), partitions);
+    } else if (measured(stage, 1).isPresent()) {
+      return gathered(stage, table, table == null ? partitions : table.chunks);
     } else if (table == null) {
-      var shares = ShareModel.of(stage.bytes(), partitions, partitions, ownerShares, isMirrored);
+      var shares = shares(stage.bytes(), partitions, partitions);
       return model(stage, null, stage.bytes(), partitions, partitions, shares);
     }
     double chunks = stage.tables().stream().mapToDouble(name -> stored(name).chunks).sum();
-    var shares = ShareModel.of(table.bytes, table.chunks, partitions, ownerShares, isMirrored);
+    var shares = shares(table.bytes, table.chunks, partitions);
     double bytes =
         stage.bytes()
             * (hasCodebook(stage, partitions)
@@ -255,7 +257,7 @@ final class PodModel {
     double bytes = stage.measured() == null ? stage.bytes() : stage.measured().bytes();
     int holders = isMirrored && stage.feedsOutput() ? 2 : table.layout.r();
     int receivers = shared.hardware().network().multicast() ? holders : 1;
-    var shares = ShareModel.of(bytes, inputs, Math.round(table.chunks), ownerShares, isMirrored);
+    var shares = shares(bytes, inputs, Math.round(table.chunks));
     return new StageModel(
         stage,
         null,
@@ -269,6 +271,19 @@ final class PodModel {
         ownerShares.length,
         0,
         false);
+  }
+
+  private ShareModel shares(double inputBytes, double inputs, long partitions) {
+    boolean hasMulticast = shared.hardware().network().multicast();
+    return ShareModel.of(inputBytes, inputs, partitions, ownerShares, isMirrored, hasMulticast);
+  }
+
+  /** A sample or a broadcast is mapped once, and goes to one node. */
+  private StageModel gathered(Stage stage, Stored table, double maxInputs) {
+    double bytes = stage.measured().bytes();
+    double inputs = Math.min(maxInputs, 1 / stage.longestTaskShare());
+    return new StageModel(
+        stage, table, 1, 1, bytes, bytes, bytes, inputs, ShareModel.ONE_PARTITION, 1, 0, false);
   }
 
   private double dividedShare(Stage stage, double bytes, long partitions, ShareModel shares) {

@@ -7,8 +7,11 @@ package carpool.planner;
  * @param count how many shares there are
  * @param readers how many reducers read a byte: the partitions of its share, on average
  * @param blockRows how many rows are encoded together
+ * @param areByPartner false if partners have shares in common
  */
-record ShareModel(int size, double count, double readers, double blockRows) {
+record ShareModel(int size, double count, double readers, double blockRows, boolean areByPartner) {
+  static final ShareModel ONE_PARTITION = new ShareModel(1, 1, 1, BlockSizes.USUAL_ROWS, true);
+
   /** Sizes count bytes and not rows. A row of the benchmark's largest table takes this many. */
   static final double BYTES_PER_ROW = 20;
 
@@ -34,22 +37,40 @@ record ShareModel(int size, double count, double readers, double blockRows) {
    * @param ownerShares each owner's share of the partitions
    */
   static ShareModel of(
-      double inputBytes, double inputs, long partitions, double[] ownerShares, boolean hasPairs) {
+      double inputBytes,
+      double inputs,
+      long partitions,
+      double[] ownerShares,
+      boolean hasPairs,
+      boolean hasMulticast) {
     double rows = inputBytes / BYTES_PER_ROW;
     double rowsAtOnce = Math.min(MAX_ROWS_AT_ONCE, rows / inputs);
     int size = BlockSizes.sharePartitions(partitions, rowsAtOnce);
-    double count = 0;
-    double readers = 0;
-    for (double share : ownerShares) {
-      double owned = Math.max(1, Math.round(share * partitions));
-      count += Math.ceil(owned / size);
-      readers += share * Math.min(size, owned);
+    ShareModel merged = merged(size, partitions, rowsAtOnce, ownerShares, 1);
+    ShareModel byPartner = merged(size, partitions, rowsAtOnce, ownerShares, 2);
+    if (hasPairs
+        && (!hasMulticast || BlockSizes.sharesByPartnerPay(byPartner.count, merged.count))) {
+      merged = byPartner;
     }
-    var merged = new ShareModel(size, count, readers, rowsAtOnce / count);
-    var apart = new ShareModel(1, partitions, 1, rowsAtOnce / partitions);
+    var apart = new ShareModel(1, partitions, 1, rowsAtOnce / partitions, true);
     double saving =
         1 - BlockSizes.relativeBytes(merged.blockRows) / BlockSizes.relativeBytes(apart.blockRows);
     return BlockSizes.mergingPays(partitions, saving, rows, hasPairs) ? merged : apart;
+  }
+
+  /**
+   * @param parts into how many sets each owner's partitions are cut first
+   */
+  private static ShareModel merged(
+      int size, long partitions, double rowsAtOnce, double[] ownerShares, int parts) {
+    double count = 0;
+    double readers = 0;
+    for (double share : ownerShares) {
+      double owned = Math.max(1, Math.round(share * partitions / parts));
+      count += parts * Math.ceil(owned / size);
+      readers += share * Math.min(size, owned);
+    }
+    return new ShareModel(size, count, readers, rowsAtOnce / count, parts > 1);
   }
 
   /**

@@ -86,7 +86,14 @@ record StageModel(
 
   /** What all receivers together write by dividing shares. Their blocks are large again. */
   double dividedBytes() {
-    return stage.bytes() * dividedShare * receivers;
+    return stage.bytes() * dividedShare * readingNodes();
+  }
+
+  /**
+   * How many of its receivers read a share. Both do to keep its runs, or to write an output twice.
+   */
+  int readingNodes() {
+    return shares.areByPartner() && !stage.isKept() && !stage.feedsOutput() ? 1 : receivers;
   }
 
   /** One for each input and share. */

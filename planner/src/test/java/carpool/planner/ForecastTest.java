@@ -188,7 +188,7 @@ class ForecastTest {
   @Test
   void smallBlocksMakeRowsLarger() {
     double[] pairs = IntStream.range(0, 300).mapToDouble(pair -> 1.0 / 300).toArray();
-    ShareModel shares = ShareModel.of(60e9, 44_850, 1_200, pairs, true);
+    ShareModel shares = ShareModel.of(60e9, 44_850, 1_200, pairs, true, true);
 
     assertThat(shares.count()).isEqualTo(300);
     assertThat(shares.readers()).isCloseTo(4, withinPercentage(1));

@@ -109,6 +109,27 @@ class LargeNightTest {
         .containsOnlyKeys(1);
   }
 
+  /** By chance alone, the busier partners would have a fifth more than their share. */
+  @Test
+  void stagesAtRTwoAreDealtEvenlyToThePartners() {
+    Job[] jobs =
+        IntStream.range(0, 16)
+            .mapToObj(n -> new Stage("stage" + n, List.of("logs"), TB, 1e6, true))
+            .map(stage -> new Job(stage.id(), List.of(stage), List.of(), 0, 1))
+            .toArray(Job[]::new);
+    Plan.Night night = plan(2, 100 * TB, DISK_SPEED, jobs).night();
+
+    assertThat(night.busySeconds(Resource.CORES))
+        .isCloseTo(night.cpuSeconds() / (4 * NODES), withinPercentage(1));
+  }
+
+  @Test
+  void theDisksHoldTwoCopiesOfTwoNightsOutputs() {
+    Plan plan = plan(1, TB, DISK_SPEED, job(KEPT, TB));
+
+    assertTerabytes(plan.classes().get(0).outputBytes() * NODES, 4);
+  }
+
   /** Against the time that the night's processor time takes if it is spread evenly. */
   private static double coresWithLostNode(Plan.Night night) {
     return night.withLostNode().busySeconds().get(Resource.CORES)

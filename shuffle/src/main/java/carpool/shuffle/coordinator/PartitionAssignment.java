@@ -87,8 +87,9 @@ public record PartitionAssignment(List<Integer> owners) {
     int partitions = Collections.max(plan.dealtAs()) + 1;
     int[] dealt = Ownership.dealToPairs(partitions, pod.members(), pod.pairs(), live);
     // The other side of a join may reach only one partner, or have its shares cut otherwise.
+    // Without multicast neither happens, unless the user has forced coding.
     Map<Integer, Integer> receivers = new HashMap<>();
-    if (plan.joined().isPresent() && !plan.partnersListen(pod)) {
+    if (plan.joined().isPresent() && pod.hasMulticast() && !plan.partnersListen(pod)) {
       for (List<Integer> pair : pod.pairs()) {
         pair.forEach(node -> receivers.put(node, JoinedStages.workingPartner(pair, live)));
       }

@@ -2,11 +2,10 @@ package carpool.spark.adaptive
 
 import carpool.spark.plan.{ChunkScan, Snapshot}
 import org.apache.spark.sql.catalyst.types.DataTypeUtils
-import carpool.spark.task.{KeySampleExec, SpreadExec}
+import carpool.spark.task.SpreadExec
 import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.execution.{ProjectExec, SparkPlan}
-import org.apache.spark.sql.types.DoubleType
 
 /** A key that a sample met often enough to tell about how many rows it has. */
 final case class FrequentKey(hash: Int, rows: Double, shown: String)
@@ -58,15 +57,14 @@ object KeyCounts {
       if (context.scaleOf.nonEmpty) 1
       else (context.minRows / RowsSeenOfAHotKey).max(1).min(MaxWeight).toInt
     val cut = context.draft.cut(ProjectExec(described, rows))
-    ThinnedPlan.of(cut, cut.outputSet, maxWeight, partitions) match {
+    ThinnedPlan.of(cut, cut.outputSet, maxWeight, partitions, context.draft.revision) match {
       case None => Decision.Made(None)
-      case Some(ThinnedPlan(thinned, weight)) =>
+      case Some(thinned) =>
         val size = (SamplesPerPartition * partitions).max(MinSamples)
-        val standsFor = AttributeReference("weight", DoubleType, nullable = false)()
-        val sample = KeySampleExec(size, standsFor, thinned)
+        val sample = thinned.sample(size)
         val scale = context.scaleOf.fold(1.0)(_(context.draft.gather(sample)))
-        val partRead = chunksOf(thinned).toDouble / chunksOf(cut)
-        context.rowsOf(sample).map(it => Some(count(it, weight * scale, partRead)))
+        val partRead = chunksOf(thinned.rows).toDouble / chunksOf(cut)
+        context.rowsOf(sample).map(it => Some(count(it, thinned.weight * scale, partRead)))
     }
   }
 

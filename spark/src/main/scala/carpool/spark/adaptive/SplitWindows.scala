@@ -3,7 +3,7 @@ package carpool.spark.adaptive
 import carpool.link.Digest
 import carpool.spark.adaptive.Decision.Made
 import carpool.spark.plan.StageScan
-import carpool.spark.task.{Choice, KeySampleExec}
+import carpool.spark.task.Choice
 import carpool.spark.window.WindowKeys
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.plans.physical.SinglePartition
@@ -11,7 +11,7 @@ import org.apache.spark.sql.execution._
 import org.apache.spark.sql.execution.exchange._
 import org.apache.spark.sql.execution.joins.BroadcastHashJoinExec
 import org.apache.spark.sql.execution.window.{WindowExec, WindowExecBase, WindowGroupLimitExec}
-import org.apache.spark.sql.types.{BinaryType, DoubleType, StringType}
+import org.apache.spark.sql.types.{BinaryType, StringType}
 
 /**
  * Cuts each key of a window that is larger than a mean partition into ranges of its `ORDER BY`. The
@@ -130,14 +130,13 @@ private object SplitWindows extends AdaptiveRule {
     val size = (SamplesPerPartition * partitions).max(MinSamples)
     val maxWeight =
       if (context.scaleOf.nonEmpty) 1 else (minRows / size).max(1).min(MaxWeight).toInt
-    ThinnedPlan.of(cut, cut.outputSet, maxWeight, partitions) match {
+    ThinnedPlan.of(cut, cut.outputSet, maxWeight, partitions, context.draft.revision) match {
       case None => Made(None)
-      case Some(ThinnedPlan(thinned, weight)) =>
-        val standsFor = AttributeReference("weight", DoubleType, nullable = false)()
-        val sample = KeySampleExec(size, standsFor, thinned)
+      case Some(thinned) =>
+        val sample = thinned.sample(size)
         val scale = context.scaleOf.fold(1.0)(_(context.draft.gather(sample)))
         context.rowsOf(sample).map { samples =>
-          Some(new WindowCuts(samples, weight * scale, by, needs, partitions, minRows))
+          Some(new WindowCuts(samples, thinned.weight * scale, by, needs, partitions, minRows))
         }
     }
   }

@@ -7,7 +7,7 @@ import scala.collection.immutable.BitSet
 import carpool.spark.common.Identified
 import carpool.spark.plan.{ByStripes, ChunkScan, StageBroadcast, StageScan}
 import carpool.spark.plan.rules.StableSortExec
-import carpool.spark.task.RunsExternalCode
+import carpool.spark.task.{KeySampleExec, RunsExternalCode}
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.optimizer.BuildLeft
 import org.apache.spark.sql.catalyst.plans._
@@ -17,6 +17,7 @@ import org.apache.spark.sql.execution.aggregate.BaseAggregateExec
 import org.apache.spark.sql.execution.joins.{BaseJoinExec, BroadcastHashJoinExec, ShuffledJoin}
 import org.apache.spark.sql.execution.python.EvalPythonExec
 import org.apache.spark.sql.execution.window.{WindowExecBase, WindowGroupLimitExec}
+import org.apache.spark.sql.types.DoubleType
 
 /**
  * A plan that gives a random part of another's rows, for a part of the work. They are all rows that
@@ -24,7 +25,14 @@ import org.apache.spark.sql.execution.window.{WindowExecBase, WindowGroupLimitEx
  *
  * @param weight how many of the whole plan's rows each one stands for
  */
-private final case class ThinnedPlan(rows: SparkPlan, weight: Int)
+private final case class ThinnedPlan(rows: SparkPlan, weight: Int) {
+
+  /** Draws about so many of its rows, from the inputs that have any. */
+  def sample(size: Int): KeySampleExec = {
+    val step = Some(rows).collect { case some: SomeInputsExec => some.step }.getOrElse(1)
+    KeySampleExec(size * step, AttributeReference("weight", DoubleType, nullable = false)(), rows)
+  }
+}
 
 private object ThinnedPlan {
   private val Seed = 1L
@@ -45,14 +53,25 @@ private object ThinnedPlan {
       plan: SparkPlan,
       wanted: AttributeSet,
       maxWeight: Int,
-      partitions: Int
+      partitions: Int,
+      revision: Int
   ): Option[ThinnedPlan] =
     Some(pruned(plan, wanted)).filter(mayRunTwice).map { needed =>
       val readsShuffles = needed.exists(_.isInstanceOf[StageScan])
       val weight = if (readsShuffles) maxWeight.min(MaxWeightOfKeys) else maxWeight
-      val rows = if (weight == 1) plan else thinned(plan, weight, (2 * partitions).max(MinChunks))
-      ThinnedPlan(pruned(rows, wanted), weight)
+      if (weight == 1) ThinnedPlan(needed, weight)
+      else if (revision > 2 && mayTakeWholePartitions(plan, weight))
+        ThinnedPlan(SomeInputsExec(weight, needed), weight)
+      else
+        ThinnedPlan(pruned(thinned(plan, weight, (2 * partitions).max(MinChunks)), wanted), weight)
     }
+
+  /** That reads only a part of the shuffles, where a part of each partition's keys reads them all. */
+  private def mayTakeWholePartitions(plan: SparkPlan, weight: Int): Boolean =
+    keepsKeysApart(plan) && plan
+      .collectFirst { case scan: StageScan => scan.stage.partitions }
+      .flatMap(SomeInputsExec.stepFor)
+      .exists(_ >= weight)
 
   /** @param maxChunks of each table that are read, evenly spread */
   private def thinned(plan: SparkPlan, weight: Int, maxChunks: Int): SparkPlan = {

@@ -12,9 +12,11 @@ import org.apache.spark.sql.execution.window.WindowExecBase
  * plans that one draft cuts get the same stage for the same exchange. For one thread at a time.
  *
  * @param executed as Spark planned it, with its exchanges and without code generation
+ * @param revision see [[Choices.Revision]]
  */
 final class Draft private[plan] (
     val executed: SparkPlan,
+    val revision: Int,
     salt: String,
     val shortcuts: Shortcuts,
     stripes: Option[KeyStripes] = None,
@@ -24,14 +26,15 @@ final class Draft private[plan] (
 
   def without(avoided: Seq[Shortcuts.Keys]): Draft = withShortcuts(shortcuts.without(avoided))
 
-  def withShortcuts(others: Shortcuts): Draft = new Draft(executed, salt, others, stripes, known)
+  def withShortcuts(others: Shortcuts): Draft =
+    new Draft(executed, revision, salt, others, stripes, known)
 
   /** The column by whose stripes it expects to sort. */
   def sortsByStripes: Option[StripedColumn] =
     stripes.map(_.inQuery(JobPlan.prepare(executed))).collect { case it: StripeFilesExec => it.of }
 
   def sortingByRanges: Draft =
-    new Draft(executed, salt, shortcuts, stripes.map(_.copy(servesSort = false)), known)
+    new Draft(executed, revision, salt, shortcuts, stripes.map(_.copy(servesSort = false)), known)
 
   /** The last stage, if nothing is changed. */
   private[plan] def asPlanned(prepared: SparkPlan): LastStage =
@@ -52,7 +55,7 @@ final class Draft private[plan] (
 
   /** None if it has no replies. */
   def withoutReplies: Option[Draft] =
-    Replies.originalOf(executed).map(new Draft(_, salt, shortcuts, stripes, known))
+    Replies.originalOf(executed).map(new Draft(_, revision, salt, shortcuts, stripes, known))
 
   /** A stage that brings the rows of a plan that has been [[cut]] to one partition. */
   def gather(rows: SparkPlan): Stage = cutter(rows).gather(rows)

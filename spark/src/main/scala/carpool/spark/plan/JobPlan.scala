@@ -118,7 +118,8 @@ final class JobPlan private (
   def cut(salt: String, shortcuts: Shortcuts = Shortcuts.Absent): Stage =
     physical.session.withActive {
       executed.filter(_ => revision > 0 && !isRecursive) match {
-        case Some(query) => new Draft(query, salted(salt), shortcuts, stripes).asPlanned(physical)
+        case Some(query) =>
+          new Draft(query, revision, salted(salt), shortcuts, stripes).asPlanned(physical)
         case None => new StageCutter(salted(salt), shortcuts.in(physical)).lastStage(physical)
       }
     }
@@ -301,7 +302,7 @@ object JobPlan {
 
   /** The last stage of one of an application's queries. */
   def stagesOf(query: SparkPlan, salt: String, shortcuts: Shortcuts = Shortcuts.Absent): Stage =
-    new Draft(withoutCodegen(query), salt, shortcuts).asPlanned(prepare(query))
+    new Draft(withoutCodegen(query), Choices.Revision, salt, shortcuts).asPlanned(prepare(query))
 
   private[plan] def regroupsPartitions(physical: SparkPlan): Boolean = physical
     .collectWithSubqueries { case step @ (_: CoalesceExec | _: CartesianProductExec) => step }

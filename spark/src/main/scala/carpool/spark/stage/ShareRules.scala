@@ -3,7 +3,7 @@ package carpool.spark.stage
 import scala.jdk.CollectionConverters._
 
 import carpool.coding.{Member, Ownership}
-import carpool.planner.BlockSizes.{mergingPays, relativeBytes, sharePartitions}
+import carpool.planner.BlockSizes.{mergingPays, relativeBytes, sharePartitions, sharesByPartnerPay}
 import carpool.planner.Limits.ENOUGH_PARTITIONS
 import carpool.spark.columnar.{PartitionedEncoder, Shares}
 import carpool.spark.plan.Stage
@@ -11,8 +11,14 @@ import carpool.spark.plan.Stage
 /**
  * Chooses a stage's [[Shares]] in a pod of these members. The choice depends on neither r nor which
  * nodes are up, so a later attempt makes the same one and reuses the maps. See journal/shares.md.
+ *
+ * @param hasMulticast without it, a share is sent to only one partner
  */
-private[spark] final class ShareRules(members: Seq[Member], pairs: Seq[Seq[Int]]) {
+private[spark] final class ShareRules(
+    members: Seq[Member],
+    pairs: Seq[Seq[Int]],
+    hasMulticast: Boolean = true
+) {
 
   /** @param inputRows how many rows the stage reads, over all its `inputs` */
   def choose(stage: Stage, inputs: Int, inputRows: Double, to: Destinations): Shares = {
@@ -33,7 +39,7 @@ private[spark] final class ShareRules(members: Seq[Member], pairs: Seq[Seq[Int]]
 
   def choose(to: Destinations, rows: Double, rowsAtOnce: Double, isSort: Boolean): Shares = {
     val partitions = to.turns.size
-    val merged = Shares.of(owners(to), sharePartitions(partitions, rowsAtOnce))
+    val merged = merge(to, sharePartitions(partitions, rowsAtOnce))
     // Where a sort's key follows the table's order, a chunk's rows fall in few of its narrow ranges.
     val filled =
       if (isSort) math.min(partitions.toDouble, members.map(_.capacity).sum) else partitions
@@ -43,15 +49,28 @@ private[spark] final class ShareRules(members: Seq[Member], pairs: Seq[Seq[Int]]
   }
 
   /**
-   * By partition, its owner when all members are up. Both partners count as the first, unless
+   * Partners have their shares in common only where that makes the shares far fewer, and never if
    * partitions are regrouped: then two tasks that shared a share could need it on both partners.
    */
-  private def owners(to: Destinations): Array[Int] = {
+  private def merge(to: Destinations, size: Int): Shares = {
     val firstPartner = pairs.flatMap(pair => pair.map(_ -> pair.head)).toMap
-    val dealt = deal(to.turns.maxOption.fold(0)(_ + 1))
-    if (to.isUsual) dealt.map(node => firstPartner.getOrElse(node, node))
-    else to.turns.map(dealt).toArray
+    val nodes = owners(to)
+    val byPartner = Shares.of(nodes, size)
+    val byPair = Shares.of(nodes.map(node => firstPartner.getOrElse(node, node)), size)
+    if (!to.isUsual || !hasMulticast || sharesByPartnerPay(byPartner.count, byPair.count)) byPartner
+    else byPair
   }
+
+  /** Whether each share has the partitions of one node, and not those of both partners. */
+  def areByPartner(shares: Shares, to: Destinations): Boolean =
+    !shares.isMerged || pairs.isEmpty || {
+      val nodes = owners(to)
+      nodes.indices.forall(it => nodes(it) == nodes(shares.firstPartition(shares.shareOf(it))))
+    }
+
+  /** By partition, its owner when all members are up. */
+  private def owners(to: Destinations): Array[Int] =
+    to.turns.map(deal(to.turns.maxOption.fold(0)(_ + 1))).toArray
 
   /** By node, the first turn that is dealt to it when all members are up. */
   def firstTurns: Map[Int, Int] = {
@@ -70,6 +89,7 @@ private[spark] final class ShareRules(members: Seq[Member], pairs: Seq[Seq[Int]]
 private[spark] object ShareRules {
   def of(podContext: StageContext): ShareRules = new ShareRules(
     podContext.pod.members.asScala.toSeq,
-    podContext.pod.pairs.asScala.toSeq.map(_.asScala.toSeq.map(_.toInt))
+    podContext.pod.pairs.asScala.toSeq.map(_.asScala.toSeq.map(_.toInt)),
+    podContext.hasMulticast
   )
 }

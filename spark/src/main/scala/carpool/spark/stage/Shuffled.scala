@@ -23,6 +23,7 @@ import carpool.spark.task.{PartitionSource, ShufflePartition}
  * @param exchange tonight's shuffle. It lacks the rows that `kept` has from earlier nights.
  * @param jobs how many read it
  * @param sortedFor gives the columns by which a reader gets its partitions sorted
+ * @param hasSharesByPartner false if partners have shares in common
  * @param kept present if its runs are kept for later nights
  */
 private[spark] final case class Shuffled(
@@ -32,6 +33,7 @@ private[spark] final case class Shuffled(
     jobs: Int,
     destinations: Destinations,
     sortedFor: Stage => Seq[Int],
+    hasSharesByPartner: Boolean,
     kept: Option[KeptPartitions] = None
 ) {
   private val receivers = mutable.Set.empty[(Int, Int)]
@@ -175,12 +177,13 @@ private[spark] final case class Shuffled(
   }
 
   /**
-   * The nodes that were sent the partition, best first. They take a share's partitions in turn, unless
-   * one of them keeps the partition's runs.
+   * The nodes that were sent the partition, best first. One that keeps its runs is best. Partners take
+   * a share's partitions in turn if they have it in common, and also so that both keep its runs.
    */
   def holders(partition: Int): Seq[Int] = {
     val all = exchange.holders(shares.shareOf(partition)).asScala.toSeq.map(_.toInt)
-    val (before, after) = all.splitAt(shares.slotOf(partition) % all.size)
+    val turn = if (hasSharesByPartner && kept.isEmpty) 0 else shares.slotOf(partition)
+    val (before, after) = all.splitAt(turn % all.size)
     (after ++ before).sortBy(!keepers(partition).contains(_))
   }
 

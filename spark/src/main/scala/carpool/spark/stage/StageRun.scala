@@ -201,7 +201,10 @@ private[spark] final class StageRun(
       // The planner starts from what ordinary blocks take, and allows for a codebook itself.
       val shrunk = if (codebook.isEmpty) 1 else BlockSizes.CODEBOOK_RELATIVE_BYTES
       size = Some(work.size(((0 until shares.count).map(started.bytes).sum / shrunk).round))
-      Shuffled(started, shares, codebook, stageOptions.jobs.size, to, sortedFor(started, shares))
+      val byPartner =
+        inputs.replyReceivers.isEmpty && ShareRules.of(podContext).areByPartner(shares, to)
+      val sorted = sortedFor(started, shares)
+      Shuffled(started, shares, codebook, stageOptions.jobs.size, to, sorted, byPartner)
     }
   }
 

@@ -57,6 +57,16 @@ class SplitJoinsTest {
       .containsExactly("7: about 1603 rows in 200 task(s)")
   }
 
+  @Test def aSampleOfManyPartitionsReadsOnlySomeOfThem(): Unit = {
+    jobs.load("large", "SELECT id, IF(id % 5 < 2, 7, id % 997) AS k FROM range(20000)")
+    val sql = """SELECT * FROM (SELECT *, count(*) OVER (PARTITION BY id) AS n FROM large) a
+                |JOIN even b ON a.k = b.k""".stripMargin
+    val result = jobs.checked(sql, NoBroadcasts + (JobSettings.MinRowsToSplitKey -> "2048"), 256)
+    val s"7: about $rows rows$_" = result.choices(Choice.SkewSplits).head.values.head: @unchecked
+    assertEquals(8000, rows.toDouble, 800)
+    assertTrue(result.probes.exists(_.plan.exists(_.isInstanceOf[SomeInputsExec])))
+  }
+
   @Test def whatFollowsOnTheSameKeyIsShuffledAgain(): Unit = {
     val joined = "(SELECT a.id, a.k, shop FROM hot a LEFT JOIN even b ON a.k = b.k) j"
     Seq(

@@ -15,7 +15,7 @@ import carpool.spark.columnar.{CodebookSample, Shares}
 import carpool.spark.common.Settings
 import carpool.spark.kept.Keepable
 import carpool.spark.plan.{Stage, StageScan, ToHolders}
-import carpool.spark.task.{InputCountExec, KeySampleExec}
+import carpool.spark.task.KeySampleExec
 import org.apache.spark.sql.SparkSession
 import org.apache.spark.sql.catalyst.plans.physical.SinglePartition
 
@@ -203,10 +203,12 @@ private final class Measurer(night: NightSpec, val samples: NightSamples, val co
   /** The part of its inputs that a driver's sample reads. */
   private def partSampled(sampler: Stage): Double = {
     val inputs = counts.tasks(sampler).toDouble
+    val step = SomeInputsExec.stepFor(inputs.toInt)
     sampler.plan match {
-      case _: InputCountExec if sampler.inputs.nonEmpty =>
-        1.0 / SomeInputsExec.stepFor(inputs.toInt).getOrElse(1)
-      case _ if sampler.inputs.nonEmpty => 1
+      case _: KeySampleExec if sampler.inputs.nonEmpty =>
+        if (step.exists(_ >= Measurer.PartitionsPerKeySample)) 1.0 / Measurer.PartitionsPerKeySample
+        else 1
+      case _ if sampler.inputs.nonEmpty => 1.0 / step.getOrElse(1)
       case _: KeySampleExec => 1.0 / Measurer.ChunksPerKeySample
       case _ => (Measurer.TriedChunks / inputs).min(1)
     }
@@ -236,5 +238,6 @@ private object Measurer {
   /** At Larkspur's size a window's sample reads one chunk in three, and any other reads fewer. */
   private val ChunksPerKeySample = 3
 
+  private val PartitionsPerKeySample = 32
   private val TriedChunks = 4
 }

@@ -47,7 +47,18 @@ class ShareRulesTest {
   @Test def noShareHasMorePartitionsThanAReducerShouldRead(): Unit = {
     val shares = mirrored(pod(80, 400, 120)).choose(10880, 3e9, 67000, isSort = true)
     assertEquals(Shares.MAX_PARTITIONS, (0 until shares.count).map(shares.size).max)
-    assertEquals(680, shares.count)
+    assertEquals(80 + 400 + 2 * 120, shares.count)
+  }
+
+  @Test def partnersHaveSharesOfTheirOwnUnlessThatHalvesTheBlocks(): Unit = {
+    val rules = mirrored(pod(80, 400, 120))
+    def areByPartner(partitions: Int) =
+      rules.areByPartner(
+        rules.choose(partitions, 3e9, 67000, isSort = false),
+        Destinations.usual(partitions)
+      )
+    assertTrue(areByPartner(10880))
+    assertFalse(areByPartner(5440))
   }
 
   @Test def aShareGetsOneReplicaWriterThatIsNotItsOwner(): Unit = {
