@@ -21,6 +21,7 @@ At Larkspur's size a chunk of telemetry covers 13 seconds, and has no truck twic
 The groups then go to the partitions that they would have had, so the job's bytes do not change, and the shared stage does not either.
 
 `UselessRides` takes the job off again unless two samples agree. A few chunks must leave at least one group for ten rows, and one key in 32 of the shuffle must leave at most a quarter as many groups.
+From 256 partitions on, the second sample is 16 whole partitions, which spares Larkspur's disks 44 TB a night.
 The quarter allows for what the job gives up: its own shuffle could be coded and kept. `UnevenSharing` keeps it off a shuffle with a hot key.
 
 Tables of under 50 million rows are left alone, so the benchmark's night is planned as before.

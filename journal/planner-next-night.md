@@ -44,8 +44,3 @@ The planner loses each pod's largest node at the start (`LostNode`), and adds th
 | **The partner receives its shares uncoded, and the chunks' other holders map them** | Chosen, where a pod has 50 pairs for each absent node. A lost node then costs the cold night about 2% |
 
 In the simulation, with 100 nodes, such a stage sent 4.4% more in frames than with no node absent.
-
-## Not done: balancing the partners
-
-At r=2 the working partners follow the parity of a stage's priority, and joined stages all take the first partners. The planner treats that as chance, which costs Larkspur's busiest disks up to half an hour.
-A driver that gave each stage to the side with fewer bytes so far would win most of that back. The trial's bytes would have to reach `MapperChoice`.

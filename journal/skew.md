@@ -36,6 +36,7 @@ Each step runs only if the one before leaves a hot key possible (`HotKeys`).
 3. **The side itself,** with only the key's columns, and thinned at its leaves (`ThinnedPlan`). A later shuffle is thinned to one in 32 of the *earlier* shuffle's keys, which keeps groups and matches whole.
 
 Running one partition in 32 would be simpler than step 3. But there are only as many partitions as cores, so the job would wait as long as for the whole stage.
+From 512 partitions on that is done all the same, because a filter by key still reads every row: at Larkspur 30 TB a night. A job that runs alone on such a pod may wait longer for it, which was not measured.
 
 ### Lanes
 
