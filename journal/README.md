@@ -12,6 +12,7 @@ mostly taken once, on a busy machine; [BENCHMARKS.md](../BENCHMARKS.md) has the 
 - [Choosing r, and the order of the night](choosing-r.md)
 - [Mirrored pairs: can a partner listen?](mirrored-pairs.md)
 - [Mirrored tables: pairs, chunks, appends and replacement](mirrored-tables.md)
+- [Balancing the partners of a pair](balanced-partners.md)
 - [The output's second copy](twins.md)
 - [Replica writers listen to the last uncoded shuffle](listeners.md)
 - [Requests and replies](replies.md)
@@ -35,6 +36,7 @@ mostly taken once, on a busy machine; [BENCHMARKS.md](../BENCHMARKS.md) has the 
 - [Stage files are a cache](stage-cache.md)
 - [Fingerprints](fingerprints.md)
 - [Fewer and narrower exchanges](fewer-exchanges.md)
+- [Neighbouring keys go to the same partition](neighbour-keys.md)
 - [Plans that follow the rows](plans-from-the-rows.md)
 - [Joining the smaller tables first](join-order.md)
 - [Skew](skew.md)

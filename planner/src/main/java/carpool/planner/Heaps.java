@@ -36,9 +36,13 @@ final class Heaps {
 
   private final PodNight night;
   private final PodModel pod;
+  private final Machine largest;
   private final double catalogBytes;
   private double driverBytes = IDLE_DRIVER_BYTES;
   private double inputs;
+
+  /** Of the stages that go to the driver's node alone. */
+  private double gatheredInputs;
 
   /** Of all daemons together. Each has its share of the keys. */
   private double pieceBytes;
@@ -46,6 +50,12 @@ final class Heaps {
   Heaps(PodNight night, List<Plan.TableUse> tables, int jobsAtOnce) {
     this.night = night;
     this.pod = night.pod;
+    this.largest =
+        pod.members.stream()
+            .map(Member::node)
+            .map(pod::machine)
+            .max(comparingLong(Machine::memoryBytes))
+            .orElseThrow();
     this.catalogBytes = tables.stream().mapToDouble(Heaps::catalogBytes).sum();
     night.stagesOf(night.heaviest(jobsAtOnce)).forEach(this::add);
   }
@@ -56,7 +66,11 @@ final class Heaps {
   }
 
   private void add(StageModel stage) {
-    inputs += stage.inputs();
+    if (stage.owners() == 1) {
+      gatheredInputs += stage.inputs();
+    } else {
+      inputs += stage.inputs();
+    }
     pieceBytes +=
         stage.pieces() * stage.r() * DAEMON_BYTES_PER_MAPPED_PIECE
             + stage.pieces() * stage.receivers() * DAEMON_BYTES_PER_RECEIVED_PIECE
@@ -77,7 +91,10 @@ final class Heaps {
 
   private Excess daemonHeap(int node) {
     Machine machine = pod.machine(node);
-    double bytes = catalogBytes + inputs * DAEMON_BYTES_PER_INPUT + pieceBytes * pod.keyShare(node);
+    boolean mayRunDriver = machine.memoryBytes() == largest.memoryBytes();
+    double received = inputs + (mayRunDriver ? gatheredInputs : 0);
+    double bytes =
+        catalogBytes + received * DAEMON_BYTES_PER_INPUT + pieceBytes * pod.keyShare(node);
     return new Excess(
         Limit.DAEMON_HEAP,
         machine.nodeClass(),
@@ -86,12 +103,6 @@ final class Heaps {
   }
 
   private Excess driverHeap() {
-    Machine largest =
-        pod.members.stream()
-            .map(Member::node)
-            .map(pod::machine)
-            .max(comparingLong(Machine::memoryBytes))
-            .orElseThrow();
     return new Excess(
         Limit.DRIVER_HEAP,
         largest.nodeClass(),
