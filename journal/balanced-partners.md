@@ -34,4 +34,4 @@ The projection counted 109 TB a night of rows that reducers read and dropped.
 
 Both partners still hear every share, so either can take over. They still take a kept stage's partitions in turn, since that leaves its runs on both.
 
-Without multicast a share reaches only one node, so shares are then always cut for each partner. Joined stages used to go to the first partners there too, for no reason. [The scale model](scale-model.md) showed those writing twice as much as the others.
+Without multicast a share reaches only one node, so shares are then always cut for each partner. Joined stages used to go to the first partners there too, for no reason. A night on 16 machines showed those writing twice as much as the others.

@@ -38,6 +38,12 @@ public record Calibration(
           "busy_share",
           "overlap");
 
+  /**
+   * The fitted nights never waited for a disk. This is from the one night that did, on 16 machines.
+   * See journal/full-size-projection.md.
+   */
+  private static final double OVERLAP_WITH_DISKS = 2.43;
+
   /** From the values of {@link #KEYS}. */
   public static Calibration of(double... values) {
     return new Calibration(values[0], values[1], values[2], values[3], values[4], values[5]);
@@ -58,7 +64,8 @@ public record Calibration(
    * The link and the cards carry the same bytes at the same time, so only the slower counts.
    */
   double makespanSeconds(Map<Resource, Double> busySeconds, int jobsAtOnce) {
-    double exponent = 1 + (overlap - 1) * (1 - 1.0 / Math.max(1, jobsAtOnce));
+    double ofManyJobs = busySeconds.get(Resource.DISKS) > 0 ? OVERLAP_WITH_DISKS : overlap;
+    double exponent = 1 + (ofManyJobs - 1) * (1 - 1.0 / Math.max(1, jobsAtOnce));
     double sum =
         DoubleStream.of(
                 Math.max(busySeconds.get(Resource.LINK), busySeconds.get(Resource.CARDS)),
