@@ -10,4 +10,13 @@ public interface CallHandler {
    * {@link RefusedException} or fail the result with it.
    */
   CompletableFuture<byte[]> handle(byte[] request);
+
+  /** This handler, with the bytes of each answer added to the meter. */
+  default CallHandler countingAnswers(Meter meter) {
+    return request -> {
+      CompletableFuture<byte[]> answer = handle(request);
+      answer.thenAccept(bytes -> meter.add(bytes.length));
+      return answer;
+    };
+  }
 }

@@ -1,6 +1,7 @@
 package carpool.node.daemon;
 
 import carpool.dashboard.Vitals;
+import carpool.link.CallHandler;
 import carpool.link.CallServer;
 import carpool.link.Calls;
 import carpool.link.PoolSecret;
@@ -188,7 +189,8 @@ final class DataServices implements AutoCloseable {
     boolean hasHomeFailed = self.dataFolders().contains(home) && !folders.contains(home);
     socket = hasHomeFailed ? self.socketInTmp() : self.localSocket();
     makePrivate(socket.getParent());
-    ports.add(CallServer.tcp(secret, self.socketAddress(), services));
+    CallHandler metered = services.countingAnswers(exchange.traffic().answers());
+    ports.add(CallServer.tcp(secret, self.socketAddress(), metered));
     ports.add(CallServer.unix(socket, services));
   }
 

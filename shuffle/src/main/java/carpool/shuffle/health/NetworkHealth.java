@@ -122,6 +122,10 @@ public final class NetworkHealth {
     slowNodes.exclude(node);
   }
 
+  double sentBytesPerSecond(int node) {
+    return knows(node) ? nodes.get(node).sentBytesPerSecond() : 0;
+  }
+
   long silentMillis(int node) {
     return nodes.get(node).silentMillis();
   }

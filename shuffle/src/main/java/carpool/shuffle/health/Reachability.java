@@ -30,6 +30,7 @@ final class Reachability {
   private final int node;
   private final long epoch;
   private final Meter meter;
+  private final RecentRate sent = new RecentRate();
   private boolean answering = true;
   private boolean passedFullSize;
   private boolean pinging;
@@ -91,6 +92,7 @@ final class Reachability {
       pod.transferLimiter().recordTraffic(Math.max(0, totalBytes - trafficBytes));
     }
     trafficBytes = totalBytes;
+    sent.record(pod.loop().nowMillis(), pong.getSentBytes());
     pod.setPieceBudgetBytes(node, pong.getPieceBudgetBytes());
     if (pong.getFormerDriverSilentMillis() > 0) {
       pod.faultLog().recordFormerDriver(pong.getFormerDriverSilentMillis());
@@ -140,6 +142,11 @@ final class Reachability {
   /** How long the driver has been asking in vain, not counting its own stalls. */
   long silentMillis() {
     return beatsWithoutAnswer * BEAT_MILLIS;
+  }
+
+  /** As of its last answer to a ping. */
+  double sentBytesPerSecond() {
+    return answering ? sent.bytesPerSecond() : 0;
   }
 
   int outages() {

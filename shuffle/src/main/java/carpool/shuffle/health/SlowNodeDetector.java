@@ -9,10 +9,8 @@ import carpool.shuffle.protocol.Messages;
 import carpool.shuffle.protocol.Speed;
 import carpool.shuffle.protocol.SpeedTest;
 import carpool.shuffle.protocol.Speeds;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -35,7 +33,6 @@ import org.slf4j.LoggerFactory;
 final class SlowNodeDetector {
   private static final Logger LOG = LoggerFactory.getLogger(SlowNodeDetector.class);
   private static final long OVERDUE_MILLIS = 1_500;
-  private static final long TRAFFIC_WINDOW_MILLIS = 2_000;
 
   /** A test takes a suspect, a node to compare it with, and one that measures both. */
   private static final int MIN_NODES = 3;
@@ -65,8 +62,6 @@ final class SlowNodeDetector {
   private static final double SLOWDOWN_TO_READMIT = 2;
   private static final long FIRST_RETEST_MILLIS = 4_000;
   private static final long MAX_RETEST_MILLIS = 32_000;
-
-  private record Sample(long atMillis, long trafficBytes) {}
 
   /**
    * @param speeds of the measuring node's peers, fastest first
@@ -99,7 +94,7 @@ final class SlowNodeDetector {
   /** Doubles with each failed test, and outlasts a readmission in case the node relapses. */
   private final Map<Integer, Long> retestDelaysMillis = new HashMap<>();
 
-  private final Deque<Sample> traffic = new ArrayDeque<>();
+  private final RecentRate traffic = new RecentRate();
   private boolean isTesting;
   private long screenAtMillis = Long.MIN_VALUE;
   private long lastMedianMillis;
@@ -131,10 +126,7 @@ final class SlowNodeDetector {
 
   void tick() {
     long now = pod.loop().nowMillis();
-    traffic.add(new Sample(now, pod.transferLimiter().trafficBytes()));
-    while (traffic.element().atMillis < now - TRAFFIC_WINDOW_MILLIS) {
-      traffic.remove();
-    }
+    traffic.record(now, pod.transferLimiter().trafficBytes());
     exclusions.keySet().removeIf(node -> !pod.membership().isMember(node));
     if (isTesting) {
       return;
@@ -158,10 +150,18 @@ final class SlowNodeDetector {
     test.whenComplete((ignored, failure) -> isTesting = false);
   }
 
+  /** The driver hears of a copy only when it ends, but its source reports it as it goes. */
   private boolean linkHasRoom() {
-    long bytes = traffic.getLast().trafficBytes - traffic.getFirst().trafficBytes;
-    long millis = traffic.getLast().atMillis - traffic.getFirst().atMillis;
-    return millis > 0 && bytes * 1000.0 / millis < pod.transferLimiter().linkBytesPerSecond() / 2;
+    double sent =
+        pod.members().stream().mapToDouble(it -> pod.network().sentBytesPerSecond(it.node())).sum();
+    return Math.max(sent, traffic.bytesPerSecond())
+        < pod.transferLimiter().linkBytesPerSecond() / 2;
+  }
+
+  /** Such a node is not slow: the tests have only waited behind its other traffic. */
+  private boolean sendsItsShareOfTheLink(int node) {
+    return pod.network().sentBytesPerSecond(node)
+        >= pod.transferLimiter().linkBytesPerSecond() / pod.members().size();
   }
 
   private CompletableFuture<Void> screen() {
@@ -230,7 +230,7 @@ final class SlowNodeDetector {
   private CompletableFuture<Void> confirm(int suspect, int measurer, int reference, int testsLeft) {
     if (testsLeft == 0) {
       // A node that has fallen silent meanwhile is back as soon as it answers again.
-      if (pod.isReachable(suspect)) {
+      if (pod.isReachable(suspect) && linkHasRoom() && !sendsItsShareOfTheLink(suspect)) {
         exclude(suspect);
       }
       return CompletableFuture.completedFuture(null);

@@ -97,10 +97,14 @@ public final class ShuffleWorker implements CallHandler, FrameHandler, Closeable
   private static final Logger LOG = LoggerFactory.getLogger(ShuffleWorker.class);
   private static final byte[] NOTHING = {};
 
-  /** What this node has put on the link since it started. */
-  public record Traffic(Meter frames, Meter twinFrames, Meter pulls) {}
+  /**
+   * What this node has put on the link since it started.
+   *
+   * @param answers to other nodes' calls, of any service. The daemon adds them.
+   */
+  public record Traffic(Meter frames, Meter twinFrames, Meter pulls, Meter answers) {}
 
-  private final Traffic traffic = new Traffic(new Meter(), new Meter(), new Meter());
+  private final Traffic traffic = new Traffic(new Meter(), new Meter(), new Meter(), new Meter());
   private final int self;
   private final FolderSet folders;
   private final Calls calls;
@@ -472,6 +476,7 @@ public final class ShuffleWorker implements CallHandler, FrameHandler, Closeable
         .setFormerDriverSilentMillis(formerDriverSilentMillis)
         .setKnewDriver(before >= ping.getEpoch())
         .setWireBytes(traffic.frames.bytes() + traffic.twinFrames.bytes() + traffic.pulls.bytes())
+        .setSentBytes(traffic.frames.bytes() + traffic.twinFrames.bytes() + traffic.answers.bytes())
         .build();
   }
 

@@ -118,6 +118,10 @@ final class Machine {
     exchange.onFrame(payload);
   }
 
+  ShuffleWorker.Traffic traffic() {
+    return exchange.traffic();
+  }
+
   CompletableFuture<byte[]> handle(byte[] bytes) {
     ShuffleRequest request = Messages.decode(bytes);
     DropStages drop = request.getDropStages();

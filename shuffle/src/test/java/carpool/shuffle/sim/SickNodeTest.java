@@ -2,6 +2,7 @@ package carpool.shuffle.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import carpool.link.Meter;
 import carpool.shuffle.coordinator.ShuffleMetrics;
 import carpool.shuffle.health.HandoverPolicy;
 import carpool.shuffle.health.NodeTracker;
@@ -61,6 +62,16 @@ class SickNodeTest {
             assertThat(overdue).isCompletedExceptionally();
           });
     }
+  }
+
+  @Test
+  void aNodeIsNotSlowIfTestsWaitBehindItsOwnTraffic() {
+    assertThat(slowWhileTheVictimSends(1.5 / NODES)).containsOnly(false);
+  }
+
+  @Test
+  void aNodeIsSlowIfItCannotSendItsShareOfTheLink() {
+    assertThat(slowWhileTheVictimSends(0.5 / NODES)).containsOnly(true);
   }
 
   @Test
@@ -158,6 +169,26 @@ class SickNodeTest {
   void afterSeveralDriversHaveGivenUpTheNextStaysUntilItsJobsHaveFailed() {
     assertThat(reasonsToGiveUp(5, true, 3, 100_000)).allMatch(Optional::isEmpty);
     assertThat(reasonsToGiveUp(5, true, 3, 160_000)).allMatch(Optional::isPresent);
+  }
+
+  /** By seed: is a node excluded that fails speed tests while it fills this part of the link? */
+  private static List<Boolean> slowWhileTheVictimSends(double shareOfLink) {
+    double linkBytesPerSecond = 40e6;
+    List<Boolean> verdicts = new ArrayList<>();
+    forEachSeed(
+        world -> {},
+        world -> {
+          NodeTracker pod = world.driver().pod;
+          pod.setLink(linkBytesPerSecond);
+          Meter answers = world.machines.get(victim(world)).traffic().answers();
+          sample(world, () -> answers.add((long) (shareOfLink * linkBytesPerSecond / 10)));
+          pod.await(List.of(victim(world)), new CompletableFuture<>());
+          world.runFor(15_000);
+          world.network.throttle(victim(world), SLOW_BYTES_PER_SECOND);
+          world.runFor(15_000);
+          verdicts.add(pod.network().isSlow(victim(world)));
+        });
+    return verdicts;
   }
 
   /** By seed: what the policy says when the driver has been cut off from some nodes for a while. */
