@@ -10,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Collectors;
 
 /** {@code report --sizes}: a night's tables and jobs, in the form that {@code plan} reads. */
@@ -33,6 +34,10 @@ public record NightSizes(List<Table> tables, List<JobRecord> jobs) {
     for (StageReport stage : job.stages()) {
       stages.put(stage.id(), stage.size());
       last = stage;
+    }
+    // A query that is planned again may leave a shared stage before that has finished.
+    if (!job.job().isProgram() && last != null && last.size() != null) {
+      stages.values().removeIf(Objects::isNull);
     }
     if (job.state() != JobRecord.State.COMPLETE || last == null || stages.containsValue(null)) {
       throw new UserError(
