@@ -6,6 +6,7 @@ import carpool.spark.columnar.Spans;
 import java.util.Arrays;
 import org.apache.parquet.column.statistics.Statistics;
 import org.apache.parquet.io.api.Binary;
+import org.apache.parquet.schema.LogicalTypeAnnotation.DecimalLogicalTypeAnnotation;
 
 /**
  * Finds a column's minimum and maximum, which let readers skip a row group. Parquet's statistics
@@ -34,11 +35,15 @@ final class Bounds {
     return statistics;
   }
 
-  /** Returns the two extremes, or all values if they have an order of their own, as decimals do. */
+  /** Returns the two extremes, or all values if they have an order of their own. */
   private static Values candidates(Values values) {
     return switch (values.typeName()) {
       case BOOLEAN, INT32, INT64 -> extremeNumbers(values, 0);
       case FLOAT, DOUBLE -> extremeNumbers(values, Long.MAX_VALUE);
+      case FIXED_LEN_BYTE_ARRAY ->
+          values.type().getLogicalTypeAnnotation() instanceof DecimalLogicalTypeAnnotation
+              ? extremeDecimals(values)
+              : values;
       default ->
           values.type().<Binary>comparator() == UNSIGNED_LEXICOGRAPHICAL_BINARY_COMPARATOR
               ? extremeStrings(values)
@@ -85,6 +90,26 @@ final class Bounds {
       }
     }
     return pair(values, min, max);
+  }
+
+  /** They all have one length, so those of one sign compare as strings do. */
+  private static Values extremeDecimals(Values values) {
+    long[] spans = values.array();
+    long min = spans[values.from()];
+    long max = min;
+    for (int i = values.from() + 1; i < values.to(); i++) {
+      if (isLessDecimal(values.bytes(), spans[i], min)) {
+        min = spans[i];
+      } else if (isLessDecimal(values.bytes(), max, spans[i])) {
+        max = spans[i];
+      }
+    }
+    return pair(values, min, max);
+  }
+
+  private static boolean isLessDecimal(byte[] bytes, long a, long b) {
+    int order = bytes[Spans.offset(a)] - bytes[Spans.offset(b)];
+    return order == 0 ? isLess(bytes, a, b) : order < 0;
   }
 
   private static boolean isLess(byte[] bytes, long a, long b) {

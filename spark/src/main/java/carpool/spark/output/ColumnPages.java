@@ -28,11 +28,12 @@ final class ColumnPages implements AutoCloseable {
   private final PageBuffer page = new PageBuffer();
   private final PageEncoder encoder = new PageEncoder(page);
   private final PageCompressor compressor = new PageCompressor();
-  private final EncodingTrials trials = new EncodingTrials(compressor);
+  private final EncodingTrials trials;
   private long bytesSavedByZstd;
 
-  ColumnPages(PositionedOutput out) {
+  ColumnPages(PositionedOutput out, int maxTrialBytes) {
     this.out = out;
+    trials = new EncodingTrials(compressor, maxTrialBytes);
   }
 
   ColumnMetaData write(ColumnBuffer column) throws IOException {

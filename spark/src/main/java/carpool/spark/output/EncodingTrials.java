@@ -1,5 +1,6 @@
 package carpool.spark.output;
 
+import carpool.spark.columnar.Spans;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
@@ -28,6 +29,9 @@ final class EncodingTrials {
 
   private static final int SAMPLE_VALUES = 2048;
 
+  /** However long they are, so that the sample shows what neighbours have in common. */
+  private static final int MIN_SAMPLE_VALUES = 4;
+
   /** Fewer values are written plain: trials would cost more than they could save. */
   private static final int MIN_VALUES = 16;
 
@@ -37,13 +41,15 @@ final class EncodingTrials {
   private final PageBuffer page = new PageBuffer();
   private final PageEncoder encoder = new PageEncoder(page);
   private final PageCompressor compressor;
+  private final int maxSampleBytes;
   private final DictionaryBuilder dictionaries = new DictionaryBuilder();
 
   /** Null until it is needed. */
   private CompressedPage dictionaryPage;
 
-  EncodingTrials(PageCompressor compressor) {
+  EncodingTrials(PageCompressor compressor, int maxSampleBytes) {
     this.compressor = compressor;
+    this.maxSampleBytes = maxSampleBytes;
   }
 
   /** The choice lasts until the next. */
@@ -92,9 +98,29 @@ final class EncodingTrials {
 
   /** The sample is consecutive values, since deltas and zstd both live on neighbours. */
   private long estimate(Choice choice, Values values) {
-    int sampled = Math.min(values.count(), SAMPLE_VALUES);
-    int from = values.from() + (values.count() - sampled) / 2;
-    return bytes(choice, values.slice(from, from + sampled)) * values.count() / sampled;
+    int most = Math.min(values.count(), SAMPLE_VALUES);
+    int from = values.from() + (values.count() - most) / 2;
+    Values sample = values.slice(from, from + most);
+    if (values.areSpans() && choice.dictionary().isEmpty()) {
+      return bytesOfSpans(choice, sample) * values.count() / most;
+    }
+    return bytes(choice, sample) * values.count() / most;
+  }
+
+  /** If the values are long, it compresses only the first ones, and scales by their length. */
+  private long bytesOfSpans(Choice choice, Values sample) {
+    long allBytes = 0;
+    long triedBytes = 0;
+    int to = sample.from();
+    for (int i = sample.from(); i < sample.to(); i++) {
+      allBytes += Spans.length(sample.array()[i]);
+      if (triedBytes < maxSampleBytes || i < sample.from() + MIN_SAMPLE_VALUES) {
+        triedBytes = allBytes;
+        to++;
+      }
+    }
+    long bytes = bytes(choice, sample.slice(sample.from(), to));
+    return to == sample.to() ? bytes : bytes * allBytes / triedBytes;
   }
 
   private long bytes(Choice choice, Values values) {

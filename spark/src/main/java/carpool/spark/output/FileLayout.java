@@ -31,10 +31,10 @@ final class FileLayout implements Closeable {
   private final ColumnPages pages;
   private final List<RowGroup> rowGroups = new ArrayList<>();
 
-  FileLayout(OutputStream file) throws IOException {
+  FileLayout(OutputStream file, int maxTrialBytes) throws IOException {
     out = new PositionedOutput(file);
     out.write(ParquetFileWriter.MAGIC);
-    pages = new ColumnPages(out);
+    pages = new ColumnPages(out, maxTrialBytes);
   }
 
   void writeRowGroup(List<ColumnBuffer> columns, int rows) throws IOException {

@@ -32,6 +32,9 @@ public final class ParquetPart {
   /** As buffered, before encoding. This, not the heap, decides where a row group ends. */
   private static final long ROW_GROUP_BYTES = 32 << 20;
 
+  /** About so many bytes of a column's strings are compressed in each encoding, to choose one. */
+  public static final int MAX_TRIAL_BYTES = 128 << 10;
+
   private ParquetPart() {}
 
   /**
@@ -134,15 +137,23 @@ public final class ParquetPart {
    */
   public static long write(Iterator<InternalRow> rows, StructType schema, OutputStream file)
       throws IOException {
+    return write(rows, schema, file, MAX_TRIAL_BYTES);
+  }
+
+  /** The same, for a recorded plan from a build that had no {@link #MAX_TRIAL_BYTES}. */
+  public static long write(
+      Iterator<InternalRow> rows, StructType schema, OutputStream file, int maxTrialBytes)
+      throws IOException {
     try (file) {
       check(schema);
-      return write(rows, new Shredder(schema), file);
+      return write(rows, new Shredder(schema), file, maxTrialBytes);
     }
   }
 
-  private static long write(Iterator<InternalRow> rows, Shredder shredder, OutputStream file)
+  private static long write(
+      Iterator<InternalRow> rows, Shredder shredder, OutputStream file, int maxTrialBytes)
       throws IOException {
-    try (FileLayout layout = new FileLayout(file)) {
+    try (FileLayout layout = new FileLayout(file, maxTrialBytes)) {
       long total = 0;
       while (rows.hasNext()) {
         int groupRows = 0;

@@ -221,7 +221,10 @@ object JobPlan {
         decisions,
         !script.dependsOnItsNight && script.sources.forall(isRepeatable) &&
           !TodaysDate.mayBeReadBy(physical),
-        PartFormat.Parquet(ParquetPart.withDistinctNestedNames(physical.schema)),
+        PartFormat.Parquet(
+          ParquetPart.withDistinctNestedNames(physical.schema),
+          if (revision > 2) ParquetPart.MAX_TRIAL_BYTES else Int.MaxValue
+        ),
         Option.when(script.sources.exists(UserFunctions.areCalledBy))(codeSalt),
         withoutReply
       )

@@ -24,7 +24,8 @@ sealed trait PartFormat extends Serializable {
 }
 
 object PartFormat {
-  final case class Parquet(columns: StructType) extends PartFormat {
+  final case class Parquet(columns: StructType, maxTrialBytes: Int = ParquetPart.MAX_TRIAL_BYTES)
+      extends PartFormat {
     override def fileName(input: Int): String = f"part-$input%05d.parquet"
 
     /** The first part is written even if it is empty, so that an empty result has its schema. */
@@ -32,7 +33,7 @@ object PartFormat {
       input == 0 || rows.hasNext
 
     override def write(rows: Iterator[InternalRow], file: OutputStream, counters: Counters): Long =
-      ParquetPart.write(rows, columns, file)
+      ParquetPart.write(rows, columns, file, maxTrialBytes)
   }
 
   /** [[Lines]]. They are kept gzipped, since every copy crosses the link; `get` unpacks them. */

@@ -26,7 +26,11 @@ class ParquetBytesTest {
   private type File = (StructType, Seq[InternalRow])
 
   /** Writes the files from generic rows, from one reused unsafe row, and from pages. */
-  private def assertDigest(expected: String, files: Seq[File]): Unit =
+  private def assertDigest(
+      expected: String,
+      files: Seq[File],
+      maxTrialBytes: Int = Int.MaxValue
+  ): Unit =
     for (form <- Seq("generic", "unsafe", "paged")) {
       val sha = MessageDigest.getInstance("SHA-256")
       for ((schema, rows) <- files) {
@@ -40,7 +44,8 @@ class ParquetBytesTest {
         ParquetPart.write(
           source,
           schema,
-          new DigestOutputStream(OutputStream.nullOutputStream, sha)
+          new DigestOutputStream(OutputStream.nullOutputStream, sha),
+          maxTrialBytes
         )
       }
       assertEquals(expected, HexFormat.of.formatHex(sha.digest).take(16), s"$form rows")
@@ -64,6 +69,13 @@ class ParquetBytesTest {
 
   @Test def flatTypes(): Unit =
     assertDigest("ef20c3355f48792f", randomFiles(Flat, (0 to 20) ++ (3000 to 3020) :+ 70000))
+
+  /** Since revision 3 of plans, strings of over 64 bytes can get another encoding. */
+  @Test def flatTypesWithShortTrials(): Unit = assertDigest(
+    "b64ab08359fa66e9",
+    randomFiles(Flat, (0 to 20) ++ (3000 to 3020) :+ 70000),
+    ParquetPart.MAX_TRIAL_BYTES
+  )
 
   @Test def nestedAndRareTypesBesideFlatOnes(): Unit = {
     val random = new Random(1)

@@ -112,6 +112,27 @@ class ParquetPartTest {
     assertEquals(69999L, duckDbCount(s"FROM '$file' WHERE word = 'w' || late AND len(a) < 3"))
   }
 
+  @Test def shortTrialsOfLongStringsChooseNearlyAsWell(): Unit = {
+    val random = new Random(4)
+    def words(count: Int) = Seq.fill(count)(s"word${random.nextInt(3000)}").mkString(" ")
+    val (prefix, repeated) = (words(200), Vector.fill(1500)(words(300)))
+    Seq[Int => String](
+      _ => words(random.nextInt(500)),
+      i => f"$prefix$i%08d",
+      _ => repeated(random.nextInt(repeated.size)),
+      i => if (i % 500 == 0) words(40000) else ""
+    ).foreach { valueOf =>
+      val rows = Seq.tabulate(6000)(i => InternalRow(UTF8String.fromString(valueOf(i))))
+      def bytes(maxTrialBytes: Int) = {
+        val file = new java.io.ByteArrayOutputStream
+        ParquetPart.write(rows.iterator, StructType.fromDDL("s string"), file, maxTrialBytes)
+        file.size
+      }
+      val (short, long) = (bytes(ParquetPart.MAX_TRIAL_BYTES), bytes(Int.MaxValue))
+      assertTrue(short < 1.02 * long + rows.size, s"$short bytes against $long")
+    }
+  }
+
   @Test def statisticsNeverHideARow(@TempDir dir: Path): Unit = {
     val schema = StructType.fromDDL("d double, s string")
     val rows = Seq(1.0 -> "a", Double.NaN -> "é" * 99, -0.0 -> "z").map { case (d, s) =>
