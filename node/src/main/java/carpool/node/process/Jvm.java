@@ -31,6 +31,18 @@ public final class Jvm {
   public static final String SOCKET_PROPERTY = "carpool.socket";
 
   public static final String REFERENCE_MAIN = "carpool.spark.ReferenceMain";
+  public static final String SHOW_MAIN = "carpool.spark.show.ShowMain";
+
+  /**
+   * C2 takes as long for a generated method as it saves on some 100,000 rows, and many stages give
+   * a process fewer. It would begin after 5,000.
+   */
+  private static final List<String> LATE_C2 =
+      List.of(
+          "-XX:Tier4InvocationThreshold=100000",
+          "-XX:Tier4MinInvocationThreshold=50",
+          "-XX:Tier4CompileThreshold=200000",
+          "-XX:Tier4BackEdgeThreshold=600000");
 
   /**
    * Stock Spark has 1 MB, and our walks of a plan take several times the stack of Spark's own. A
@@ -181,19 +193,14 @@ public final class Jvm {
     flags.add("-XX:ActiveProcessorCount=" + Math.max(2, site.cores()));
     // It must be able to deserialize any plan that a driver was able to serialize.
     flags.add("-Xss" + 2 * STACK_MEGABYTES + "m");
+    flags.addAll(LATE_C2);
     Collections.addAll(
         flags,
         // Sorts and hash maps reach all over the heap. Where Linux declines, the JVM carries on.
         "-XX:+UseTransparentHugePages",
         // By default a stage's loop is interpreted for its first 60,000 rows.
         "-XX:Tier3BackEdgeThreshold=4000",
-        // C2 takes as long for a generated method as it saves on some 100,000 rows, and many stages
-        // give an executor fewer. It would begin after 5,000.
-        "-XX:Tier4InvocationThreshold=100000",
-        "-XX:Tier4MinInvocationThreshold=50",
-        "-XX:Tier4CompileThreshold=200000",
-        "-XX:Tier4BackEdgeThreshold=600000",
-        // Until then, threads that run one stage contend for its profile's counters. So generated
+        // Until C2, threads that run one stage contend for its profile's counters. So generated
         // code goes to C2 sooner, and C1 calls the helpers that C2 has already compiled.
         "-XX:CompileCommand=quiet",
         "-XX:CompileCommand=CompileThresholdScaling,*GeneratedClass*::*,0.3",
@@ -271,6 +278,8 @@ public final class Jvm {
     if (mainClass.equals(REFERENCE_MAIN)) {
       flags.add(agent());
     }
+    // By default a small command spends nearly half its CPU time on compiling Spark's start-up.
+    flags.addAll(mainClass.equals(SHOW_MAIN) ? List.of("-XX:TieredStopAtLevel=1") : LATE_C2);
     flags.add("-Dcarpool.main=" + mainClass); // For whoever looks for it with ps.
     // Java's launcher expands such a file only up to the main class, so that is in it too.
     List<String> lines = new ArrayList<>(List.of(mainClass));

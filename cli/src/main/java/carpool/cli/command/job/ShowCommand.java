@@ -6,6 +6,7 @@ import carpool.cli.host.LocalPool;
 import carpool.cli.job.Lookup;
 import carpool.metadata.Pool;
 import carpool.metadata.common.UserError;
+import carpool.node.process.Jvm;
 import java.io.IOException;
 import java.util.List;
 import picocli.CommandLine.Command;
@@ -36,6 +37,6 @@ public final class ShowCommand extends PoolCommand {
       new Lookup(pool.journal()).job(job).completeOutput();
     }
     return Child.runSpark(
-        "carpool.spark.show.ShowMain", List.of(local.dir().toString(), job, String.valueOf(rows)));
+        Jvm.SHOW_MAIN, List.of(local.dir().toString(), job, String.valueOf(rows)));
   }
 }
