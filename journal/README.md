@@ -62,6 +62,7 @@ mostly taken once, on a busy machine; [BENCHMARKS.md](../BENCHMARKS.md) has the 
 - [Executors' CPU: the cache of generated classes, and Parquet's writer](executor-cpu.md)
 - [The JVMs' flags, and the warm-up](jvm-and-warm-up.md)
 - [What a small stage costs, and what slowness costs](fixed-costs.md)
+- [Wide rows, long strings, decimals and nested types](other-shapes.md)
 - [Small commands: `show` and a small append](small-commands.md)
 
 ## The same answer every time

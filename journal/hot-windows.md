@@ -88,7 +88,14 @@ the hot map still took 3.2 s against 1.5. What was left was the router, which ha
 | `lag` | 2.1 (2.1-2.4) | 3.2 (2.8-5.3) | 1.50 | 7.5 | 21.1 | 2.82 |
 | Running sum and `row_number` | 2.3 (2.0-2.5) | 4.8 (4.4-6.3) | 2.09 | 8.0 | 33.4 | 4.20 |
 
-**The running sum still misses 1.5.** The host's load nearly doubled between its even and its hot runs, so it should be timed again on an idle one. A split window also waits for three more stages in turn, which CPU seconds do not show.
+The 2.09 was a fault of the method: all the even runs came first, and the host's load nearly doubled before the hot ones. `each-job` now alternates them. In three alternating runs on a far busier host, the running sum took
+8.2, 6.8 and 7.8 s with even keys, and 9.9, 9.0 and 7.4 s with the hot key. **That is 1.15 by the medians, and 1.32 in the worst pair.** An earlier build gave 1.33 and 1.41 in two pairs that did not alternate.
+The split itself was not made faster, and no idle host was timed. There the three more stages that it waits for, 0.7 s in all here, may weigh more.
+
+### What the night pays
+
+No window of the 30M-row night is split, so whatever it spends on looking is overhead. In a profile of that night on an idle host, the tasks that sample keys or measure sides took 22 of 1,765 CPU seconds, and the rules 1.6 in the driver: **1.4%**.
+That leaves out the fixed costs of those stages' tasks. The log's shared shuffle waited 0.9 s for its sample, of the night's 73 s. The night was not timed with and without the rules, since its runs differ by more than the 3% that is allowed.
 
 ## What went wrong
 

@@ -28,6 +28,17 @@ since a pruned scan no longer shares its shuffle. A join whose sides both stay s
 Spark merges small partitions to save tasks and files. Here a shuffle has about one partition for each core, and a tiny one is [fetched by one node](fixed-costs.md) already.
 Merging would change the number of files of nearly every small job, and needs a measuring stage after every shuffle.
 
+We guessed that it would gain nothing, which was wrong. Two tiny aggregates in turn over TPC-H's `orders` ran on 8 cores of a busy host, in alternating runs:
+
+| Partitions | Seconds | CPU seconds |
+|---|--:|--:|
+| 1 | 0.4, 0.4, 0.4 | 1.3, 1.3, 1.3 |
+| 8, the pool's choice | 0.6, 0.8, 0.6 | 1.6, 2.2, 1.9 |
+| 64 | 0.9, 0.9, 1.0 | 2.9, 3.0, 2.9 |
+
+So it could save at most 0.2 to 0.4 s of such a job, since one partition also spares the second shuffle altogether. A measuring stage took 0.08 to 0.13 s, and this job would need two. With the pool's own number of partitions
+that leaves little. A job that asks for far more partitions than there are cores would gain, and a wide pod was not tried.
+
 ## A check on other queries
 
 Spark's 103 TPC-DS queries ran once through these rules and the reference, on scale 0.03 with the limits lowered to match. 49 got a broadcast, 21 a pruned scan, 15 a split join and 9 an empty side.
@@ -52,8 +63,10 @@ These are CPU seconds of all tasks at scale 1, on two nodes in one process, for 
 - **The threshold of 2 MB** for a broadcast is meant for a table's shuffle, which is coded and shared. A join's result is neither, and here it was shuffled and sorted again before the joins that drop nearly all of it.
   Beside such rows a side may now have stock Spark's 10 MB, if a copy for each partition is still less than their estimated size. A job that sets another threshold keeps it.
 
-Neither rule helps q18 or q11, which took 2.1 and 1.7 times as long as on stock Spark. Their tasks need only 3 to 5 CPU seconds. In q11's log, one branch is shuffled and measured before the other three start.
-None of the three was timed beside stock Spark again.
+Neither rule helps TPC-DS q18 or q11, which took 2.1 and 1.7 times as long as on stock Spark. Their tasks need only 3 to 5 CPU seconds. In q11's log, one branch is shuffled and measured before the other three start.
+[A patch](early-starts.patch) starts the stages of the branches that are decided while another waits. In alternating runs q11 took 6.0, 4.8 and 4.6 s without it, and 4.8, 4.2 and 4.6 with it. q18 took 5.0, 4.5 and 3.7 s, and 3.8, 4.1 and 3.4.
+The pool was still warming up, which favoured the patch, and its cores were never idle. It would also send rows that an empty side makes needless. It was not kept, and deserves a run on an idle host.
+[Both queries were timed beside stock Spark again](other-shapes.md).
 
 ## Old recorded plans
 

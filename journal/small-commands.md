@@ -24,3 +24,17 @@ A log of loaded classes shows where 3.7 s go: 0.5 s in the command line, 0.8 s b
 | Only the quick compiler (`-XX:TieredStopAtLevel=1`) | 3.1, 3.1 | 3.3, 3.4 | It saves a third of the CPU, but a large load needs the other compiler, and the size is not known when the process starts. Not kept |
 
 Janino's jars are signed, so the JVM archives none of their 330 classes. What would help most is a loader that needs no Spark context, but Spark's file formats take a session for their readers.
+
+## Compiling less
+
+In a profile of each command, the JIT compilers took 47% of the CPU time. `show` now has only the quick compiler. The command line's other Spark processes call on C2 as late as executors do.
+These are user CPU seconds, in alternating runs on a host with eight times as many busy threads as cores.
+
+| | Before | C2 later | No C2 |
+|---|--:|--:|--:|
+| `show` | 6.2, 6.2 | 5.1, 4.9 | **4.4, 4.1** |
+| An append of 612 rows | 9.0, 10.3 | **7.6** | 6.4, 5.4 |
+| A load of 2.9M rows | 17.3, 16.7 | **15.9, 16.0** | |
+
+There each small command took 8 to 18 s by the clock, and a tiny PySpark job 12 to 29 s, **so the targets of 3 s and 5 s are not shown.** `benchmarks/bin/small-commands` times all three.
+Of one such job's 8.9 s, 2.6 passed before its script began, 1.6 in making its session, 2.4 in its query and 2.2 after its last line.
