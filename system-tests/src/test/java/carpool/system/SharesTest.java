@@ -76,7 +76,9 @@ class SharesTest {
   void manyPartitionsCostLittleMoreThanFewAndDoNotRaiseTheUncodedFigure() {
     String sql = "SELECT *, row_number() OVER (PARTITION BY parcel ORDER BY id) AS n FROM parcels";
 
-    Report few = pool.run(2, pool.job("few", sql));
+    // A job that sets its partitions gets no reply, so the other must not either.
+    String noReplies = "SET spark.carpool.replies.minRows = never;\n";
+    Report few = pool.run(2, pool.job("few", noReplies + sql));
     Report many = pool.run(2, pool.job("many", MANY_PARTITIONS + sql));
 
     pool.oracle().assertAnswers(pool.get("many"), sql);
