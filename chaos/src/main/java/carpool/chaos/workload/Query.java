@@ -35,6 +35,18 @@ public record Query(String name, String text, long rows) {
     return new Query("pairs", text.formatted(table), rows / 2);
   }
 
+  /** Two requests and their replies. A row that gets another row's reply raises the alarm. */
+  static Query replied(String table, long rows) {
+    String text =
+        """
+        SET spark.carpool.replies.minRows = 0;
+        SELECT id, parcel,
+          CASE WHEN max(id %% %1$d) OVER (PARTITION BY id %% %1$d) = id %% %1$d THEN seal
+            ELSE raise_error('%2$s') END AS seal
+        FROM (%3$s)""";
+    return new Query("replied", text.formatted(BUCKETS, ALARM, audited(table)), rows);
+  }
+
   /**
    * No two runs of a mapper route its rows alike. Yet the answer is fixed, as long as all reducers
    * read the same run of each.

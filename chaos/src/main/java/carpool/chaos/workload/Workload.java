@@ -35,6 +35,7 @@ public final class Workload {
   private final Ledger scans;
   private final Query audit;
   private final Query pairs;
+  private final Query replied;
   private final Query dice = Query.dice(SCANS);
   private final List<Query> editions = List.of(Query.buckets(SCANS, 0), Query.buckets(SCANS, 1));
   private final Map<String, Query> archive = new TreeMap<>();
@@ -50,7 +51,8 @@ public final class Workload {
     scans = new Ledger(0, settings.rows() / Ledger.ROWS_A_PARCEL);
     audit = Query.audit("audit", SCANS, scans.rows());
     pairs = Query.pairs(SCANS, scans.rows());
-    for (Query query : List.of(audit, pairs, dice, editions.get(0), editions.get(1))) {
+    replied = Query.replied(SCANS, scans.rows());
+    for (Query query : List.of(audit, pairs, dice, editions.get(0), editions.get(1), replied)) {
       archive.put(ARCHIVED + archive.size(), query);
     }
     routines.put(
@@ -58,7 +60,9 @@ public final class Workload {
         (client, random) ->
             night(client, random, Map.of("audit", audit, "buckets", pick(editions, random))));
     routines.put(
-        "joiner", (client, random) -> night(client, random, Map.of("pairs", pairs, "dice", dice)));
+        "joiner",
+        (client, random) ->
+            night(client, random, Map.of("pairs", pairs, "dice", dice, "replied", replied)));
     routines.put("loader", this::feed);
     routines.put("reader", this::reread);
     routines.put("dropper", new Drops(chaosContext));
