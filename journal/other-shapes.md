@@ -44,4 +44,4 @@ All are within 1.5 by the clock, but a starved host favours the engine with more
 - Wide decimals and nested values reach Parquet through Spark's row writer, which takes 15% and 24% of their tasks' time.
 - **PySpark was run only once,** with no class archive and no process started in advance. q11, the window on long strings and the running sum with a hot key took 27, 32 and 34 s, each saving to a path. As SQL jobs they took 3 to 10 s.
   A new stock Spark process took 36 s for that window. A program starts cold, fetches its samples one after another, and delivers its files through one node. `each-job --pyspark` is for timing this.
-- TPC-H at scale 1, as one night on a cold pool with no warm-up, took 165 CPU seconds against 196 at 24d70f09, in one run each. **That is 0.84, and the aim is 0.7.** The other shapes were not compared with that build.
+- TPC-H at scale 1, as one night on a cold pool with no warm-up, took 165 CPU seconds against 196 at 24d70f09, in one run each. Only the old build had its class archive. **That is 0.84, and the aim is 0.7.** The other shapes were not compared with that build.
