@@ -43,4 +43,16 @@ One run had twelve such jobs, before `KeptStage` had left the loop and while `Ru
 as a stage's reducers started. By the wall clock it was silent for over a second 26 times, and for up to 4 s, at a load of 45 to 80. **That run did not end:** it was stopped by its time limit, among the reducers. At the rate of the smaller runs it would have needed
 about that long, but that it was only slow has not been shown. The last two changes have not been timed at this size.
 
-**Still open.** Spark's DAG thread takes about 60 µs to decode each map's report, which limits a driver to some 16,000 maps a second. No simulation has all of the 40 jobs' own plans, or loses both partners of a pair.
+## Spark's scheduler falls behind too
+
+**Wrong guess: that the run was only slow.** In another, Spark's scheduler fell behind, so that tasks neither started nor ended. The driver excluded about 190 nodes for that, and replaced 250 executors whose killed tasks seemed not to end.
+Each task that moved was one more Spark job, to which every executor was offered, so it fell further behind. Placing those tasks held the loop for 2.3 s.
+
+Now `AwakeClock` and the reaper stand still while the scheduler takes over half a second to answer (`BusySchedulerTest`). A job is offered only free cores of nodes for which it has tasks, and a turn of the loop places at most 500 inputs on 600 nodes.
+With these together, **the run ended:** 13 jobs, 360,000 tasks, and no sound node excluded, in 1,527 s. The loop's longest stretch of own work was 0.42 s, and the longest collection 0.83 s.
+By the wall clock it was silent for over a second 73 times, and once for 14 s. The host had a load of 130 to 540 and ran out of memory once, so the wall clock's bound is not shown.
+
+`WideBenchmarkNightTest` has all 104 stages of the benchmark's 40 jobs, with empty samples and broadcasts. On 60 simulated nodes, with 200 chunks a table and 1,088 partitions, the loop was silent for at most 0.41 s.
+`benchmarks/bin/larkspur-stage all-jobs` is the same at full size, and has not been run.
+
+**Still open.** Spark's DAG thread takes about 60 µs to decode each map's report, which limits a driver to some 16,000 maps a second. No simulation loses both partners of a pair.

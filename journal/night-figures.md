@@ -57,7 +57,7 @@ This night had 15M rows and nodes 6,26,8 in one pod, on the same host and link. 
 Half the rows cost more CPU than the whole night does on 15 nodes, so costs for each process and each task outweigh those for each row here.
 
 **The second run of 99ddba14 broke P6 with no fault injected.** It pulled 122 MB where the others pulled 6, and one stage sent 1.9 times its computed load.
-That looks like a node's shares being moved on an overloaded host. Its logs were not kept, so the cause is not known.
+That looks like a node's shares being moved on an overloaded host. Its logs were not kept. [A simulation has since shown that, and it is fixed](lagging-nodes.md).
 
 ## With key stripes, kept requests and paged reducers (2381cf6c)
 
