@@ -64,7 +64,7 @@ It fits in 22 GB with `CARPOOL_EXECUTOR_OPTS='-XX:-UseParallelGC -XX:+UseSerialG
 
 **A rack misses its target by far, and old outputs were not the main reason.** Of its 375 MB more:
 
-- 182 MB were second copies of tonight's outputs, for half of the pairs have lost a partner. Stand-ins should need far less, and why they did not is still unknown. Dealing partitions only to whole pairs would need none, for more CPU on those. That was not built.
+- 182 MB were second copies of tonight's outputs, for half of the pairs have lost a partner. Half of three large outputs was copied. Probably no stand-in paid for any one job, since the rule ignores that one fetch serves several. Dealing partitions only to whole pairs would need none, for more CPU on those. That was not built.
 - About 86 MB were chunks. A quarter of them are left with both copies in one rack, and those do not wait.
 - 65 MB were more shuffle.
 
