@@ -52,7 +52,7 @@ class NextNightTest {
     Report first = run();
     assertThat(first.figure("maps_reused")).isZero();
     assertThat(pool.carpool("status").succeeds().out()).contains("Kept runs take");
-    assertThat(nextNight().ratio("shuffle_bytes", "computed_shuffle_bytes")).isLessThan(2);
+    assertThat(nextNight().ratio("shuffle_bytes", "computed_shuffle_bytes")).isLessThan(1.5);
     assertThat(pool.report().figure("shuffle_bytes")).isLessThan(first.figure("shuffle_bytes") / 3);
 
     TestNode victim =
