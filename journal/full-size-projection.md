@@ -74,11 +74,12 @@ The last column is the earlier estimate from the 15 hand-written shuffles and th
 
 | What the engine does | How the tool counts it |
 |---|---|
-| Splits hot keys | `AdaptivePlanner.foresee` decides from the spread sample, or from the small night. The copies of a hot key's other side, and the stages that sample keys, are not counted |
+| Splits hot keys | `AdaptivePlanner.foresee` decides from the spread sample, or from the small night. The copies of a hot key's other side are not counted |
+| Samples rows to plan a job | Each such stage is listed. A table's sample is taken to read one chunk in three, which only a window's does. Measuring a join's small side reads little, and is left out |
 | Tries an aggregate on a few chunks | A table is planned as eight chunks, and the sample chunk stands in for any of them |
 | Deals a hot key's equal values by their input | The spread sample is routed again as 2,048 inputs |
 | Reads a shuffle several times, by columns | Each job lists its `read_shares` of each stage |
-| Replies | The small night's replies are encoded as 10,880 tasks would write them, with row numbers that lie as far apart |
+| Replies | The small night's replies are encoded as 10,880 tasks would write them, with the row numbers that each gets of a real request |
 | Stripes | Their width comes from the spread sample |
 | Keeps runs | `Keepable` says which stages. The price of sorting a run is taken to be that of dividing |
 
@@ -96,5 +97,47 @@ It also gave job 34 a second shuffle of 14 TB, because it did not know that a sp
 | Stripes for job 24, a reply for job 23, [aggregates on shared shuffles](aggregate-rides.md), and [a spared partner](planner-next-night.md) | 188 | 4.8 | 4.9 | 2.3 |
 | Job 04 gives up a reply of its own to read the shared shuffle | 169 | 4.3 | 4.4 | 2.2 |
 
-The goals were 4 hours and 2. The largest shuffles that might still shrink are job 09's distinct counts (16 TB), job 29's three shuffles of its loads (14 TB), and job 16's distinct counts (6 TB).
-For the next night they are the split windows (10 TB), which are not kept.
+The next rows count the samples and the last night's outputs, which the rows above leave out. Their sizes come from whole runs of the tool, on a busy host.
+
+| Engine, with a node lost | TB on the link | TB on the disks | Cold, hours | Next, hours |
+|---|--:|--:|--:|--:|
+| The same, with samples (118 TB) and old outputs. Only seven jobs then fit at once | 128 | 2,450 | 4.7 | 2.5 |
+| The changes below | 112 | 2,070 | 3.8 | 2.0 |
+| The same, corrected by the scale model | 112 | 2,070 | 4.2 | 2.2 |
+
+| Change | What it saves by itself |
+|---|---|
+| [Neighbouring keys](neighbour-keys.md) | 16 TB of shuffles, on the cold night |
+| [Job 29's aggregate by its join's key](fewer-exchanges.md) | 8 TB of shuffles, and 4 on the next night |
+| [A share for each partner](balanced-partners.md) | 106 TB of reads, each night |
+| [Samples of whole partitions](skew.md) | 74 TB of reads, each night |
+| [Partners by their bytes](balanced-partners.md) | The busiest disks have 5% over their share of the cold night, and not 11% |
+
+### On a real pool
+
+One run of each engine, on six nodes in mirrored pairs, with 3M scans in 96 partitions, `--coding 2` and `spark.carpool.hotKeys.minRows=10000`. Both wrote the same bytes for all five jobs.
+
+| Shuffled MB | Job 09 | Job 10 | Job 16 | Job 23 | Job 29 |
+|---|--:|--:|--:|--:|--:|
+| Before | 4.3 | 3.6 | 0.2 | 10.9 | 10.3 |
+| After | 1.9 | 2.9 | 0.2 | 10.9 | 4.9 |
+
+At this size job 16 shuffles by its groups and job 23 sends no request, so neither changes. A later stage at r=1 had its shares divided 6 times, and not 12.
+The partners' kept runs were no more even than before, since job 23's one stage had most of the bytes.
+
+## The correction from the scale model
+
+[Sixteen machines](scale-model.md) with Larkspur's disk and link for each core ran the cold night in 350 s, where 307 had been predicted, and the next in 177 s, against 136. The bytes were within about 10%.
+The cause was overlap. On the next night the disks were full for two minutes with the link half idle, and then the outputs' copies filled the link.
+The exponents that fit the two nights' busy times are 2.3 and 1.9, where the planner had 2.65. It now takes their mean wherever a pool file gives the disks' speed. With that, the engine before these changes would have taken 5.1 and 2.7 hours.
+
+Those machines had no multicast, so their link bound the cold night, and their outputs were copied. Larkspur may overlap better or worse.
+Their cores were also 48% busier than predicted. That includes compiling, which a five-minute night cannot spread, so the planner leaves it out, and the page has it as a separate row.
+
+## What is left
+
+Both nights miss their goals by ten minutes. These savings are estimates by hand.
+
+- Eighteen jobs read the log by shipment one after another, which is over 300 TB. If their tasks for one partition ran together, the page cache could serve most of that.
+- Split windows are not kept, which costs the next night about 110 TB on the disks and 5 on the link. Their cuts would have to outlast an append.
+- Later stages have no codebook, and their small blocks add 10 TB to the link each night.

@@ -39,10 +39,10 @@ public record Calibration(
           "overlap");
 
   /**
-   * The fitted nights never waited for a disk. This is from the one night that did, on 16 machines.
+   * The fitted nights never waited for a disk. This is from two nights that did, on 16 machines.
    * See journal/full-size-projection.md.
    */
-  private static final double OVERLAP_WITH_DISKS = 2.43;
+  private static final double OVERLAP_WITH_DISKS = 2.2;
 
   /** From the values of {@link #KEYS}. */
   public static Calibration of(double... values) {
