@@ -60,6 +60,7 @@ It fits in 22 GB with `CARPOOL_EXECUTOR_OPTS='-XX:-UseParallelGC -XX:+UseSerialG
 |---|--:|--:|--:|--:|--:|
 | None. In the second run the driver's fault came too late to strike | 2 | 173, 163 | 204, 197 | | |
 | A worker is killed at 21 s | 1 | 179 | 216 | 6% | 10% |
+| The driver is killed by hand at 135 s, just after the rack's nodes had returned | 1 | 246 | 260 | **77 s** | 30 s |
 | The driver's rack is killed at 21 s | 1 | 467 | 576 | **177%** | 50% |
 
 **A rack misses its target by far, and old outputs were not the main reason.** Of its 375 MB more:
