@@ -356,3 +356,4 @@ One page for each bug. [The README](../../README.md#known-issues) says how to av
 - [After an upgrade, a job was completed from the earlier build's wrong map outputs](upgrade-reuses-the-earlier-builds-wrong-map-outputs.md)
 - [A flipped bit in a window's overflow file gave wrong rows](window-spill-is-not-verified.md)
 - [`insertInto`, `writeTo` and `REPLACE WHERE` did not find a Delta Lake table by its path](writers-do-not-find-a-delta-path.md)
+- [`get` failed although one holder was always within reach](get-fails-between-two-faults.md)

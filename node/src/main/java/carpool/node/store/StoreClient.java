@@ -185,13 +185,28 @@ public final class StoreClient {
   }
 
   /**
-   * A {@link #download} for a command that a user is waiting for.
+   * A {@link #download} that asks once more if a holder did not answer. The holders are asked in
+   * turn, so one may have come back by the time that the last has failed.
+   */
+  public void downloadAskingTwice(StoredFile file, Path target) {
+    try {
+      download(file, target);
+    } catch (RefusedException gone) {
+      if (!mayStillExist(gone) || !new RetryWindow().awaitRetry()) {
+        throw gone;
+      }
+      download(file, target);
+    }
+  }
+
+  /**
+   * A {@link #downloadAskingTwice} for a command that a user is waiting for.
    *
    * @throws UserError as {@link #asUserError} gives it
    */
   public void downloadForCommand(StoredFile file, Path target) {
     try {
-      download(file, target);
+      downloadAskingTwice(file, target);
     } catch (RefusedException gone) {
       throw asUserError(gone, gone.getMessage() + ". See `carpool status`.");
     }
