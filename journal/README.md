@@ -144,6 +144,7 @@ mostly taken once, on a busy machine; [BENCHMARKS.md](../BENCHMARKS.md) has the 
 - [A shuffle of twice the memory](depth.md)
 - [Real machines: what broke when the nodes stopped sharing a host](real-machines.md)
 - [One pod of 600 nodes on 214 machines](fleet.md)
+- [A scale model of Larkspur on 16 machines](scale-model.md)
 - [Two cores](small-hosts.md)
 
 ## Operations and security
