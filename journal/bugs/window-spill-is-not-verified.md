@@ -9,3 +9,6 @@
 **Test.** `PartitionRowsTest`, with a flipped bit and with a file that is cut short.
 
 **Cost.** That of the codec.
+
+**Since windows read pages,** a partition stays in memory until its task is refused more, and its file is an `EncodedPages`. To strike that file on a pool, we needed 14 million rows in one partition on small nodes,
+kept whole by `DISTRIBUTE BY` and with replies off. Six jobs with a flipped bit then gave the right rows or failed.
