@@ -95,3 +95,73 @@ Each run was a cold night over all 30M rows, with seed 211, on another machine o
 That costs Carpool, which waits for the cores, far more than Spark, which waits for the link.
 
 **Coding halved the bytes, but saved only 14% of the time,** against the uncoded night that ran just before the first coded one. That night needed the link for only 64 of its 103 s.
+
+## Deep jobs
+
+The eight jobs of `benchmarks/deep` ran with `--next`, over only 10M rows so that three rounds would fit an hour; seed 212. Each next night of 5e9b428e equalled DuckDB's rows, as did the first of 24d70f09. No other night was checked.
+During the first run of 24d70f09 the machine's cores waited 744 s for their host's, against 2 to 117 s in the other runs.
+
+| | 24d70f09 | 5e9b428e | Ratio of medians | Target |
+|---|---|---|--:|--:|
+| Load, seconds | 63.0, 42.2, 42.8 | 19.5, 19.3, 19.4 | 0.45 | |
+| First night, seconds | 106.2, 91.8, 92.6 | 57.3, 59.3, 56.7 | 0.62 | 0.6 |
+| First night, CPU seconds | 1,718, 1,390, 1,370 | 1,401, 1,375, 1,358 | 0.99 | 0.7 |
+| First night, MB on the link | 2,841, 2,862, 2,858 | 915, 934, 948 | 0.33 | 0.4 |
+| Next night, seconds | 90.4, 92.9, 94.5 | 40.4, 42.6, 39.6 | 0.43 | |
+| Next night, CPU seconds | 1,207, 1,144, 1,179 | 852, 836, 858 | 0.72 | |
+| Next night, MB on the link | 2,970, 2,948, 3,009 | 882, 871, 870 | 0.29 | |
+
+On the next nights every job was within 1.06 of its computed load, and sent fewer bytes than before. These are the medians of each job's shuffles and copies, in MB.
+
+| Job | 41 | 42 | 43 | 44 | 45 | 46 | 47 | 48 |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| 24d70f09 | 688 | 945 | 410 | 70 | 137 | 45 | 239 | 406 |
+| 5e9b428e | 102 | 259 | 114 | 60 | 57 | 35 | 52 | 145 |
+
+**Kept runs do little for these jobs.** The next night sent 0.93 of the first one's bytes. Replies and the stages that read earlier shuffles are not kept, and are the likely rest.
+
+## The night on a lake
+
+At 5e9b428e, `benchmarks/bin/lake-night` ran the 40 jobs as scripts on a Hive lake, over 15M rows with seed 213, on the same machine. **Each night ran once,** and all tables equalled DuckDB's rows.
+Spark ran only a first night, so Carpool's later nights have the advantage of warm JVMs.
+
+| | Seconds | CPU seconds | MB on the link | Of Spark's time |
+|---|--:|--:|--:|--:|
+| Stock Spark | 254.3 | 2,852 | 8,010 | |
+| The first night, which fills the cache | 116.4 | 2,077 | 2,548 | 0.46 |
+| With the cache, shuffling every row again | 73.0 | 1,155 | 1,986 | 0.29 |
+| With kept runs too, and no new rows | 62.2 | 770 | 1,664 | 0.24 |
+
+The lake's own second copy of the outputs takes 1,363 MB of each of Carpool's nights, or 37 s of the link.
+
+## With paged maps, fewer compilations and multicast broadcasts (68897f78)
+
+This is the night of 30M rows on 15 nodes, with `--next` and seed 214. Every output of every next night equalled DuckDB's rows, or had the SHA-256 of one that did. The first nights were not checked.
+During the first run of 24d70f09 the machine's cores waited 861 s for their host's, against 3 to 85 s in the other runs.
+
+| | 24d70f09 | 68897f78 | Ratio of medians | Target | On mirrored pairs, once |
+|---|---|---|--:|--:|--:|
+| Load, seconds | 66.5, 61.9, 61.9 | 39.3, 40.0, 39.0 | 0.63 | 0.6 | 42.0 |
+| First night, seconds | 153.5, 101.6, 107.3 | 76.8, 72.2, 80.4 | 0.72 | 0.6 | 88.4 |
+| First night, CPU seconds | 3,443, 2,726, 2,896 | 1,800, 1,725, 1,779 | 0.61 | 0.6 | 1,991 |
+| First night, MB on the link | 1,792, 1,681, 1,682 | 1,030, 1,045, 1,043 | 0.62 | 0.7 | 1,161 |
+| First night, GB read | 73.8, 70.9, 70.8 | 44.7, 43.3, 44.0 | 0.62 | | |
+| First night, GB written | 21.3, 21.7, 21.7 | 18.3, 18.1, 18.2 | 0.84 | | |
+| Append, seconds | 26.9, 21.6, 22.4 | 11.1, 9.4, 10.5 | 0.47 | | 12.1 |
+| Next night, seconds | 114.1, 99.8, 100.0 | 36.4, 31.8, 36.3 | 0.36 | 0.35 | 38.2 |
+| Next night, CPU seconds | 2,982, 2,720, 2,662 | 866, 805, 853 | 0.31 | | 917 |
+| Next night, MB on the link | 1,725, 1,690, 1,690 | 326, 325, 326 | 0.19 | 0.25 | 333 |
+
+**Both targets for bytes are met, and all those for time and CPU are missed.** The first night keeps 23 of 32 cores busy, and needs the link for 28 s.
+Loading sends 928 MB, and takes 1.56 times what those need on the link, where the target is 1.4. It took 3 s less at 2381cf6c, on another machine where 24d70f09 was no faster, so it may have slowed.
+
+Thirty-four outputs had the bytes of 24d70f09. Those of jobs 04, 11, 20, 24 and 25 had other bytes, which were the same in all four runs.
+Job 23 again had other bytes on each fresh pool, and was not compared with its reference. The night without multicast (`--no-multicast`) was not timed.
+
+`benchmarks/bin/small-commands` ran on the same machine.
+
+| | Seconds | Target |
+|---|---|--:|
+| `show` | 3.8, 3.6, 3.8 | 3 |
+| An append of 612 rows | 4.8, 4.7, 5.0 | 3 |
+| A tiny PySpark job | 10.4, 4.5, 4.7 | 5 |

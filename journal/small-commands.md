@@ -36,5 +36,5 @@ These are user CPU seconds, in alternating runs on a host with eight times as ma
 | An append of 612 rows | 9.0, 10.3 | **7.6** | 6.4, 5.4 |
 | A load of 2.9M rows | 17.3, 16.7 | **15.9, 16.0** | |
 
-There each small command took 8 to 18 s by the clock, and a tiny PySpark job 12 to 29 s, **so the targets of 3 s and 5 s are not shown.** `benchmarks/bin/small-commands` times all three.
+There each small command took 8 to 18 s by the clock, and a tiny PySpark job 12 to 29 s, **so the targets of 3 s and 5 s are not shown.** `benchmarks/bin/small-commands` times all three, and [has since run on an idle host](night-figures.md).
 Of one such job's 8.9 s, 2.6 passed before its script began, 1.6 in making its session, 2.4 in its query and 2.2 after its last line.
