@@ -1,5 +1,6 @@
 package carpool.system;
 
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -8,6 +9,7 @@ import carpool.system.harness.Outcome;
 import com.tngtech.archunit.base.DescribedPredicate;
 import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.domain.JavaMethodCall;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.Location;
 import com.tngtech.archunit.library.dependencies.SliceRule;
@@ -77,6 +79,22 @@ class ArchitectureTest {
     assertThat(listedUses().stream().filter(use -> !uses.contains(use)))
         .as("lines to delete from %s", KNOWN_CYCLES)
         .isEmpty();
+  }
+
+  /** These compute common subexpressions first, also for the rows that a guard should spare. */
+  @Test
+  void onlyOnePackageCompilesWithCommonSubexpressions() {
+    String compilers =
+        ".*\\.(Predicate\\$?\\.create|GeneratePredicate\\$?\\.generate"
+            + "|CodegenContext\\.(subexpressionElimination\\w*|generateExpressions))\\(.*";
+    noClasses()
+        .that()
+        .resideOutsideOfPackage("carpool.spark.expression")
+        .should()
+        .callMethodWhere(
+            DescribedPredicate.<JavaMethodCall>describe(
+                compilers, call -> call.getTarget().getFullName().matches(compilers)))
+        .check(classes);
   }
 
   @Test

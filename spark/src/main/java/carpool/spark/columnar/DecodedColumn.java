@@ -21,8 +21,6 @@ import org.apache.spark.unsafe.types.UTF8String;
  * from Spark's generated code stay monomorphic and are inlined.
  */
 public final class DecodedColumn extends ColumnVector {
-  private static final long MAX_COMPACT_DECIMAL = 999_999_999_999_999_999L;
-
   private final Shape shape;
   private final Codecs codecs;
   private final DecodedColumn[] children;
@@ -324,13 +322,10 @@ public final class DecodedColumn extends ColumnVector {
     if (decimalsAreBytes) {
       return Decimal.apply(new BigDecimal(unscaled(row), scale), precision, scale);
     }
-    long value = values[row];
-    boolean compact =
-        precision <= Decimal.MAX_LONG_DIGITS()
-            || (value >= -MAX_COMPACT_DECIMAL && value <= MAX_COMPACT_DECIMAL);
-    return compact
-        ? Decimal.createUnsafe(value, precision, scale)
-        : Decimal.apply(value, precision, scale);
+    // Spark reads a wide decimal as a BigDecimal, and casts one that is a long in another way.
+    return precision <= Decimal.MAX_LONG_DIGITS()
+        ? Decimal.createUnsafe(values[row], precision, scale)
+        : Decimal.apply(BigDecimal.valueOf(values[row], scale), precision, scale);
   }
 
   /** As with Spark's own vectors, the string is a view that lasts until the next batch. */

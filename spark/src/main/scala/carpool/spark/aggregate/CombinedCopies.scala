@@ -2,6 +2,7 @@ package carpool.spark.aggregate
 
 import scala.util.Try
 
+import carpool.spark.expression.Unshared
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.catalyst.expressions._
@@ -88,7 +89,7 @@ final class CombinedCopies private (
     val combinations = partial.copy(
       groupingExpressions = combination,
       resultExpressions = combination ++ buffers,
-      child = ProjectExec(sources ++ arguments, expand.child)
+      child = ProjectExec(Unshared.columns(sources ++ arguments), expand.child)
     )
     val byGroup = HashPartitioning(groups.map(key => sourceOf(valuesOf(key).head)), partitions)
     val copies = expand.projections.indices.map { copy =>
@@ -117,7 +118,10 @@ final class CombinedCopies private (
       whole.take(groups.size) ++ values :+ Literal(number)
     }
     val columns = groups.flatMap(_.references) ++ others.map(_.toAttribute.withNullability(true))
-    ExpandExec(whole +: copies, columns :+ copy, rows) -> LessThan(copy, Literal(0))
+    ExpandExec((whole +: copies).map(Unshared.values), columns :+ copy, rows) -> LessThan(
+      copy,
+      Literal(0)
+    )
   }
 }
 

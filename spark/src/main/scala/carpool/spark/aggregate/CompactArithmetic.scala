@@ -74,11 +74,14 @@ private object CompactArithmetic {
 
   /**
    * Whether it has the same value for a decimal that is a long as for one that is a `BigDecimal`. Spark
-   * casts only the second to a small integer through a double, which may round it up.
+   * casts only the second to a small integer through a double, which may round it up. It cannot cast
+   * the first to any integer if it has over 18 places.
    */
   def suits(expression: Expression): Boolean = !expression.exists {
     case Cast(value, ByteType | ShortType | IntegerType, _, _) =>
       value.dataType.isInstanceOf[DecimalType]
+    case Cast(value, _, _, _) if value.dataType.isInstanceOf[DecimalType] =>
+      scaleOf(value) > Decimal.MAX_LONG_DIGITS
     case _ => false
   }
 

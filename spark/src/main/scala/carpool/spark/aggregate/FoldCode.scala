@@ -1,6 +1,7 @@
 package carpool.spark.aggregate
 
 import carpool.spark.aggregate.PackedValue.Record
+import carpool.spark.expression.{Evaluation, Unshared}
 import org.apache.spark.sql.catalyst.expressions.{BoundReference, Expression}
 import org.apache.spark.sql.catalyst.expressions.codegen._
 
@@ -131,7 +132,7 @@ private final class FoldCode(ctx: CodegenContext, plan: FoldPlan) {
       else at -> plan.packedKeys(key).load(ctx, Group, s"table.dictionary(${firstFields(key)})")
     }
     val variables = loaded.map { case (at, (_, variable)) => at -> variable }.toMap
-    val (code, values) = evaluate(outputs, inPlaces(variables))
+    val (code, values) = evaluate(Unshared.values(outputs), inPlaces(variables))
     (LocateGroup +: loaded.map { case (_, (load, _)) => load } :+ code).mkString("\n") -> values
   }
 
@@ -143,10 +144,7 @@ private final class FoldCode(ctx: CodegenContext, plan: FoldPlan) {
   ): Evaluated = {
     ctx.INPUT_ROW = row
     ctx.currentVars = variables
-    val common = ctx.subexpressionEliminationForWholeStageCodegen(all)
-    val first = ctx.evaluateSubExprEliminationState(common.states.values)
-    val values = ctx.withSubExprEliminationExprs(common.states)(all.map(_.genCode(ctx)).toVector)
-    (first +: values.map(_.code)).mkString("\n") -> values.map(it => ExprCode(it.isNull, it.value))
+    Evaluation.sharingParts(ctx, all)
   }
 
   private def method(name: String, parameters: String)(body: String): String = {

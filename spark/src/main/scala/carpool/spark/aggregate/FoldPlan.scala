@@ -3,6 +3,7 @@ package carpool.spark.aggregate
 import scala.collection.mutable
 import scala.jdk.CollectionConverters._
 
+import carpool.spark.expression.{Evaluation, Total, Unshared}
 import carpool.spark.plan.rules.{CheaperExpressions, FloatExtreme}
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.expressions.BindReferences.{bindReference, bindReferences}
@@ -26,6 +27,8 @@ private final class FoldPlan(
   private val buffers = functions.flatMap(_.aggBufferAttributes)
   private val found = mutable.ArrayBuffer.empty[Expression]
 
+  private val filters = calls.flatMap(_.filter).distinct
+
   /** Bound to the input. */
   val keys: Seq[Expression] = bindReferences(groupingKeys, input).map(CheaperExpressions.in)
 
@@ -41,7 +44,7 @@ private final class FoldPlan(
         BoundReference(own(at), buffers(own(at)).dataType, buffers(own(at)).nullable)
       }
       val updates =
-        if (takesRows(call)) updatesOf(function, call.filter, bindBuffers)
+        if (takesRows(call)) updatesOf(function, call.filter.map(clause), bindBuffers)
         else mergesOf(function, firstMerged(i), bindBuffers)
       val result = function.evaluateExpression.transform(bindBuffers)
       Step(own, function.initialValues, updates.map(cheaper), result)
@@ -87,6 +90,13 @@ private final class FoldPlan(
     val at = found.indexWhere(_.semanticEquals(value))
     BoundReference(buffers.size + at, value.dataType, found(at).nullable)
   }
+
+  /**
+   * Spark tests each FILTER clause by itself, and shares no part of it. Nor are two clauses the same
+   * because their sums of doubles differ only in their brackets, as `semanticEquals` would have it.
+   */
+  private def clause(filter: Expression): Expression =
+    if (Total(filter)) filter else Unshared(Evaluation.inTurn(filter), filters.indexOf(filter))
 
   private def mergesOf(function: DeclarativeAggregate, firstColumn: Int, bindBuffers: Binding) = {
     val others = function.inputAggBufferAttributes

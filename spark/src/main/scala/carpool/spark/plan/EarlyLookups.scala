@@ -1,5 +1,6 @@
 package carpool.spark.plan
 
+import carpool.spark.expression.Total
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.optimizer.JoinSelectionHelper
 import org.apache.spark.sql.catalyst.plans.{Inner, LeftOuter}
@@ -51,9 +52,9 @@ object EarlyLookups extends Rule[LogicalPlan] with PredicateHelper with JoinSele
     }
   }
 
-  /** Such a condition cannot throw, on whatever rows it is tested. */
+  /** The condition will be tested on rows that the query would have dropped. */
   private def areEqualColumns(condition: Expression): Boolean =
-    splitConjunctivePredicates(condition).forall {
+    Total(condition) && splitConjunctivePredicates(condition).forall {
       case EqualTo(_: Attribute, _: Attribute) => true
       case _ => false
     }

@@ -1,5 +1,6 @@
 package carpool.spark.plan
 
+import carpool.spark.expression.Unshared
 import carpool.spark.plan.rules.{Aggregates, LaterFilter}
 import carpool.spark.task.{AttachExec, ReplyExec, RowNumbersExec}
 import org.apache.spark.sql.catalyst.expressions._
@@ -102,7 +103,7 @@ private[plan] final case class Request(steps: List[(SparkPlan, Int)], held: Spar
       HeldRows.pruned(held, carried ++ AttributeSet(requested)),
       sorted(returned, numbers.number)
     )
-    val whole = ProjectExec(columns, attached)
+    val whole = ProjectExec(Unshared.columns(columns), attached)
     lastProjection.fold(whole)(project => ProjectExec(project.projectList, whole))
   }
 

@@ -2,6 +2,7 @@ package carpool.spark.plan
 
 import scala.collection.immutable.BitSet
 
+import carpool.spark.expression.Total
 import carpool.spark.plan.rules.{Aggregates, StableSortExec}
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.execution._
@@ -80,7 +81,7 @@ private[plan] object ScanUse extends PredicateHelper {
     } yield {
       val filters = rowByRow.collect { case filter: FilterExec => filter }
       val (safe, rest) = filters.flatMap(f => splitConjunctivePredicates(f.condition)).partition {
-        test => cannotThrow(test) && filters.forall(_.child == scan)
+        test => Total(test) && filters.forall(_.child == scan)
       }
       val condition = safe.map(_.transform { case column: Attribute =>
         BoundReference(columnOf(column, scan, scan).get, column.dataType, nullable = true)
@@ -142,11 +143,5 @@ private[plan] object ScanUse extends PredicateHelper {
       case _ => false
     }
     scan.columns.lift(scan.output.indexWhere(isSame)).filterNot(_ => isBlanked)
-  }
-
-  private def cannotThrow(test: Expression): Boolean = !test.exists {
-    case _: AttributeReference | _: Literal | _: BinaryComparison | _: In | _: InSet => false
-    case _: IsNull | _: IsNotNull | _: And | _: Or | _: Not | _: StringPredicate => false
-    case _ => true
   }
 }

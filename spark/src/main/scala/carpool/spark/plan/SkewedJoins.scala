@@ -1,8 +1,8 @@
 package carpool.spark.plan
 
+import carpool.spark.expression.Total
 import carpool.spark.task.{HotKeysExec, KeySampleExec, NumberedExec}
 import org.apache.spark.sql.catalyst.expressions._
-import org.apache.spark.sql.catalyst.optimizer.NormalizeNaNAndZero
 import org.apache.spark.sql.catalyst.plans._
 import org.apache.spark.sql.catalyst.plans.logical.CTERelationDef
 import org.apache.spark.sql.catalyst.plans.physical.{HashPartitioning, SinglePartition}
@@ -147,17 +147,5 @@ private[plan] object SkewedJoins {
     case _ => Nil
   }
 
-  /** True of every expression that is not known to have a value for any row. */
-  private def mayThrow(expression: Expression): Boolean = expression.exists {
-    case cast: Cast => !Cast.canUpCast(cast.child.dataType, cast.dataType) || isTimed(cast)
-    case _: Attribute | _: Literal | _: Alias | _: GetStructField => false
-    case _: BinaryComparison | _: In | _: InSet | _: IsNull | _: IsNotNull => false
-    case _: And | _: Or | _: Not | _: If | _: CaseWhen | _: Coalesce => false
-    case _: Least | _: Greatest | _: KnownFloatingPointNormalized | _: NormalizeNaNAndZero => false
-    case _ => true
-  }
-
-  /** A distant date overflows a timestamp, although Spark counts that cast as a widening. */
-  private def isTimed(cast: Cast): Boolean =
-    Seq(TimestampType, TimestampNTZType).contains(cast.dataType)
+  private def mayThrow(expression: Expression): Boolean = !Total.inRevision0(expression)
 }

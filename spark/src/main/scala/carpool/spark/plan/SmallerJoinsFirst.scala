@@ -1,5 +1,6 @@
 package carpool.spark.plan
 
+import carpool.spark.expression.Total
 import org.apache.spark.sql.types.NumericType
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.optimizer.{ColumnPruning, JoinSelectionHelper}
@@ -48,7 +49,7 @@ object SmallerJoinsFirst extends Rule[LogicalPlan] with PredicateHelper with Joi
     case _ => None
   }
 
-  /** Its condition cannot throw, so it may be tested on rows that the query would have dropped. */
+  /** Its condition may be tested on rows that the query would have dropped. */
   private object PlainJoin {
     def unapply(join: Join): Option[(LogicalPlan, LogicalPlan, AttributeSet)] = join match {
       case Join(left, right, Inner, Some(condition), JoinHint.NONE) =>
@@ -57,7 +58,7 @@ object SmallerJoinsFirst extends Rule[LogicalPlan] with PredicateHelper with Joi
             left.outputSet.contains(one) != left.outputSet.contains(other)
           case _ => false
         }
-        Option.when(isOnColumns)((left, right, condition.references))
+        Option.when(isOnColumns && Total(condition))((left, right, condition.references))
       case _ => None
     }
   }

@@ -2,6 +2,7 @@ package carpool.spark.sort
 
 import scala.jdk.CollectionConverters._
 
+import carpool.spark.expression.{Evaluation, Unshared}
 import org.apache.spark.TaskContext
 import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.catalyst.expressions._
@@ -51,7 +52,7 @@ final class SortSteps(order: Seq[SortOrder], input: StructType, sortedKeys: Int)
     new Sink(sorter, buffer, if (computesKeys) widening() else null)
   }
 
-  private def widening() = UnsafeProjection.create(inputColumns ++ computedKeys)
+  private def widening() = UnsafeProjection.create(inputColumns ++ Unshared.values(computedKeys))
 
   def ofRows(rows: Iterator[InternalRow]): PageSource = {
     val buffer = new PageBuffer(schema)
@@ -79,6 +80,8 @@ final class SortSteps(order: Seq[SortOrder], input: StructType, sortedKeys: Int)
     }
 
   /**
+   * The filter, the columns and the keys must all be [[carpool.spark.expression.Total]].
+   *
    * @param filter bound to the batches
    * @param columns the input, bound to the batches
    */
@@ -153,7 +156,7 @@ object SortSteps {
   }
 
   private final class Selection(condition: Expression) {
-    private val test = Predicate.create(condition)
+    private val test = Evaluation.predicate(condition)
     private var rows = new Array[Int](0)
 
     def addTo(buffer: PageBuffer, batch: ColumnarBatch): Unit = {

@@ -1,17 +1,23 @@
 package carpool.spark.plan.rules
 
+import carpool.spark.expression.Total
 import carpool.spark.sort.LoopsInStretches
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.InternalRow
-import org.apache.spark.sql.catalyst.expressions.{Attribute, SortOrder}
+import org.apache.spark.sql.catalyst.expressions.{Attribute, BoundReference, SortOrder}
 import org.apache.spark.sql.catalyst.expressions.codegen._
 import org.apache.spark.sql.catalyst.expressions.codegen.Block._
 import org.apache.spark.sql.catalyst.plans.physical.Partitioning
 import org.apache.spark.sql.execution._
 import org.apache.spark.sql.vectorized.{ColumnVector, ColumnarBatch}
 
-/** Gives the rows of `ColumnarToRowExec`, in stretches. */
-final case class BatchRowsExec(child: SparkPlan)
+/**
+ * Gives the rows of `ColumnarToRowExec`, in stretches.
+ *
+ * @param copiesNested whether nested values are given in their unsafe form, as after Spark's own
+ *   shuffles. `ColumnarArray.get`, through which a Hive function reads a map, gives 0 for a null.
+ */
+final case class BatchRowsExec(child: SparkPlan, copiesNested: Boolean)
     extends ColumnarToRowTransition
     with LoopsInStretches {
   override def output: Seq[Attribute] = child.output
@@ -34,7 +40,10 @@ final case class BatchRowsExec(child: SparkPlan)
     val declarations = vectors.zipWithIndex.map { case (vector, i) =>
       s"${classOf[ColumnVector].getName} $vector = $rows.column($i);"
     }
-    val columns = output.lazyZip(vectors).map(read(ctx, _, _, row))
+    val columns = output.lazyZip(vectors).map { (column, vector) =>
+      val value = read(ctx, column, vector, row)
+      if (copiesNested && Total.isNested(column.dataType)) copied(ctx, column, value) else value
+    }
     val stop = if (parent.needStopCheck) s"if (shouldStop()) $end = $row + 1;" else ""
     inStretches(ctx, s"$rows.hasStretch()") {
       s"""${declarations.mkString("\n")}
@@ -62,6 +71,17 @@ final case class BatchRowsExec(child: SparkPlan)
           )} : ($get);""".stripMargin
       ExprCode(both, isNull, value)
     }
+  }
+
+  private def copied(ctx: CodegenContext, column: Attribute, value: ExprCode): ExprCode = {
+    val field = BoundReference(0, column.dataType, column.nullable)
+    ctx.INPUT_ROW = null
+    ctx.currentVars = Seq(value)
+    val row = GenerateUnsafeProjection.createCode(ctx, Seq(field))
+    ctx.INPUT_ROW = row.value
+    ctx.currentVars = null
+    val unsafe = field.genCode(ctx)
+    unsafe.copy(code = row.code + unsafe.code)
   }
 
   override protected def withNewChildInternal(newChild: SparkPlan): SparkPlan = copy(newChild)

@@ -1,5 +1,6 @@
 package carpool.spark.plan.rules
 
+import carpool.spark.expression.Total
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.plans.physical.HashPartitioningLike
 import org.apache.spark.sql.execution._
@@ -95,7 +96,7 @@ final class LateColumns(isReadTwice: SparkPlan => Boolean) extends PredicateHelp
    */
   private def blanked(test: Expression, read: AttributeSet, rows: SparkPlan): SparkPlan = {
     val early = splitConjunctivePredicates(test).filter { part =>
-      part.references.subsetOf(rows.outputSet) && looksForValues(part)
+      part.references.subsetOf(rows.outputSet) && Total(part) && looksForValues(part)
     }
     val columns = rows.output.map { column =>
       if (early.isEmpty || read.contains(column) || !column.nullable) column

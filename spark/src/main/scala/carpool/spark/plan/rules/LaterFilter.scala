@@ -1,5 +1,6 @@
 package carpool.spark.plan.rules
 
+import carpool.spark.expression.Total
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.plans.physical.HashPartitioning
 import org.apache.spark.sql.execution.{FilterExec, ProjectExec, SortExec, SparkPlan}
@@ -10,7 +11,7 @@ import org.apache.spark.sql.execution.window.WindowExec
  * The tests that an operator's rows must pass further up, beyond windows that need all of them. A row
  * that fails a test needs no true value in any column but those that are `read`.
  *
- * @param tests none of them can throw
+ * @param tests each is [[Total]]
  * @param read by the operators up to the topmost of those filters, and by that filter
  */
 final case class LaterFilter(tests: Seq[Expression], read: AttributeSet) {
@@ -51,7 +52,8 @@ object LaterFilter extends PredicateHelper {
       if (later.tests.isEmpty) Absent else later.copy(read = later.read ++ columns)
     plan match {
       case FilterExec(condition, _) =>
-        val tests = later.tests ++ splitConjunctivePredicates(condition).filter(comparesAColumn)
+        val own = splitConjunctivePredicates(condition).filter(Total(_))
+        val tests = later.tests ++ own.filter(comparesAColumn)
         if (tests.isEmpty) Absent else LaterFilter(tests, later.read ++ condition.references)
       case ProjectExec(columns, _) =>
         reading(AttributeSet(columns.filterNot(_.isInstanceOf[Attribute]).flatMap(_.references)))
@@ -61,6 +63,7 @@ object LaterFilter extends PredicateHelper {
     }
   }
 
+  /** Such a test is cheap, and is likely to drop many rows. */
   private def comparesAColumn(test: Expression): Boolean = test match {
     case BinaryComparison(_: Attribute, _: Literal) | InSet(_: Attribute, _) => true
     case In(_: Attribute, values) => values.forall(_.isInstanceOf[Literal])

@@ -1,11 +1,14 @@
 package carpool.spark.plan.rules
 
+import scala.util.Try
+
 import carpool.spark.columnar.{BatchRow, PartitionedEncoder}
+import carpool.spark.expression.Total
 import carpool.spark.sort._
 import carpool.spark.task.{AttachExec, NumberedBatchesExec, RowsInColumns}
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.InternalRow
-import org.apache.spark.sql.catalyst.expressions.{Attribute, AttributeSet, SortOrder}
+import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.expressions.codegen.{CodegenContext, ExprCode}
 import org.apache.spark.sql.catalyst.plans.physical.Partitioning
 import org.apache.spark.sql.execution._
@@ -22,8 +25,17 @@ object PagedRows {
   def within(plan: SparkPlan): SparkPlan = plan.transformUp {
     case attach: AttachExec => attach.copy(right = of(attach.right))
     case SortRowsExec(child) => SortRowsExec(intoFile(child))
-    case ColumnarToRowExec(child) => BatchRowsExec(child)
+    case ColumnarToRowExec(child) => BatchRowsExec(child, plan.exists(looksIntoNestedValues))
   }
+
+  private def looksIntoNestedValues(operator: SparkPlan): Boolean =
+    operator.expressions.exists(_.exists {
+      case _: ExplodeBase | _: Size | _: SortOrder => false
+      // A window's specification has no type.
+      case node =>
+        !Total.isListed(node) &&
+        node.children.exists(child => Try(child.dataType).toOption.exists(Total.isNested))
+    })
 
   /** The same rows, from code that is compiled apart from that of the operators above. */
   def apart(plan: SparkPlan): SparkPlan = StableSortExec(Nil, SortRowsExec(of(plan)))

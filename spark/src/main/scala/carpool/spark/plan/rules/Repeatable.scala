@@ -1,5 +1,6 @@
 package carpool.spark.plan.rules
 
+import carpool.spark.expression.{Total, Unshared}
 import org.apache.spark.sql.execution._
 import org.apache.spark.sql.execution.aggregate._
 import org.apache.spark.sql.execution.joins.BaseJoinExec
@@ -24,6 +25,13 @@ object Repeatable {
   /** The result always gives the same rows; if `orderMatters`, in the same order too. */
   private def rewrite(plan: SparkPlan, orderMatters: Boolean): SparkPlan = plan match {
     case SortExec(order, _, child, _) => StableSortExec(order, rewrite(child, orderMatters))
+    // Spark computes such a result only for the groups that a filter or a join above lets through. A
+    // sort in between would compute it for all.
+    case hash: HashAggregateExec
+        if hash.groupingExpressions.nonEmpty && !hash.resultExpressions.forall(Total(_)) =>
+      val values = hash.groupingExpressions.map(_.toAttribute) ++ hash.aggregateAttributes
+      val results = Unshared.columns(hash.resultExpressions)
+      rewrite(ProjectExec(results, hash.copy(resultExpressions = values)), orderMatters)
     case _: HashAggregateExec | _: ObjectHashAggregateExec | _: SortAggregateExec =>
       val aggregate = Aggregates.withFloatExtremes(plan.asInstanceOf[BaseAggregateExec])
       rewriteAggregate(aggregate, orderMatters)
@@ -39,8 +47,7 @@ object Repeatable {
       case _ if aggregate.groupingExpressions.isEmpty => aggregate.withNewChildren(Seq(child))
       case hash: HashAggregateExec if ignoresOrder =>
         val rewritten = hash.copy(child = child)
-        // A result such as rand(1) depends on the order in which the groups come out.
-        if (orderMatters || !isDeterministic(hash))
+        if (orderMatters)
           Aggregates.sortedByKeys(rewritten)(results => rewritten.copy(resultExpressions = results))
         else rewritten
       case _ => Aggregates.bySorting(aggregate, child)

@@ -1,5 +1,6 @@
 package carpool.spark.plan.rules
 
+import carpool.spark.expression.Total
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.catalyst.expressions._
@@ -11,13 +12,16 @@ import org.apache.spark.sql.execution._
  * Has each [[StableSortExec]] pull its input where that saves work: to copy a scan's columns as
  * arrays, or to stream rows that are in order of its first keys. No row changes, so this need not
  * come before a fingerprint. See journal/columnar-sort.md.
+ *
+ * A sort evaluates only [[Total]] expressions on a scan's batches. Any other is left to Spark's
+ * operator, whose rows the sort then takes.
  */
-object SortInputs extends PredicateHelper {
+object SortInputs {
 
   def apply(plan: SparkPlan): SparkPlan = plan.transformUp {
     case sort @ StableSortExec(order, child) if !child.isInstanceOf[SortInput] =>
       val streams = sort.sortedKeys > 0 || order.isEmpty
-      batchesOf(child, Nil, child.output) match {
+      batchesOf(child, Nil, child.output).filter(_ => order.forall(key => Total(key.child))) match {
         case Some((conditions, columns, scan)) =>
           val input = SortBatchesExec(
             conditions,
@@ -39,9 +43,9 @@ object SortInputs extends PredicateHelper {
       columns: Seq[Expression]
   ): Option[(Seq[Expression], Seq[Expression], SparkPlan)] = plan match {
     case _ if plan.supportsColumnar => Some((conditions, columns, plan))
-    case _ if !plan.expressions.forall(isPlain) => None
+    case _ if !plan.expressions.forall(Total(_)) => None
     case FilterExec(condition, child) =>
-      batchesOf(child, inSparksOrder(condition) ++ conditions, columns)
+      batchesOf(child, condition +: conditions, columns)
     case ProjectExec(list, child) =>
       val named = list.collect { case alias: Alias => alias.exprId -> alias.child }.toMap
       def inlined(expression: Expression) = expression.transformUp { case column: Attribute =>
@@ -55,17 +59,6 @@ object SortInputs extends PredicateHelper {
       else batchesOf(child, conditions.map(inlined), columns.map(inlined))
     case _ => None
   }
-
-  private def isPlain(expression: Expression): Boolean =
-    expression.deterministic && !expression.exists(_.isInstanceOf[PlanExpression[_]])
-
-  /** So that no condition, which may fail, is evaluated for a row that `FilterExec` spares it. */
-  private def inSparksOrder(condition: Expression): Seq[Expression] =
-    splitConjunctivePredicates(condition).sortBy {
-      case IsNotNull(_: Attribute) => 0
-      case IsNotNull(child) if isNullIntolerant(child) => 2
-      case _ => 1
-    }
 }
 
 /** A child that a [[StableSortExec]] pulls. It is compiled apart from the sort. */
@@ -86,8 +79,6 @@ case class SortRowsExec(child: SparkPlan) extends SortInput {
 /**
  * Stands for the filters and projections between a sort and a columnar scan, which the sort applies
  * itself to the scan's batches.
- *
- * @param conditions each is evaluated only for the rows that met those before it
  */
 case class SortBatchesExec(
     conditions: Seq[Expression],
@@ -99,12 +90,8 @@ case class SortBatchesExec(
 ) extends SortInput
     with ColumnarToRowTransition {
 
-  def boundFilter: Option[Expression] = conditions
-    .map(bindReference(_, child.output))
-    .map(condition =>
-      if (condition.nullable) Coalesce(Seq(condition, Literal(false))) else condition
-    )
-    .reduceOption[Expression](And)
+  def boundFilter: Option[Expression] =
+    conditions.reduceOption(And).map(bindReference(_, child.output))
 
   def boundColumns: Seq[Expression] = columns.map(bindReference(_, child.output))
 

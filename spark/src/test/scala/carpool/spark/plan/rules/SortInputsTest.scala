@@ -20,13 +20,21 @@ class SortInputsTest {
       |  double(elt(int(1 + id % 4), '0', '-0.0', 'NaN', '-1')) d, repeat(md5(string(id)), 4) text
       |FROM range(0, 40000, 1, 1)""".stripMargin
 
-  private val Queries = Seq(
+  /** The sort evaluates all their expressions itself. */
+  private val Absorbed = Seq(
     "SELECT * FROM t SORT BY s DESC, n NULLS LAST, id",
     "SELECT * FROM t WHERE s LIKE '%1%' OR n > 0 SORT BY wide, id",
+    "SELECT *, substr(s, 2) u, 1 x FROM t WHERE n <> 0 AND length(s) > 1 SORT BY a DESC, d, id",
+    "SELECT * FROM t WHERE s > '-5' SORT BY coalesce(n, 9), substr(s, 2), id",
+    "SELECT id, text FROM t WHERE text = '' SORT BY text, id"
+  )
+
+  private val Queries = Absorbed ++ Seq(
     // The division would fail for the rows that the earlier conditions drop.
     "SELECT *, upper(s) u, 1 x FROM t WHERE n <> 0 AND 8 / n > 0 SORT BY a DESC, d, id",
     "SELECT * FROM t WHERE s > '-5' AND 8 / if(s IS NULL, 0, 1) > 0 SORT BY -n, concat(s, 'x'), id",
-    "SELECT id, text FROM t WHERE hash(id) = 1 SORT BY text, id"
+    "SELECT id, text FROM t WHERE hash(id) = 1 SORT BY text, id",
+    "SELECT id FROM t WHERE exists(a, x -> x IS NULL) SORT BY id DESC"
   )
 
   @Test def filtersAndProjectionsOfAColumnarScanGiveSparksRows(@TempDir folder: Path): Unit =
@@ -38,7 +46,7 @@ class SortInputsTest {
         val (_, spilled) = SpillCounter.watch {
           for (sql <- Queries) {
             val plan = SortInputs(spark.repeatablePlan(sql))
-            assert(plan.exists(_.isInstanceOf[SortBatchesExec]), sql)
+            assert(plan.exists(_.isInstanceOf[SortBatchesExec]) == Absorbed.contains(sql), sql)
             assert(rowsOf(spark, plan) == rowsOf(spark, spark.stockPlan(sql)), sql)
           }
         }
