@@ -98,4 +98,8 @@ BUGS = [
         "reply-goes-to-the-wrong-chunk", "a reply does not match", "RowNumbersExec",
         "tags.iterator.map(_.toLong)", "tags.reverseIterator.map(_.toLong)",
         test="RepliesTest", method="aDedupeSendsItsKeysAndGetsBackTheNumbersOfTheRowsThatStay"),
+    PlantedBug(
+        "reply-drops-a-needed-sort", "does not get its rows in order", "Replies",
+        "withLastMarked(withMissingSorts(best))", "withLastMarked(if (revision < 0) withMissingSorts(best) else best)",
+        test="RepliesTest", method="aRankingOrASortAggregateAboveAJoinGetsItsRowsInOrder"),
 ]

@@ -34,6 +34,7 @@ class RecordedPlanTest {
       filtered_1.sql = "SELECT id, seal FROM parcels_1 WHERE seal % 3 = 0 ORDER BY id % 1000 DESC"
       filtered_4.sql = "SELECT id, seal FROM parcels WHERE seal % 3 = 0 ORDER BY id % 1000 DESC"
       clock.sql = "SELECT current_timestamp() AS now"
+      drawn.sql = "SELECT uuid() AS label"
       depots.sql = "SELECT * FROM depots"
       replaced.sql = "SELECT * FROM scratch"
 
@@ -66,6 +67,7 @@ class RecordedPlanTest {
   private final Path archive = folder.root().resolve("the archive");
   private final Map<String, FileTree> outputs = new HashMap<>();
   private Outcome planOfReplacedTable;
+  private Outcome referenceOfDrawnLabel;
 
   @BeforeAll
   void runTheNightAndRemoveThePool() throws IOException {
@@ -77,6 +79,7 @@ class RecordedPlanTest {
         List.of("sorted_1", "sorted_4", "filtered_1", "filtered_4", "words", "summary")) {
       outputs.put(job, pool.get(job));
     }
+    referenceOfDrawnLabel = pool.carpool("reference", "drawn", folder.root().resolve("made/drawn"));
     // What is appended after the run is no part of its plans.
     pool.carpool(
             "load",
@@ -174,6 +177,12 @@ class RecordedPlanTest {
         .failsSaying("not deterministic");
     reproduce("clock", folder.write("later.json", later)).failsSaying("version 2");
     reproduce("other", planOf("clock")).failsSaying("no job named other");
+  }
+
+  @Test
+  void aReferenceThatDiffersFromThePoolsFilesIsDeliveredButFails() {
+    referenceOfDrawnLabel.failsSaying("differ from the job's", "part-00000");
+    assertThat(folder.root().resolve("made/drawn")).isNotEmptyDirectory();
   }
 
   private void loadTables() {

@@ -1,5 +1,7 @@
 package carpool.metadata.jobs;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -39,11 +41,12 @@ public record PlanChoices(
 
   /**
    * @param stage says to a reader where it was made
-   * @param values as text. A long one is cut short.
+   * @param values as text. A long one is cut short. Half a character, which a cut may leave,
+   *     becomes a question mark as it does in a file, so that a choice equals its stored form.
    */
   public record Choice(String stage, List<String> values) {
     public Choice {
-      values = List.copyOf(values);
+      values = values.stream().map(value -> new String(value.getBytes(UTF_8), UTF_8)).toList();
     }
 
     /** For a user. */

@@ -55,12 +55,14 @@ object AdaptivePlanner {
         }
       inSession {
         for {
-          fitting <- MultiplyingJoins(new AdaptiveContext(draft, scaleOf))
-          paying <- UselessRides(new AdaptiveContext(fitting, scaleOf))
-          even <- UnevenSharing(new AdaptiveContext(paying, scaleOf))
-          context = new AdaptiveContext(even, scaleOf)
-          pruned <- PruneByRows(even.executed, context)
-          plan <- new Walk(context).adapt(pruned, keepsLayout)
+          fitting <- new AdaptiveContext(draft, scaleOf).redrafted("MultiplyingJoins")(
+            MultiplyingJoins(_)
+          )
+          paying <- fitting.redrafted("UselessRides")(UselessRides(_))
+          context <- paying.redrafted("UnevenSharing")(UnevenSharing(_))
+          even = context.draft
+          pruned <- context.checked("PruneByRows", even.executed)(PruneByRows(even.executed, _))
+          plan <- context.checked("AdaptivePlanner", pruned)(new Walk(_).adapt(pruned, keepsLayout))
         } yield {
           val isSame = (even eq draft) && (plan eq draft.executed) && context.choices.isEmpty
           if (isSame) last else even.lastStage(plan, context.choices)
@@ -92,10 +94,14 @@ object AdaptivePlanner {
         Decision.all(operator.children.map(adapt(_, childrenKeepLayout))).flatMap { children =>
           val current: Decision[SparkPlan] = Made(withChildren(operator, children))
           if (keepsLayout || isReliedOn(operator))
-            current.flatMap(SplitWindows.leaveWhole(_, context))
-          else Rules.foldLeft(current)((plan, rule) => plan.flatMap(rule(_, context)))
+            current
+              .flatMap(it => context.checked("SplitWindows", it)(SplitWindows.leaveWhole(it, _)))
+          else Rules.foldLeft(current)((plan, rule) => plan.flatMap(applied(rule, _)))
         }
       }
+
+    private def applied(rule: AdaptiveRule, operator: SparkPlan) =
+      context.checked(rule.getClass.getSimpleName.stripSuffix("$"), operator)(rule(operator, _))
 
     private def withChildren(operator: SparkPlan, children: Seq[SparkPlan]): SparkPlan =
       if (operator.children.corresponds(children)(_ eq _)) operator

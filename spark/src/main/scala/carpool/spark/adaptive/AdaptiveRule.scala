@@ -3,6 +3,7 @@ package carpool.spark.adaptive
 import scala.collection.mutable
 
 import carpool.spark.plan.{Draft, JobSettings, Stage}
+import carpool.spark.plan.rules.Checked
 import carpool.spark.task.{Choice, RowsBroadcast}
 import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.execution.SparkPlan
@@ -11,7 +12,8 @@ import org.apache.spark.sql.execution.exchange.{ENSURE_REQUIREMENTS, ShuffleExch
 /**
  * Plans one operator again, from the rows that it will get. A rule may go only by the plan and by
  * what [[AdaptiveContext.rowsOf]] gives, and never by timing, memory or the pool. Then every attempt
- * and the reference choose alike.
+ * and the reference choose alike. A rule that shapes the job's bytes records its choice, and samples
+ * only through [[ThinnedPlan]].
  */
 trait AdaptiveRule {
 
@@ -32,7 +34,8 @@ trait AdaptiveRule {
  */
 final class AdaptiveContext private[adaptive] (
     private[adaptive] val draft: Draft,
-    private[adaptive] val scaleOf: Option[Stage => Double]
+    private[adaptive] val scaleOf: Option[Stage => Double],
+    check: Checked = Checked
 ) {
   private val made = mutable.Buffer.empty[Choice]
 
@@ -42,6 +45,26 @@ final class AdaptiveContext private[adaptive] (
   def record(choice: Choice): Unit = made += choice
 
   private[adaptive] def choices: Seq[Choice] = made.toSeq
+
+  /** The rule's plan, or `before` if the rule fails. Its choices are recorded only with its plan. */
+  private[adaptive] def checked(rule: String, before: SparkPlan)(
+      rewrite: AdaptiveContext => Decision[SparkPlan]
+  ): Decision[SparkPlan] = {
+    val own = new AdaptiveContext(draft, scaleOf, check)
+    Decision.attempt(rewrite(own)).map { outcome =>
+      check.unlessFailed(rule, outcome.map(check.required(rule, before)(_))).fold(before) { after =>
+        made ++= own.choices
+        after
+      }
+    }
+  }
+
+  /** The context for the draft that the rule gives, or for this one if the rule fails. */
+  private[adaptive] def redrafted(rule: String)(
+      change: AdaptiveContext => Decision[Draft]
+  ): Decision[AdaptiveContext] = Decision.attempt(change(this)).map { outcome =>
+    check.unlessFailed(rule, outcome).fold(this)(new AdaptiveContext(_, scaleOf, check))
+  }
 
   /** Runs a plan that gives few rows, and that [[Draft.cut]] has cut at its exchanges. */
   def rowsOf(cut: SparkPlan): Decision[Array[InternalRow]] = {

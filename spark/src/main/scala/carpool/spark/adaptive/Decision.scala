@@ -1,6 +1,7 @@
 package carpool.spark.adaptive
 
 import scala.annotation.tailrec
+import scala.util.{Failure, Success, Try}
 
 import carpool.spark.plan.Stage
 
@@ -31,6 +32,16 @@ object Decision {
   /** @param resume is given the blocks of each stage's one partition */
   final case class Pending[+A](stages: Seq[Stage], resume: Seq[Array[Byte]] => Decision[A])
       extends Decision[A]
+
+  /**
+   * Catches what is thrown while deciding. A stage that fails is not caught, since it runs outside the
+   * decision. Otherwise a fault could choose the plan, and with it the job's bytes.
+   */
+  def attempt[A](decide: => Decision[A]): Decision[Try[A]] = Try(decide) match {
+    case Success(Made(value)) => Made(Success(value))
+    case Success(Pending(stages, resume)) => Pending(stages, blocks => attempt(resume(blocks)))
+    case Failure(failure) => Made(Failure(failure))
+  }
 
   /** The stages that these wait for are asked for together. */
   def all[A](decisions: Seq[Decision[A]]): Decision[Seq[A]] = {

@@ -69,6 +69,8 @@ private[adaptive] object DistinctsByGroup extends AdaptiveRule {
       groups <- Some(byGroup.outputPartitioning).collect { case hash: HashPartitioning => hash }
       // A user's function would see the sampled rows twice.
       if !UserFunctions.areIn(expand) &&
+        // Grouping sets have an Expand too, above which a DISTINCT's value may still be computed.
+        partial.groupingExpressions.forall(key => expand.output.exists(_.semanticEquals(key))) &&
         groups.references.subsetOf(AttributeSet(partial.groupingExpressions.map(_.toAttribute)))
     } yield Steps(expand, partial, merged.child, byGroup, groups)
   }

@@ -56,15 +56,13 @@ object KeyCounts {
     val maxWeight =
       if (context.scaleOf.nonEmpty) 1
       else (context.minRows / RowsSeenOfAHotKey).max(1).min(MaxWeight).toInt
-    val cut = context.draft.cut(ProjectExec(described, rows))
-    ThinnedPlan.of(cut, cut.outputSet, maxWeight, partitions, context.draft.revision) match {
+    ThinnedPlan.of(ProjectExec(described, rows), maxWeight, partitions, context.draft) match {
       case None => Decision.Made(None)
       case Some(thinned) =>
         val size = (SamplesPerPartition * partitions).max(MinSamples)
         val sample = thinned.sample(size)
         val scale = context.scaleOf.fold(1.0)(_(context.draft.gather(sample)))
-        val partRead = chunksOf(thinned.rows).toDouble / chunksOf(cut)
-        context.rowsOf(sample).map(it => Some(count(it, thinned.weight * scale, partRead)))
+        context.rowsOf(sample).map(it => Some(count(it, thinned.weight * scale, thinned.partRead)))
     }
   }
 
@@ -78,9 +76,6 @@ object KeyCounts {
     val (all, read) = (DataTypeUtils.toAttributes(table.schema), columns.distinct.sorted)
     sample(ChunkScan(table, read, read.map(all)), columns.map(all), partitions, context).map(_.get)
   }
-
-  private def chunksOf(plan: SparkPlan): Int =
-    plan.collect { case scan: ChunkScan => scan.snapshot.chunks.size }.sum.max(1)
 
   /** @param partRead of the chunks. The others may have no rows of the keys that were seen. */
   private def count(samples: Array[InternalRow], weight: Double, partRead: Double): KeyCounts = {

@@ -126,11 +126,10 @@ private object SplitWindows extends AdaptiveRule {
   ): Decision[Option[WindowCuts]] = {
     val by = WindowKeys.of(keysOf(window), window.orderSpec)
     val sampled = (by.keys ++ by.order.map(key => shortened(key.child))).map(Alias(_, "key")())
-    val cut = context.draft.cut(ProjectExec(sampled, rows))
     val size = (SamplesPerPartition * partitions).max(MinSamples)
     val maxWeight =
       if (context.scaleOf.nonEmpty) 1 else (minRows / size).max(1).min(MaxWeight).toInt
-    ThinnedPlan.of(cut, cut.outputSet, maxWeight, partitions, context.draft.revision) match {
+    ThinnedPlan.of(ProjectExec(sampled, rows), maxWeight, partitions, context.draft) match {
       case None => Made(None)
       case Some(thinned) =>
         val sample = thinned.sample(size)

@@ -4,8 +4,9 @@ import java.util.SplittableRandom
 
 import scala.collection.immutable.BitSet
 
+import carpool.spark.aggregate.PartitionedExec
 import carpool.spark.common.Identified
-import carpool.spark.plan.{ByStripes, ChunkScan, StageBroadcast, StageScan}
+import carpool.spark.plan.{ByStripes, ChunkScan, Draft, Stage, StageBroadcast, StageScan}
 import carpool.spark.plan.rules.StableSortExec
 import carpool.spark.task.{KeySampleExec, RunsExternalCode}
 import org.apache.spark.sql.catalyst.expressions._
@@ -24,8 +25,9 @@ import org.apache.spark.sql.types.DoubleType
  * the whole plan gives too, so nothing in it can fail that would not fail anyway.
  *
  * @param weight how many of the whole plan's rows each one stands for
+ * @param partRead of the chunks that the whole plan reads
  */
-private final case class ThinnedPlan(rows: SparkPlan, weight: Int) {
+private final case class ThinnedPlan(rows: SparkPlan, weight: Int, partRead: Double) {
 
   /** Draws about so many of its rows, from the inputs that have any. */
   def sample(size: Int): KeySampleExec = {
@@ -44,43 +46,50 @@ private object ThinnedPlan {
   private val MaxWeightOfKeys = 32
 
   /**
-   * None if the plan must not run twice.
+   * None if the plan must not run twice. A sample shapes the job's bytes, so which rows it has must not
+   * depend on what the job shares, nor on the rules whose choices are not recorded.
    *
-   * @param plan one stage's operators
-   * @param wanted the columns that the result must have
+   * @param rows still has its exchanges
    */
-  def of(
-      plan: SparkPlan,
-      wanted: AttributeSet,
-      maxWeight: Int,
-      partitions: Int,
-      revision: Int
-  ): Option[ThinnedPlan] =
+  def of(rows: SparkPlan, maxWeight: Int, partitions: Int, draft: Draft): Option[ThinnedPlan] = {
+    val (plan, standIns) = draft.cutAsIfAlone(rows)
+    val (wanted, revision) = (plan.outputSet, draft.revision)
     Some(pruned(plan, wanted)).filter(mayRunTwice).map { needed =>
       val readsShuffles = needed.exists(_.isInstanceOf[StageScan])
       val weight = if (readsShuffles) maxWeight.min(MaxWeightOfKeys) else maxWeight
-      if (weight == 1) ThinnedPlan(needed, weight)
-      else if (revision > 2 && mayTakeWholePartitions(plan, weight))
-        ThinnedPlan(SomeInputsExec(weight, needed), weight)
-      else
-        ThinnedPlan(pruned(thinned(plan, weight, (2 * partitions).max(MinChunks)), wanted), weight)
+      val some =
+        if (weight == 1) needed
+        else if (revision > 2 && mayTakeWholePartitions(plan, weight, revision))
+          SomeInputsExec(weight, needed)
+        else pruned(thinned(plan, weight, (2 * partitions).max(MinChunks), revision), wanted)
+      ThinnedPlan(reading(standIns, some), weight, chunksOf(some).toDouble / chunksOf(plan))
     }
+  }
+
+  private def reading(standIns: Map[Stage, SparkPlan], plan: SparkPlan) = plan.transformUp {
+    case scan: StageScan if standIns.contains(scan.stage) =>
+      val rows = pruned(standIns(scan.stage), scan.outputSet)
+      if (rows.output == scan.output) rows else ProjectExec(scan.output, rows)
+  }
+
+  private def chunksOf(plan: SparkPlan): Int =
+    plan.collect { case scan: ChunkScan => scan.snapshot.chunks.size }.sum.max(1)
 
   /** That reads only a part of the shuffles, where a part of each partition's keys reads them all. */
-  private def mayTakeWholePartitions(plan: SparkPlan, weight: Int): Boolean =
-    keepsKeysApart(plan) && plan
+  private def mayTakeWholePartitions(plan: SparkPlan, weight: Int, revision: Int): Boolean =
+    keepsKeysApart(plan, revision) && plan
       .collectFirst { case scan: StageScan => scan.stage.partitions }
       .flatMap(SomeInputsExec.stepFor)
       .exists(_ >= weight)
 
   /** @param maxChunks of each table that are read, evenly spread */
-  private def thinned(plan: SparkPlan, weight: Int, maxChunks: Int): SparkPlan = {
+  private def thinned(plan: SparkPlan, weight: Int, maxChunks: Int, revision: Int): SparkPlan = {
     def only(side: SparkPlan) =
-      plan.mapChildren(it => if (it eq side) thinned(it, weight, maxChunks) else it)
+      plan.mapChildren(it => if (it eq side) thinned(it, weight, maxChunks, revision) else it)
     plan match {
       case _: ProjectExec | _: FilterExec | _: StableSortExec | _: UnionExec | _: ExpandExec |
           _: GenerateExec | _: EvalPythonExec =>
-        plan.mapChildren(thinned(_, weight, maxChunks))
+        plan.mapChildren(thinned(_, weight, maxChunks, revision))
       case scan: ChunkScan =>
         val (all, random) = (scan.snapshot, new SplittableRandom(Seed))
         val step = (all.chunks.size / maxChunks).max(1).min(weight / 2).max(1)
@@ -90,7 +99,7 @@ private object ThinnedPlan {
         SampleExec(0, part.min(1), withReplacement = false, Seed, scan.copy(snapshot = read))
       case join: BroadcastHashJoinExec =>
         only(if (join.buildSide == BuildLeft) join.right else join.left)
-      case _ if plan.children.nonEmpty && keepsKeysApart(plan) =>
+      case _ if plan.children.nonEmpty && keepsKeysApart(plan, revision) =>
         plan.transformUp { case scan: StageScan =>
           val hash = keysOf(scan).get
           val finer = hash.copy(numPartitions = hash.numPartitions * weight)
@@ -112,11 +121,13 @@ private object ThinnedPlan {
   }.sum
 
   /** Whether it reads only shuffles by keys, and the rows of one key do not affect another's. */
-  private def keepsKeysApart(plan: SparkPlan): Boolean = !plan.exists {
+  private def keepsKeysApart(plan: SparkPlan, revision: Int): Boolean = !plan.exists {
     case scan: StageScan => keysOf(scan).isEmpty
     case _: StageBroadcast | _: ProjectExec | _: FilterExec | _: StableSortExec => false
     case _: WindowExecBase | _: WindowGroupLimitExec | _: BaseAggregateExec => false
     case _: ShuffledJoin | _: BroadcastHashJoinExec | _: GenerateExec | _: ExpandExec => false
+    // It comes and goes with DistinctsByGroup, which must not change the sample.
+    case _: PartitionedExec => revision < 4
     case _ => true
   }
 

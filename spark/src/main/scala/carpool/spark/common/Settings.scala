@@ -13,10 +13,10 @@ object Settings {
   private val FormatVersion = 3
 
   /**
-   * Raise it when a fix makes earlier builds' map outputs unfit for reuse. It is part of every
-   * fingerprint too, but leaves their recorded plans valid.
+   * Raise it when a fix makes earlier builds' map outputs, kept runs and outputs unfit for reuse. It
+   * is part of every fingerprint too, but leaves their recorded plans valid.
    */
-  val StageGeneration = "generation 2"
+  val StageGeneration = "generation 3"
 
   val TimeZoneKey = "spark.sql.session.timeZone"
 

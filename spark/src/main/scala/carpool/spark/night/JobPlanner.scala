@@ -154,7 +154,7 @@ private[spark] final class JobPlanner(podContext: NightContext) extends Logging 
 
   /** Is the job's last output what this plan would give, and are all its files still safe? */
   def stillHolds(output: Option[Output], plan: JobPlan): Future[Boolean] =
-    output.filter(_.fingerprint == plan.stages.id.hex).fold(Future.successful(false)) { same =>
+    output.filter(_.fingerprint == plan.outputId).fold(Future.successful(false)) { same =>
       val checks = same.files.asScala.toSeq.map { file =>
         val copies = file.holders.asScala.toSeq.map { node =>
           podContext.store.verify(node, file.digest).asScala.map(_.booleanValue).recover(_ => false)

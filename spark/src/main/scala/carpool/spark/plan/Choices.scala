@@ -23,7 +23,7 @@ object Choices {
    * Raise it with each rule that gives some job other bytes, and apply that rule only from its own
    * revision on. The reference plans a job by the revision that ran it.
    */
-  val Revision = 3
+  val Revision = 4
 
   /** @param stages those that were bound, and the job's last stage at the end */
   def of(plan: JobPlan, stages: Seq[(Stage, Stage.Bound)]): PlanChoices = {

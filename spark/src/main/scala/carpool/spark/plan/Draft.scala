@@ -1,6 +1,8 @@
 package carpool.spark.plan
 
-import carpool.spark.plan.rules.UserFunctions
+import scala.collection.mutable
+
+import carpool.spark.plan.rules.{RepeatedReads, UserFunctions}
 import carpool.spark.task.Choice
 import org.apache.spark.sql.execution.SparkPlan
 import org.apache.spark.sql.execution.exchange.{Exchange, ShuffleExchangeExec}
@@ -51,6 +53,27 @@ final class Draft private[plan] (
     cutter(prepared).cut(prepared)
   }
 
+  /**
+   * What [[cut]] would give if the job shared nothing, and by stage what to read in place of each shuffle
+   * in it. A sample that is laid out on that plan has the same rows whatever the job's neighbours are.
+   */
+  def cutAsIfAlone(rows: SparkPlan): (SparkPlan, Map[Stage, SparkPlan]) =
+    if (shortcuts eq Shortcuts.Absent) cut(rows) -> Map.empty
+    else {
+      val prepared = prepare(rows)
+      val (sharing, standIns) = (cutter(prepared), mutable.Map.empty[Stage, SparkPlan])
+      def withOwnShuffles(step: SparkPlan): SparkPlan = step match {
+        case exchange: ShuffleExchangeExec =>
+          val own = new StageCutter(salt, _ => None).scanOf(exchange)
+          standIns(own.stage) = sharing.cut(exchange)
+          own
+        case _: Exchange => step
+        case _ => step.mapChildren(withOwnShuffles)
+      }
+      val alone = sharing.cut(withOwnShuffles(prepared))
+      alone -> standIns.toMap
+    }
+
   private def prepare(rows: SparkPlan) = stripes.foldRight(JobPlan.prepare(rows))(_.inPart(_))
 
   /** None if it has no replies. */
@@ -63,12 +86,14 @@ final class Draft private[plan] (
   /**
    * Whether the operator must stay as it is, with all beneath it, because another copy of it has to
    * give the very same rows. That holds for a cached query, for users' code that two parts of the
-   * query read, and for what a subquery computes too, since subqueries are never changed.
+   * query read, for what a subquery computes too, since subqueries are never changed, and for
+   * [[RepeatedReads]].
    */
-  def isFixed(operator: SparkPlan): Boolean = CachedTables.isRoot(operator) || (operator match {
-    case _: Exchange => readTwice.nonEmpty && readTwice(canonical.of(operator))
-    case _ => mayChange(operator) && inSubqueries.nonEmpty && inSubqueries(canonical.of(operator))
-  })
+  def isFixed(operator: SparkPlan): Boolean =
+    CachedTables.isRoot(operator) || repeatedReads.isOne(operator) || (operator match {
+      case _: Exchange => readTwice.nonEmpty && readTwice(canonical.of(operator))
+      case _ => mayChange(operator) && inSubqueries.nonEmpty && inSubqueries(canonical.of(operator))
+    })
 
   /** Whether a stage that other jobs share stands in for any exchange in this part of the query. */
   def isShared(rows: SparkPlan): Boolean = {
@@ -83,6 +108,8 @@ final class Draft private[plan] (
   /** Whether nobody could tell if these rows were never computed. */
   def mayBeSkipped(rows: SparkPlan): Boolean =
     !UserFunctions.areIn(rows) && !StageCutter.holdsAnAccumulator(rows)
+
+  private lazy val repeatedReads = Draft.repeatedReadsIn(executed, revision)
 
   private lazy val readTwice = {
     val all = executed.collectWithSubqueries {
@@ -100,6 +127,19 @@ final class Draft private[plan] (
     operator.isInstanceOf[BaseJoinExec] || operator.isInstanceOf[WindowExecBase]
 
   private def cutter(prepared: SparkPlan) = new StageCutter(salt, shortcuts.in(prepared), known)
+}
+
+private[plan] object Draft {
+
+  /** Every rewrite that lays out rows otherwise asks this first. */
+  def repeatedReadsIn(query: SparkPlan, revision: Int): RepeatedReads = new RepeatedReads(
+    query,
+    revision,
+    {
+      case scan: ChunkScan => scan.snapshot.table.name
+      case other => other.nodeName
+    }
+  )
 }
 
 /**

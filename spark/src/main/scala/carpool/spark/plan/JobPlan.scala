@@ -6,12 +6,14 @@ import scala.collection.immutable.BitSet
 import scala.jdk.CollectionConverters._
 import scala.util.Random
 
+import carpool.link.Digest
 import carpool.metadata.catalog.Table
 import carpool.metadata.common.UserError
 import carpool.metadata.jobs.{Decisions, Job}
 import carpool.spark.output.ParquetPart
 import carpool.spark.plan.rules.{
   AggregatesByJoinKeys,
+  Checked,
   DistinctsInQueryOrder,
   HiddenRandomness,
   IntervalKeys,
@@ -41,6 +43,7 @@ import org.apache.spark.sql.internal.SQLConf
  * @param revision see [[Choices.Revision]]
  * @param isRepeatable false if the job's own logic can give other rows each time
  * @param codeSalt part of the name of each of its stages, if it runs users' code
+ * @param statements those of an SQL job, with their variables filled in
  * @param withoutReply present if a reply has taken the place of its only shuffle
  */
 final class JobPlan private (
@@ -51,6 +54,7 @@ final class JobPlan private (
     val isRepeatable: Boolean,
     val format: PartFormat,
     codeSalt: Option[String] = None,
+    statements: Seq[String] = Nil,
     withoutReply: Option[() => JobPlan] = None
 ) {
 
@@ -70,7 +74,8 @@ final class JobPlan private (
   /** Stripes change the order of rows, on which all readers of a cache or a subquery must agree. */
   private[plan] def mayHaveStripes: Boolean =
     executed.nonEmpty && revision > 0 && isRepeatable && mayShareStages && !isRecursive &&
-      prepared.subqueriesAll.isEmpty && !executed.get.exists {
+      prepared.subqueriesAll.isEmpty && !Draft.repeatedReadsIn(executed.get, revision).areAny &&
+      !executed.get.exists {
         case _: CoalesceExec | _: CartesianProductExec => true
         case step => CachedTables.isRoot(step)
       }
@@ -86,11 +91,21 @@ final class JobPlan private (
 
   private[plan] def withStripes(key: Decisions.StripedKey): JobPlan = {
     val changed = decisions.withStripedKey(key)
-    new JobPlan(executed, prepared, revision, changed, isRepeatable, format, codeSalt)
+    new JobPlan(executed, prepared, revision, changed, isRepeatable, format, codeSalt, statements)
   }
 
-  /** The last of the stages that the job has by itself. Its id names the job's output. */
+  /** The last of the stages that the job has by itself. */
   val stages: Stage = cut(decisions.salt)
+
+  /**
+   * Names the job's output: plans with the same name give the same bytes. The stages' ids are not
+   * enough, since the rules that plan a job again also read its hints and the sorts that Spark dropped.
+   */
+  def outputId: String = {
+    val name =
+      Digest.hasher.putDigest(stages.id).putLong(revision.toLong).putLong(partitions.toLong)
+    statements.foldLeft(name)(_.putString(_)).finish.hex
+  }
 
   /**
    * Whether a task reads shuffled partitions of different numbers. They are sent to the few nodes that
@@ -226,6 +241,7 @@ object JobPlan {
           if (revision > 2) ParquetPart.MAX_TRIAL_BYTES else Int.MaxValue
         ),
         Option.when(script.sources.exists(UserFunctions.areCalledBy))(codeSalt),
+        script.statements.toSeq,
         withoutReply
       )
     }
@@ -238,15 +254,16 @@ object JobPlan {
   /** A subquery or a cached query may have to agree with another copy of an operator, ties and all. */
   private def withFewerExchanges(plan: SparkPlan, revision: Int): SparkPlan =
     if (
-      revision < 3 || plan.subqueriesAll.nonEmpty || plan.exists(CachedTables.isRoot) || Recursion
-        .isIn(plan)
+      revision < 3 || plan.subqueriesAll.nonEmpty || plan.exists(CachedTables.isRoot) ||
+      Recursion.isIn(plan) || Draft.repeatedReadsIn(plan, revision).areAny
     ) plan
-    else {
-      def tableRows(rows: SparkPlan) =
-        rows.collect { case scan: ChunkScan => scan.snapshot.plannedRows }.maxOption.getOrElse(0L)
-      new AggregatesByJoinKeys(JobSettings.minRowsToSplit(plan.session), tableRows)
-        .apply(plan, CanonicalPlans.readTwiceIn(plan))
-    }
+    else
+      Checked("AggregatesByJoinKeys", plan) {
+        def tableRows(rows: SparkPlan) =
+          rows.collect { case scan: ChunkScan => scan.snapshot.plannedRows }.maxOption.getOrElse(0L)
+        new AggregatesByJoinKeys(JobSettings.minRowsToSplit(plan.session), tableRows)
+          .apply(plan, CanonicalPlans.readTwiceIn(plan))
+      }
 
   /** Carpool's own, after Spark's. */
   def optimizations(revision: Int = Choices.Revision): Seq[Rule[LogicalPlan]] =
@@ -334,8 +351,11 @@ object JobPlan {
       !HiddenRandomness.isIn(plan)
 
   private[plan] def prepare(executed: SparkPlan): SparkPlan = {
-    val repeatable = Repeatable(withoutCodegen(executed))
-    new LateColumns(CanonicalPlans.readTwiceIn(repeatable)).apply(repeatable)
+    val plain = withoutCodegen(executed)
+    val repeatable = Checked.required("Repeatable", plain)(Repeatable(plain))
+    Checked("LateColumns", repeatable) {
+      new LateColumns(CanonicalPlans.readTwiceIn(repeatable)).apply(repeatable)
+    }
   }
 
   /** Code is generated for each stage once it is bound, so Spark's own arrangements are undone. */

@@ -3,9 +3,10 @@ package carpool.spark.plan
 import scala.annotation.tailrec
 
 import carpool.spark.columnar.Shares
+import carpool.spark.plan.rules.{Checked, PlanFlaws}
 import carpool.spark.task.AttachExec
 import org.apache.spark.sql.catalyst.trees.TreeNodeTag
-import org.apache.spark.sql.execution.{FilterExec, SparkPlan}
+import org.apache.spark.sql.execution.{FilterExec, SortExec, SparkPlan}
 import org.apache.spark.sql.execution.exchange.{Exchange, ShuffleExchangeExec}
 import org.apache.spark.sql.execution.joins.BaseJoinExec
 import org.apache.spark.sql.execution.window.{WindowExecBase, WindowGroupLimitExec}
@@ -32,11 +33,25 @@ private[plan] object Replies {
   /** @param plan with its exchanges, and without code generation */
   def apply(plan: SparkPlan, revision: Int): SparkPlan =
     JobSettings.repliesFromRows(plan.session) match {
-      case Some(minRows) if mayChange(plan) && (minRows == 0 || !isBetterShared(plan)) =>
-        val search = new Search(plan, minRows, revision)
-        remembering(plan)(withLastMarked(search.improve(plan, MaxReplies)))
+      case Some(minRows) if mayChange(plan, revision) && (minRows == 0 || !isBetterShared(plan)) =>
+        remembering(plan)(Checked("Replies", plan) {
+          val best = new Search(plan, minRows, revision).improve(plan, MaxReplies)
+          if (best eq plan) plan else withLastMarked(withMissingSorts(best))
+        })
       case _ => plan
     }
+
+  /**
+   * Spark puts no sort above a merge join or a window that leaves the rows in the right order. After a
+   * reply they are in the table's order instead.
+   */
+  private def withMissingSorts(plan: SparkPlan): SparkPlan = plan.transformUp { case operator =>
+    operator.withNewChildren(
+      operator.children.lazyZip(operator.requiredChildOrdering).map { (child, order) =>
+        if (PlanFlaws.isInOrder(child, order)) child else SortExec(order, global = false, child)
+      }
+    )
+  }
 
   /** The operators of the stage that writes the output, with the exchanges that it reads. */
   private def lastStageOf(plan: SparkPlan): Seq[SparkPlan] =
@@ -56,8 +71,9 @@ private[plan] object Replies {
    * Every holder must compute the same rows. And ties may fall otherwise after a reply, so no other
    * copy of an operator may have to agree with it, as the readers of a cached query do.
    */
-  private def mayChange(plan: SparkPlan): Boolean =
+  private def mayChange(plan: SparkPlan, revision: Int): Boolean =
     HeldRows.isSameOnAllHolders(plan) && !Recursion.isIn(plan) &&
+      !Draft.repeatedReadsIn(plan, revision).areAny &&
       !plan.exists(CachedTables.isRoot) && !plan.subqueriesAll.exists(_.exists {
         case _: BaseJoinExec | _: WindowExecBase => true
         case _ => false

@@ -146,7 +146,10 @@ private[plan] final case class Request(steps: List[(SparkPlan, Int)], held: Spar
 
 private[plan] object Request {
 
-  /** All that the plan has. Nothing above any of them relies on where its rows are. */
+  /**
+   * All that the plan has. Nothing above any of them relies on where its rows are, though a partial
+   * aggregate or ranking may need them sorted again.
+   */
   def in(plan: SparkPlan, revision: Int): Seq[Request] = within(plan, isFree = true, revision)
 
   private def within(plan: SparkPlan, isFree: Boolean, revision: Int): Seq[Request] = {

@@ -51,6 +51,9 @@ private[plan] final class SqlScript(
    */
   val sources: mutable.Buffer[LogicalPlan] = mutable.Buffer.empty
 
+  /** The text of each statement so far, with its variables filled in. */
+  val statements: mutable.Buffer[String] = mutable.Buffer.empty
+
   private var hasTimeInALiteral = false
 
   /** Whether the script reads the clock, or takes a sample without a seed. */
@@ -194,6 +197,7 @@ private[plan] final class SqlScript(
           "'$' || '{...}' for the text itself"
       )
     }
+    statements += filled
     def planOf(text: String) =
       session.sessionState.sqlParser.parsePlan(statement.copy(text = text).atItsLine)
     val parsed = planOf(filled) match {

@@ -31,16 +31,17 @@ private[plan] final class StageCutter(
 
   def cut(plan: SparkPlan): SparkPlan = {
     val own = plan.transformDown {
-      case exchange: ShuffleExchangeExec =>
-        shortcut(exchange).getOrElse {
-          StageScan(once(exchange)(shuffle(exchange))).copy(output = exchange.output)
-        }
+      case exchange: ShuffleExchangeExec => shortcut(exchange).getOrElse(scanOf(exchange))
       case exchange @ BroadcastExchangeExec(mode, child) =>
         StageBroadcast(once(exchange)(broadcast(cut(child))), mode, child.output)
     }
     own.foreach(requireKnownFiles)
     own.transformAllExpressions(cutSubquery)
   }
+
+  /** Reads the exchange's own stage, and not a shortcut. */
+  def scanOf(exchange: ShuffleExchangeExec): StageScan =
+    StageScan(once(exchange)(shuffle(exchange))).copy(output = exchange.output)
 
   private val cutSubquery: Subqueries.Rewrite = { case subquery: ExecSubqueryExpression =>
     val rows = StageScan(once(subquery.plan)(gather(cut(JobPlan.prepare(subquery.plan.child)))))

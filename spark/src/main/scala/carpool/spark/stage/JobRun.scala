@@ -177,6 +177,6 @@ private[spark] final class JobRun(
     val totals = counts.groupMapReduce(_._1)(_._2)(_ + _).view.mapValues(Long.box).toMap
     val bound = last.lineage.init.flatMap(s => runs.started(s).flatMap(_.bound).map(s -> _))
     val choices = Choices.of(plan, bound :+ (last -> lastBound))
-    new Output(plan.stages.id.hex, files.asJava, plan.format.columns.json, totals.asJava, choices)
+    new Output(plan.outputId, files.asJava, plan.format.columns.json, totals.asJava, choices)
   }
 }

@@ -74,6 +74,11 @@ class AggregatesFromSamplesTest {
     )
   ) assertEquals(Nil, checked(sql).probes, sql)
 
+  @Test def groupingSetsMayCountTheDistinctValuesOfAnExpression(): Unit = for {
+    keys <- Seq("ROLLUP (cell)", "CUBE (cell, a)", "GROUPING SETS ((cell), (cell, a))")
+    value <- Seq("CASE WHEN b = 1 THEN truck END", "x")
+  } checked(s"SELECT cell, count(DISTINCT $value) FROM t GROUP BY $keys")
+
   @Test def aScanThatIsSharedStaysShared(): Unit = {
     val sql = "SELECT price, count(DISTINCT truck), count(DISTINCT driver) FROM t GROUP BY 1"
     val window = "SELECT price, truck, lag(driver) OVER (PARTITION BY price ORDER BY id) FROM t"

@@ -6,7 +6,7 @@ import carpool.spark.adaptive.LocalJobs.{NoBroadcasts, Result}
 import carpool.spark.plan.{JobSettings, RunOrder, Stage}
 import carpool.spark.task.Choice
 import org.junit.jupiter.api.{AfterAll, BeforeAll, Test, TestInstance}
-import org.junit.jupiter.api.Assertions.{assertEquals, assertFalse, assertTrue}
+import org.junit.jupiter.api.Assertions.{assertEquals, assertFalse, assertNotEquals, assertTrue}
 import org.junit.jupiter.api.io.TempDir
 
 /** Every query's rows are compared with stock Spark's. */
@@ -45,6 +45,27 @@ class PlansFromRowsTest {
     s"SELECT * FROM log RIGHT JOIN ${parcels("client = 3")} USING (parcel)",
     s"SELECT /*+ MERGE(p) */ * FROM log JOIN ${parcels("client = 3")} USING (parcel)"
   ).foreach(sql => assertEquals(jobs.plan(sql, Scaled).stages.id, check(sql).last.id, sql))
+
+  @Test def anOutputStandsOnlyIfNothingHasChangedThatTheRulesRead(): Unit = {
+    val join = s"SELECT parcel, id FROM log JOIN ${parcels("client = 3")} USING (parcel)"
+    val window = "SELECT hub, rank() OVER (PARTITION BY hub ORDER BY id) AS n FROM log"
+    val variable = join.replace("SELECT parcel", "SELECT /*+ $" + "{hint} */ parcel")
+    def plan(sql: String, more: (String, String)*) = jobs.plan(sql, Scaled ++ more)
+    for (
+      (before, after) <- Seq(
+        plan(join) -> plan(s"$join SORT BY parcel"),
+        plan(join) -> plan(s"$join DISTRIBUTE BY parcel"),
+        plan(join) -> plan(join.replace("SELECT parcel", "SELECT /*+ MERGE(p) */ parcel")),
+        plan(window) -> plan(s"$window DISTRIBUTE BY hub"),
+        plan(variable, "hint" -> "OTHER(p)") -> plan(variable, "hint" -> "MERGE(p)"),
+        jobs.plan(join, Scaled, revision = 3) -> plan(join)
+      )
+    ) {
+      assertEquals(before.stages.id, after.stages.id)
+      assertNotEquals(before.outputId, after.outputId)
+    }
+    assertEquals(plan(join).outputId, plan(join, "unused" -> "1").outputId)
+  }
 
   @Test def anAggregateAfterABroadcastGetsTheShuffleThatItNeeds(): Unit = {
     val sql =

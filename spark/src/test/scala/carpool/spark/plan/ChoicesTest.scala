@@ -7,10 +7,10 @@ import scala.util.Using
 import carpool.metadata.common.Json
 import carpool.metadata.jobs.PlanChoices
 import carpool.spark.common.Settings
-import org.junit.jupiter.api.Assertions.{assertEquals, assertFalse}
+import org.junit.jupiter.api.Assertions.{assertEquals, assertFalse, assertTrue}
 import org.junit.jupiter.api.Test
 
-/** The builds up to 2b87f7e had known wrong answers. */
+/** The releases up to 0.4.0 had known wrong answers. */
 class ChoicesTest {
   @Test def theirRecordedPlansAreStillValid(): Unit =
     assertEquals("Spark 4.1.3, format 1a1c8718", Choices.Engine)
@@ -28,10 +28,25 @@ class ChoicesTest {
   }
 
   @Test def theirMapOutputsAreNotReused(): Unit = Using.resource(new LocalSpark()) { spark =>
-    val plan = spark.session.range(3).queryExecution.executedPlan
-    val theirs =
-      Seq(Settings.Identity, "", plan.schema.json) ++ JobSettings.of(plan.session).identity
+    val plan = spark.stockPlan("SELECT id FROM range(3)")
+    def isNamedWith(generation: String*) = {
+      val rest = Seq("", plan.schema.json) ++ JobSettings.of(plan.session).identity
+      val name = Fingerprint.of(plan, Settings.Identity +: generation ++: rest)
+      name.startsWith(new Stage(plan, None, None, "").id.hex)
+    }
 
-    assertFalse(Fingerprint.of(plan, theirs).startsWith(new Stage(plan, None, None, "").id.hex))
+    assertTrue(isNamedWith(Settings.StageGeneration))
+    assertFalse(isNamedWith())
+    assertFalse(isNamedWith("generation 2"))
+  }
+
+  @Test def aKeyThatIsCutInsideAnEmojiEqualsItsStoredForm(): Unit = {
+    val key = ("thanks " + Character.toString(0x1f4e6)).init
+    val cuts = java.util.List.of(new PlanChoices.Choice("a window", java.util.List.of(s"$key: 9")))
+    val none = java.util.List.of[PlanChoices.Choice]()
+    val made = new PlanChoices("e", 3, 4, none, none, java.util.Map.of("splitWindows", cuts))
+    val stored = new String(Json.toBytes(made), UTF_8).replace("\\uD83D", "?").getBytes(UTF_8)
+
+    assertFalse(Json.fromBytes(stored, classOf[PlanChoices]).differenceFrom(made).isPresent)
   }
 }

@@ -104,6 +104,18 @@ class RepliesTest {
         from
       )
 
+  /** Spark sorts nothing for these, since the merge join leaves its rows in their order. */
+  @Test def aRankingOrASortAggregateAboveAJoinGetsItsRowsInOrder(): Unit = {
+    val joined = "SELECT s.*, p.speed FROM scans s JOIN pings p ON p.truck = s.truck AND " +
+      "p.speed = s.parcel"
+    for (
+      sql <- Seq("rank()", "dense_rank()").map { function =>
+        s"SELECT * FROM (SELECT *, $function OVER (PARTITION BY truck ORDER BY parcel) AS n " +
+          s"FROM ($joined)) WHERE n = 1"
+      } :+ s"SELECT truck, max(note) AS note, max(speed) AS speed FROM ($joined) GROUP BY truck"
+    ) assertTrue(checked(sql).replies > 0, sql)
+  }
+
   @Test def aRequestMayBeSplitOrItsJoinBroadcast(): Unit = {
     val adaptive = s"SET ${JobSettings.RepliesKey} = 0; SET ${JobSettings.MinRowsToSplitKey} = 10;"
     val lookup =

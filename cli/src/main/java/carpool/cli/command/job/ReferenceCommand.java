@@ -35,7 +35,7 @@ import picocli.CommandLine.Parameters;
     name = "reference",
     description = {
       "Run a submitted job again in one process, uncoded.",
-      "Its files must equal those of `get`, byte for byte.",
+      "Its files must equal those of `get`, byte for byte. It exits with 1 if they differ.",
       "With --plan it needs no pool: it reads the tables' source files.",
       "A program gets private copies of the files that it changes, and can reach only the pool."
     },
@@ -48,6 +48,9 @@ public final class ReferenceCommand extends PoolCommand {
   private static final String MAIN = Jvm.REFERENCE_MAIN;
   private static final String UNCONFINED =
       "If it is safe to repeat all that its own code writes and deletes, give --run-code.";
+  private static final String WHY_PROGRAMS_DIFFER =
+      "Either the program is not deterministic, or it did not find its inputs as the job found them.";
+  private static final String WHY_JOBS_DIFFER = "See docs/guarantees.md for what can cause that.";
 
   @Parameters(
       index = "0",
@@ -112,8 +115,12 @@ public final class ReferenceCommand extends PoolCommand {
       folder.publish();
       if (!differing.isEmpty()) {
         throw new UserError(
-            "the reference is in %s, but %d of its files, such as %s, differ from those that the pool committed. See docs/guarantees.md for what can cause that."
-                .formatted(target, differing.size(), PackedText.plainName(differing.first())));
+            "the reference is in %s, but %d of its files, such as %s, differ from those that the pool committed. %s"
+                .formatted(
+                    target,
+                    differing.size(),
+                    PackedText.plainName(differing.first()),
+                    WHY_JOBS_DIFFER));
       }
       System.err.println("The files are identical to those that the pool committed.");
       return ExitCode.OK;
@@ -123,12 +130,16 @@ public final class ReferenceCommand extends PoolCommand {
   @Override
   public int run(LocalPool local) throws IOException, InterruptedException {
     List<InetSocketAddress> servers;
-    Optional<JobRecord> program;
+    Optional<JobRecord> record;
     try (Pool pool = connect(local)) {
       servers = pool.servers();
-      program = pool.journal().job(job).filter(it -> it.job().isProgram());
+      record = pool.journal().job(job);
     }
-    boolean isConfined = !runCode && program.isPresent();
+    boolean isProgram = record.filter(it -> it.job().isProgram()).isPresent();
+    boolean isConfined = !runCode && isProgram;
+    // The output that an unfinished job still has may be that of another text or other tables.
+    Optional<Output> committed =
+        record.filter(it -> isProgram || it.hasCompleted()).map(JobRecord::output);
     try (var folder = new OutputFolder(target)) {
       Path draft = Files.createDirectories(folder.draft());
       String programs = isConfined || runCode ? "programs-too" : "no-programs";
@@ -137,8 +148,10 @@ public final class ReferenceCommand extends PoolCommand {
           isConfined ? runConfined(arguments, servers, draft) : Child.runSpark(MAIN, arguments);
       if (status == ExitCode.OK) {
         SortedSet<String> differing = new TreeSet<>();
-        if (program.map(JobRecord::output).isPresent()) {
-          differing = filesThatDiffer(program.get().output(), draft);
+        if (committed.isPresent()) {
+          differing = filesThatDiffer(committed.get(), draft);
+        } else {
+          System.err.println("The job is not complete, so there are no files to compare with.");
         }
         folder.publish();
         // A program may well print the time, or where it ran.
@@ -147,8 +160,12 @@ public final class ReferenceCommand extends PoolCommand {
         }
         if (!differing.isEmpty()) {
           throw new UserError(
-              "the reference is in %s, but %d of its files, such as %s, differ from the job's. Either the program is not deterministic, or it did not find its inputs as the job found them."
-                  .formatted(target, differing.size(), differing.first()));
+              "the reference is in %s, but %d of its files, such as %s, differ from the job's. %s"
+                  .formatted(
+                      target,
+                      differing.size(),
+                      PackedText.plainName(differing.first()),
+                      isProgram ? WHY_PROGRAMS_DIFFER : WHY_JOBS_DIFFER));
         }
       }
       return status;

@@ -1,0 +1,86 @@
+package carpool.spark.adaptive
+
+import java.nio.file.Path
+
+import carpool.spark.adaptive.Decision.Made
+import carpool.spark.plan.{Draft, LastStage}
+import carpool.spark.plan.rules.Checked
+import carpool.spark.task.{Choice, InputCountExec}
+import org.apache.spark.sql.catalyst.plans.physical.HashPartitioning
+import org.apache.spark.sql.execution.{ProjectExec, SortExec, SparkPlan}
+import org.apache.spark.sql.execution.exchange.ShuffleExchangeExec
+import org.apache.spark.sql.execution.joins.SortMergeJoinExec
+import org.junit.jupiter.api.{AfterAll, BeforeAll, Test, TestInstance}
+import org.junit.jupiter.api.Assertions.{assertEquals, assertSame, assertThrows, assertTrue}
+import org.junit.jupiter.api.io.TempDir
+
+/** A faulty rule is caught from its plan alone, and fails no job. */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+class CheckedRulesTest {
+  private var jobs: LocalJobs = _
+  private var draft: Draft = _
+
+  private def plan = draft.executed
+
+  @BeforeAll def start(@TempDir folder: Path): Unit = {
+    jobs = new LocalJobs(folder)
+    jobs.load("t", "SELECT id, id AS k, id AS j FROM range(10)")
+    val join = jobs.plan("SELECT a.id, b.id AS other FROM t a JOIN t b USING (k, j)")
+    draft = join.stages.asInstanceOf[LastStage].draft.get
+  }
+
+  @AfterAll def stop(): Unit = jobs.close()
+
+  private def withLeft(change: PartialFunction[SparkPlan, SparkPlan], isSkewJoin: Boolean = false) =
+    plan.transformUp { case join: SortMergeJoinExec =>
+      join.copy(left = join.left.transformUp(change), isSkewJoin = isSkewJoin)
+    }
+
+  private def invalidPlans = {
+    val byOneKey: PartialFunction[SparkPlan, SparkPlan] = {
+      case exchange @ ShuffleExchangeExec(HashPartitioning(keys, count), _, _, _) =>
+        exchange.copy(outputPartitioning = HashPartitioning(keys.take(1), count))
+    }
+    Seq(
+      withLeft { case sort: SortExec => sort.child } -> "does not get its rows in order",
+      withLeft { case exchange: ShuffleExchangeExec => exchange.child } -> "the partitions",
+      withLeft(byOneKey) -> "the partitions",
+      withLeft(byOneKey, isSkewJoin = true) -> "the partitions",
+      withLeft { case sort: SortExec => ProjectExec(sort.output.tail, sort) } -> "no child gives",
+      ProjectExec(plan.output.reverse, plan) -> "the columns are"
+    )
+  }
+
+  private def lenient = new AdaptiveContext(draft, None, new Checked(isStrict = false))
+
+  @Test def anInvalidPlanFailsATest(): Unit = for ((invalid, flaw) <- invalidPlans) {
+    val failure = assertThrows(classOf[IllegalStateException], () => Checked("Rule", plan)(invalid))
+    assertTrue(failure.getMessage.contains(flaw), failure.getMessage)
+  }
+
+  @Test def anInvalidPlanIsDroppedWithItsChoices(): Unit = for ((invalid, _) <- invalidPlans) {
+    val context = lenient
+    val decision = context.checked("Rule", plan) { own =>
+      own.record(Choice(Choice.Broadcasts, "a join", Nil))
+      Made(invalid)
+    }
+    assertSame(plan, decision.await(jobs.newReference().fetch))
+    assertEquals(Nil, context.choices)
+  }
+
+  private def sampling(context: AdaptiveContext) =
+    context.rowsOf(InputCountExec(draft.cut(plan))).map[SparkPlan](_ => Seq(plan)(-1))
+
+  @Test def aRuleThatThrowsBeforeOrAfterItsSampleLeavesThePlan(): Unit = {
+    val fetch = jobs.newReference().fetch _
+    assertSame(plan, new Checked(isStrict = false)("Rule", plan)(Seq(plan)(-1)))
+    assertSame(plan, lenient.checked("Rule", plan)(_ => Made(Seq(plan)(-1))).await(fetch))
+    assertSame(plan, lenient.checked("Rule", plan)(sampling).await(fetch))
+    assertSame(draft, lenient.redrafted("Rule")(sampling(_).map(_ => null)).await(fetch).draft)
+  }
+
+  @Test def aSampleThatFailsStillFailsTheJob(): Unit = assertThrows(
+    classOf[java.io.IOException],
+    () => lenient.checked("Rule", plan)(sampling).await(_ => throw new java.io.IOException)
+  )
+}

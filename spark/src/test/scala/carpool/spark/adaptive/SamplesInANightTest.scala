@@ -1,0 +1,83 @@
+package carpool.spark.adaptive
+
+import java.nio.file.Path
+
+import carpool.spark.adaptive.LocalJobs.Result
+import carpool.spark.aggregate.PartitionedExec
+import carpool.spark.plan.{Choices, JobSettings}
+import carpool.spark.task.Choice
+import org.junit.jupiter.api.{AfterAll, BeforeAll, Test, TestInstance}
+import org.junit.jupiter.api.Assertions.{assertAll, assertEquals, assertNotEquals, assertTrue}
+import org.junit.jupiter.api.function.Executable
+import org.junit.jupiter.api.io.TempDir
+
+/** Cuts and lanes come from samples, and shape a job's bytes. Its neighbours must not change them. */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+class SamplesInANightTest {
+  private var jobs: LocalJobs = _
+
+  /** From 1,024 rows on the samples of joins are thinned, and from 1,639 on those of windows. */
+  private val Settings = LocalJobs.NoBroadcasts + (JobSettings.MinRowsToSplitKey -> "1700")
+
+  private val Neighbours = Seq("*", "id, customer").map { columns =>
+    s"SELECT $columns, lag(id) OVER (PARTITION BY customer ORDER BY id) AS n FROM scans"
+  }
+
+  private val Distincts =
+    "SELECT customer, count(DISTINCT hub) a, count(DISTINCT lane) b FROM scans GROUP BY customer"
+
+  /** Each has rows of `customer`, `a` and `b`, and is planned otherwise in a night than alone. */
+  private val Sources = Seq(
+    Distincts,
+    "SELECT customer, min(hub) a, max(hub) b FROM scans GROUP BY customer",
+    "SELECT customer, max(hub) a, count(*) b FROM scans GROUP BY customer, id DIV 90000",
+    "SELECT customer, max(n) a, count(*) b FROM " +
+      "(SELECT id DIV 2 AS pair, customer, count(*) n FROM scans GROUP BY 1, 2) GROUP BY 1",
+    "SELECT customer, hub a, lane b FROM scans WHERE hub < 20 DISTRIBUTE BY customer",
+    "SELECT customer, a, b FROM (SELECT customer, hub a, lane b FROM scans WHERE hub < 10) JOIN " +
+      "(SELECT /*+ REPARTITION(8, customer) */ id AS customer FROM range(0, 30000, 1, 2) LIMIT 29000) " +
+      "USING (customer)"
+  )
+
+  @BeforeAll def start(@TempDir folder: Path): Unit = {
+    jobs = new LocalJobs(folder)
+    val scans = "SELECT id, id % 30000 AS customer, pmod(hash(id, 2), 50) AS hub, " +
+      "pmod(hash(id, 3), 900) AS lane FROM range(180000)"
+    jobs.load("scans", scans, chunks = 16)
+    jobs.load("names", "SELECT id AS k, string(id) AS name FROM range(100)")
+  }
+
+  @AfterAll def stop(): Unit = jobs.close()
+
+  private def ranking(rows: String) =
+    s"SELECT *, rank() OVER (ORDER BY a DESC, b, customer) AS place FROM ($rows)"
+
+  private def hotJoin(rows: String) =
+    s"SELECT * FROM ($rows) JOIN names ON k = IF(customer % 2 = 0, 0, customer % 100)"
+
+  @Test def aWindowIsCutAsItIsAlone(): Unit = assertAll(Sources.map[Executable] { rows => () =>
+    check(ranking(rows), Choice.SplitWindows)
+  }: _*)
+
+  @Test def aJoinIsSplitAsItIsAlone(): Unit = assertAll(Sources.map[Executable] { rows => () =>
+    check(hotJoin(rows), Choice.SkewSplits)
+  }: _*)
+
+  @Test def anEarlierRevisionDrawsTheSampleThatItDrew(): Unit = {
+    def alone(revision: Int) =
+      jobs.runWith(Seq(jobs.plan(ranking(Distincts), Settings, revision = revision)))
+    val (before, now) = (alone(3), alone(Choices.Revision))
+    assertTrue(now.last.lineage.exists(_.plan.exists(_.isInstanceOf[PartitionedExec])))
+    assertNotEquals(before.choices(Choice.SplitWindows), now.choices(Choice.SplitWindows))
+  }
+
+  private def check(sql: String, kind: String): Unit = {
+    val alone = jobs.checked(sql, Settings)
+    val beside = jobs.runWith((sql +: Neighbours).map(jobs.plan(_, Settings)))
+    def stagesOf(result: Result) = (result.last +: result.probes).flatMap(_.lineage).map(_.id).toSet
+    assertEquals(1, alone.choices(kind).size, sql)
+    assertNotEquals(stagesOf(alone), stagesOf(beside), sql)
+    assertEquals(alone.choices(kind), beside.choices(kind), sql)
+    assertTrue(alone.parts == beside.parts, sql)
+  }
+}
