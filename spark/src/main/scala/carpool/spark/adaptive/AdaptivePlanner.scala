@@ -55,9 +55,10 @@ object AdaptivePlanner {
         }
       inSession {
         for {
-          fitting <- new AdaptiveContext(draft, scaleOf).redrafted("MultiplyingJoins")(
-            MultiplyingJoins(_)
-          )
+          prunable <- new AdaptiveContext(draft, scaleOf).redrafted("PruneByRows") { _ =>
+            Made(PruneByRows.withoutEarlySamples(draft))
+          }
+          fitting <- prunable.redrafted("MultiplyingJoins")(MultiplyingJoins(_))
           paying <- fitting.redrafted("UselessRides")(UselessRides(_))
           context <- paying.redrafted("UnevenSharing")(UnevenSharing(_))
           even = context.draft
@@ -91,7 +92,10 @@ object AdaptivePlanner {
           case _: MergeRowsExec | _: CoalesceExec => true
           case _ => keepsLayout
         }
-        Decision.all(operator.children.map(adapt(_, childrenKeepLayout))).flatMap { children =>
+        def adapted(child: SparkPlan) =
+          if (PruningJoin.wasPrunedBy(child, operator, draft)) Made(child)
+          else adapt(child, childrenKeepLayout)
+        Decision.all(operator.children.map(adapted)).flatMap { children =>
           val current: Decision[SparkPlan] = Made(withChildren(operator, children))
           if (keepsLayout || isReliedOn(operator))
             current

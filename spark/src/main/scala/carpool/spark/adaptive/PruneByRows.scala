@@ -1,28 +1,38 @@
 package carpool.spark.adaptive
 
+import scala.util.Try
+
 import carpool.spark.adaptive.Decision.{Made, Pending}
-import carpool.spark.plan.{ChunkScan, PruneFolders, Subqueries}
+import carpool.spark.plan.{ChunkScan, Draft, PruneFolders, Subqueries}
 import carpool.spark.plan.rules.UserFunctions
 import carpool.spark.task.{Choice, RowsBroadcast}
+import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.catalyst.expressions._
-import org.apache.spark.sql.catalyst.optimizer.BuildLeft
-import org.apache.spark.sql.catalyst.plans._
-import org.apache.spark.sql.catalyst.util.UnsafeRowUtils
 import org.apache.spark.sql.execution._
-import org.apache.spark.sql.execution.aggregate.BaseAggregateExec
-import org.apache.spark.sql.execution.exchange.{BroadcastExchangeExec, ShuffleExchangeExec}
-import org.apache.spark.sql.execution.joins.{BaseJoinExec, BroadcastHashJoinExec}
-import org.apache.spark.sql.types._
 
 /**
- * Leaves out the partition folders that a subquery's result rejects, or that no row of a broadcast
- * would match. The job fetches those rows anyway, so it runs no stage more. The filter and the join
- * stay, since a chunk can hold rows of several folders. See journal/plans-from-the-rows.md.
+ * Leaves out the partition folders that a subquery's result rejects, or that no row of a join's small
+ * side would match. The filter and the join stay, since a chunk can hold rows of several folders. See
+ * journal/plans-from-the-rows.md.
+ *
+ * Spark never reads such a folder. So if anything between the scan and the join may throw, a filter
+ * first drops the folder's rows, whether or not any chunk is left out.
  */
 private object PruneByRows extends PredicateHelper {
 
   /** A scan that is pruned no longer shares its shuffle with other jobs. */
   private val MaxPartLeft = 0.75
+
+  /**
+   * An aggregate on a shared shuffle is sampled before this rule, and so with the rows of every folder.
+   * This takes such aggregates off the shuffle if some of those rows may have to be dropped.
+   */
+  def withoutEarlySamples(draft: Draft): Draft = {
+    val rides = draft.shortcuts.aggregates.filter(ride => hasFolders(ride.table))
+    def mayDropRows(operator: SparkPlan) = PruningJoin.of(operator, draft).exists(_.mayDropRows)
+    if (rides.isEmpty || !draft.executed.exists(mayDropRows)) draft
+    else draft.withShortcuts(draft.shortcuts.withoutAggregatesOn(rides.map(_.keys)))
+  }
 
   /** It comes before all other rules, which may run the scans. */
   def apply(plan: SparkPlan, context: AdaptiveContext): Decision[SparkPlan] =
@@ -31,12 +41,11 @@ private object PruneByRows extends PredicateHelper {
     else
       Decision.all(plan.children.map(apply(_, context))).map(plan.withNewChildren).flatMap {
         case filter @ FilterExec(_, scan: ChunkScan) => ofFilter(filter, scan, context)
-        case join: BroadcastHashJoinExec => ofJoin(join, context)
-        case other => Made(other)
+        case other => ofJoin(other, context)
       }
 
   private def ofFilter(filter: FilterExec, scan: ChunkScan, context: AdaptiveContext) = {
-    val folders = AttributeSet(scan.output.filter(isFolderColumn(scan, _)))
+    val folders = FolderScans.folderColumns(scan)
     val tests = splitConjunctivePredicates(filter.condition).filter { test =>
       test.references.intersect(folders).nonEmpty && ExecSubqueryExpression.hasSubquery(test)
     }
@@ -56,84 +65,28 @@ private object PruneByRows extends PredicateHelper {
     }
   }
 
-  def ofJoin(operator: SparkPlan, context: AdaptiveContext): Decision[SparkPlan] = operator match {
-    case join: BroadcastHashJoinExec if join.joinType == Inner || join.joinType == LeftSemi =>
-      val pairs = join.leftKeys.zip(join.rightKeys)
-      val (build, streamed, keys) =
-        if (join.buildSide == BuildLeft) (join.left, join.right, pairs)
-        else (join.right, join.left, pairs.map(_.swap))
-      val usable = keys.filter { case (built, probed) =>
-        isPlain(built) && isPlain(probed) && reachesFolders(streamed, probed, context)
+  def ofJoin(operator: SparkPlan, context: AdaptiveContext): Decision[SparkPlan] =
+    PruningJoin.of(operator, context.draft).fold[Decision[SparkPlan]](Made(operator)) { join =>
+      context.rowsOf(context.draft.cut(join.small)).map { rows =>
+        join.withLarge(prunedBy(rows, join, context))
       }
-      build match {
-        case BroadcastExchangeExec(_, rows) if usable.nonEmpty && !UserFunctions.areIn(rows) =>
-          context.rowsOf(context.draft.cut(rows)).map { all =>
-            val left = usable.foldLeft(streamed) { case (plan, (built, probed)) =>
-              val valueOf = BindReferences.bindReference(built, rows.output)
-              val values = all.iterator.map(valueOf.eval).filter(_ != null).toSet
-              scansOf(plan, probed, context)((scan, key) =>
-                pruned(scan, InSet(key, values), context)
-              )
-            }
-            join.mapChildren(side => if (side eq streamed) left else side)
-          }
-        case _ => Made(join)
+    }
+
+  private def prunedBy(rows: Array[InternalRow], join: PruningJoin, context: AdaptiveContext) =
+    join.keys.foldLeft(join.large) { case (plan, (smallKey, largeKey)) =>
+      val valueOf = BindReferences.bindReference(smallKey, join.small.output)
+      // If the key throws, it is for the job to say so.
+      Try(rows.iterator.map(valueOf.eval).filter(_ != null).toSet).toOption.fold(plan) { values =>
+        FolderScans.changed(plan, largeKey, context.draft) { (scan, key) =>
+          val test = InSet(key.value, values)
+          if (key.needsFilter) {
+            val left: SparkPlan = pruned(scan, test, context)
+            PruneFolders.rowsToKeep(test, scan).fold(left)(FilterExec(_, left))
+          } else if (key.isDirect) pruned(scan, test, context)
+          else scan
+        }
       }
-    case _ => Made(operator)
-  }
-
-  /** A key that the driver can compute without any risk, and whose equal values are identical. */
-  private def isPlain(key: Expression): Boolean = (key match {
-    case _: Attribute => true
-    case cast: Cast =>
-      cast.child.isInstanceOf[Attribute] && Cast.canUpCast(cast.child.dataType, cast.dataType)
-    case _ => false
-  }) && (key.dataType match {
-    case ByteType | ShortType | IntegerType | LongType | DateType | BooleanType => true
-    case text: StringType => UnsafeRowUtils.isBinaryStable(text)
-    case _ => false
-  })
-
-  private def reachesFolders(plan: SparkPlan, key: Expression, context: AdaptiveContext) = {
-    var isReached = false
-    scansOf(plan, key, context) { (scan, _) =>
-      isReached = true
-      scan
     }
-    isReached
-  }
-
-  /**
-   * Changes each scan whose folder column is the key's one column, if dropping the scan's rows with
-   * some value changes only the plan's rows with that value.
-   */
-  private def scansOf(plan: SparkPlan, key: Expression, context: AdaptiveContext)(
-      change: (ChunkScan, Expression) => SparkPlan
-  ): SparkPlan = {
-    val column = key.references.head
-    def beneath(child: SparkPlan, source: Option[Attribute]) = source.fold(child) { renamed =>
-      scansOf(child, key.transformUp { case _: Attribute => renamed }, context)(change)
-    }
-    def sourceIn(list: Seq[NamedExpression])(of: Attribute) = PlanFacts.source(of, list)
-    plan match {
-      case _ if !plan.outputSet.contains(column) || context.draft.isFixed(plan) => plan
-      case _ if !plan.expressions.forall(_.deterministic) => plan
-      case scan: ChunkScan => if (isFolderColumn(scan, column)) change(scan, key) else scan
-      case ProjectExec(list, _) => plan.mapChildren(beneath(_, sourceIn(list)(column)))
-      case _: FilterExec | _: SortExec | _: ShuffleExchangeExec =>
-        plan.mapChildren(beneath(_, Some(column)))
-      case union: UnionExec =>
-        val place = union.output.indexWhere(_.exprId == column.exprId)
-        union.mapChildren(child => beneath(child, Some(child.output(place))))
-      case aggregate: BaseAggregateExec =>
-        val grouped = sourceIn(aggregate.resultExpressions)(column)
-        plan.mapChildren(beneath(_, grouped.flatMap(sourceIn(aggregate.groupingExpressions))))
-      case join: BaseJoinExec =>
-        val kept = PlanFacts.sidesWithoutNulls(join)
-        join.mapChildren(side => beneath(side, Option.when(kept.exists(_ eq side))(column)))
-      case _ => plan
-    }
-  }
 
   private def pruned(scan: ChunkScan, test: Expression, context: AdaptiveContext): ChunkScan = {
     val (before, left) = (scan.snapshot, PruneFolders.by(test, scan.snapshot, scan.output))
@@ -149,9 +102,4 @@ private object PruneByRows extends PredicateHelper {
     case scan: ChunkScan => scan.snapshot.hasFolders
     case _ => false
   }
-
-  private def isFolderColumn(scan: ChunkScan, column: Attribute) =
-    scan.snapshot.hasFolders && scan.output.zip(scan.columns).exists { case (own, place) =>
-      own.exprId == column.exprId && scan.snapshot.folderColumns(scan.snapshot.schema(place).name)
-    }
 }

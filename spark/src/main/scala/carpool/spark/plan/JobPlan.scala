@@ -267,7 +267,7 @@ object JobPlan {
 
   /** Carpool's own, after Spark's. */
   def optimizations(revision: Int = Choices.Revision): Seq[Rule[LogicalPlan]] =
-    Seq(DistinctsInQueryOrder, PruneFolders) ++
+    Seq(DistinctsInQueryOrder, PruneFolders(revision)) ++
       (if (revision > 0) Seq(IntervalKeys, SmallerJoinsFirst, EarlyLookups) else Nil)
 
   /** The optimiser drops a projection that only changes the case of names, as `SELECT ID` does. */

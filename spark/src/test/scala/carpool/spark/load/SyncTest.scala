@@ -9,7 +9,7 @@ import org.junit.jupiter.api.Assertions.{assertEquals, assertNotEquals}
 import org.junit.jupiter.api.Test
 
 import carpool.metadata.journal.RecordedPlan
-import carpool.spark.plan.{PruneFolders, Snapshot, StoredTable}
+import carpool.spark.plan.{Choices, PruneFolders, Snapshot, StoredTable}
 
 class SyncTest extends SourceChanges {
   @Test def onlyThePartitionsThatDifferChange(): Unit = {
@@ -178,7 +178,8 @@ class SyncTest extends SourceChanges {
   /** What the fingerprint of a job that reads only this day has of the table. */
   private def identityOfDay(day: Int): String = {
     val scan = StoredTable(new Snapshot(table))
-    val pruned = PruneFolders(Filter(EqualTo(scan.output.last, Literal(day)), scan))
+    val pruned =
+      PruneFolders(Choices.Revision)(Filter(EqualTo(scan.output.last, Literal(day)), scan))
     pruned.collectFirst { case StoredTable(snapshot, _) => snapshot.identity }.get
   }
 }

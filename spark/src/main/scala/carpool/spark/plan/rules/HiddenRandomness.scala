@@ -9,7 +9,7 @@ import org.apache.spark.sql.catalyst.plans.QueryPlan
 import org.apache.spark.sql.types._
 
 /** Finds the functions that draw random numbers as they run, and so have no seed in the plan. */
-private[plan] object HiddenRandomness {
+private[spark] object HiddenRandomness {
   def isIn[P <: QueryPlan[P]](plan: P): Boolean =
     plan.collectWithSubqueries { case step => step.expressions }.flatten.exists(_.exists(isRandom))
 

@@ -1,0 +1,19 @@
+# A join failed on the rows of partition folders that Spark never reads
+
+**How it showed.** `events JOIN calendar USING (day) WHERE era = 'new' AND CAST(code AS INT) > 50` failed with `CAST_INVALID_INPUT`. The bad codes were all in the one day of five that the join leaves out.
+
+**Found by.** Testing of the SQL core's design.
+
+**Cause.** `PruneByRows` treated pruning only as a saving. It kept the whole scan if over 75% of the rows were left, and it kept all the rows of a chunk that held several folders.
+
+**Fix.** If anything between the scan and the join may throw, a filter right above the scan drops the rows of the rejected folders. The saving now decides only which chunks are read. `FolderScans` follows the key down to the scan.
+
+**Siblings.** The same holds for computed keys and timestamps, for a key that passes through a window, a generator, distinct counts or another join's broadcast, and for a side of up to 10 MB, which Spark broadcasts and Carpool may shuffle.
+
+The side's rows were fetched before the other rules had run, and those could then lay the side out in another way. A `LIMIT` or a tie in it could thus give the join other keys than those by which folders had been left out. No rule now changes a side by which folders were pruned.
+
+**Not taken.** A first version did not prune by a side whose rows might depend on its layout. That would have failed jobs that had passed.
+
+**Test.** `RejectedFoldersTest`.
+
+**Cost.** A scan that gets such a filter may no longer share its shuffle with other jobs. A shuffled side of up to 10 MB is read once more, to learn its keys. Neither was timed.

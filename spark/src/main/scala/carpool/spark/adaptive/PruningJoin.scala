@@ -1,0 +1,115 @@
+package carpool.spark.adaptive
+
+import carpool.spark.adaptive.FolderScans.Key
+import carpool.spark.expression.Total
+import carpool.spark.plan.{Draft, PruneFolders}
+import carpool.spark.plan.rules.{HiddenRandomness, UserFunctions}
+import org.apache.spark.sql.catalyst.expressions._
+import org.apache.spark.sql.catalyst.optimizer.BuildLeft
+import org.apache.spark.sql.catalyst.plans.{Inner, LeftSemi}
+import org.apache.spark.sql.catalyst.plans.logical.Join
+import org.apache.spark.sql.catalyst.trees.TreeNodeTag
+import org.apache.spark.sql.catalyst.util.UnsafeRowUtils
+import org.apache.spark.sql.execution.{FilterExec, SparkPlan}
+import org.apache.spark.sql.execution.exchange.Exchange
+import org.apache.spark.sql.execution.joins.{BaseJoinExec, BroadcastHashJoinExec}
+import org.apache.spark.sql.types._
+
+/**
+ * A join whose small side may reject partition folders of its large side.
+ *
+ * @param keys each key of the small side that may do so, with its counterpart
+ * @param mayDropRows whether the rows of a rejected folder could make an expression throw
+ */
+private final class PruningJoin(
+    join: BaseJoinExec,
+    smallSide: Int,
+    val keys: Seq[(Expression, Key)],
+    val mayDropRows: Boolean
+) {
+  def small: SparkPlan = PruningJoin.beforeExchange(join.children(smallSide))
+  def large: SparkPlan = join.children(1 - smallSide)
+
+  def withLarge(pruned: SparkPlan): SparkPlan = {
+    val changed = join.withNewChildren(join.children.updated(1 - smallSide, pruned))
+    if (changed ne join) changed.setTagValue(PruningJoin.SmallSide, smallSide)
+    changed
+  }
+}
+
+private object PruningJoin extends PredicateHelper {
+
+  /** Spark broadcasts a side of up to this size, and prunes by it. Carpool's threshold is lower. */
+  private val SparksThresholdBytes = 10L << 20
+
+  private val SmallSide = TreeNodeTag[Int]("carpool.prunedBy")
+
+  def of(operator: SparkPlan, draft: Draft): Option[PruningJoin] = operator match {
+    case join: BaseJoinExec if join.joinType == Inner || join.joinType == LeftSemi =>
+      (broadcastSide(join) ++ smallForSpark(join)).iterator.flatMap(by(_, join, draft)).nextOption()
+    case _ => None
+  }
+
+  /**
+   * Whether folders were pruned by this child's rows. No rule may change it any more: in another layout,
+   * a limit, a tie or `rand()` could give other keys, whose folders are gone.
+   */
+  def wasPrunedBy(child: SparkPlan, parent: SparkPlan, draft: Draft): Boolean =
+    draft.revision > 3 && parent.getTagValue(SmallSide).exists(parent.children(_) eq child)
+
+  private def by(side: Int, join: BaseJoinExec, draft: Draft): Option[PruningJoin] = {
+    val rows = beforeExchange(join.children(side))
+    val keysOf = Seq(join.leftKeys, join.rightKeys)
+    val isBroadcast = broadcastSide(join).contains(side)
+    val sparkPrunes = draft.revision > 3 && hasAFilter(rows)
+    val keysMayThrow = !keysOf(1 - side).forall(Total(_))
+    val usable = for {
+      (own, other) <- keysOf(side).zip(keysOf(1 - side)) if canBeLookedUp(own)
+      key = Key(other, sparkPrunes, keysMayThrow, isBroadcast && isPlain(own) && isPlain(other))
+      atScans = FolderScans.reachedIn(join.children(1 - side), key, draft)
+      if atScans.exists(it => it.isDirect || it.needsFilter)
+    } yield (own -> key, atScans.exists(_.needsFilter))
+    def mayDiffer = UserFunctions.areIn(rows) || draft.revision > 3 && HiddenRandomness.isIn(rows)
+    Option.when(usable.nonEmpty && !mayDiffer) {
+      new PruningJoin(join, side, usable.map(_._1), usable.exists(_._2))
+    }
+  }
+
+  private def broadcastSide(join: BaseJoinExec): Option[Int] = Some(join).collect {
+    case broadcast: BroadcastHashJoinExec => if (broadcast.buildSide == BuildLeft) 0 else 1
+  }
+
+  private def smallForSpark(join: BaseJoinExec): Seq[Int] = for {
+    logical <- join.logicalLink.collect { case it: Join => it }.toSeq
+    if join.conf.autoBroadcastJoinThreshold > 0
+    side <- if (join.joinType == Inner) Seq(1, 0) else Seq(1)
+    if logical.children(side).stats.sizeInBytes <= SparksThresholdBytes
+  } yield side
+
+  private def beforeExchange(side: SparkPlan): SparkPlan = AdaptivePlanner.unsorted(side) match {
+    case exchange: Exchange => exchange.child
+    case rows => rows
+  }
+
+  /** Spark prunes only by a side that has one. */
+  private def hasAFilter(rows: SparkPlan) = rows.exists {
+    case FilterExec(test, _) => !splitConjunctivePredicates(test).forall(_.isInstanceOf[IsNotNull])
+    case _ => false
+  }
+
+  /** Whether the driver may compute the key, and its equal values are equal objects. */
+  private def canBeLookedUp(key: Expression): Boolean =
+    PruneFolders.canBeTestedNow(key) && PruneFolders.hasPlainValues(key.dataType)
+
+  /** The keys by which it prunes only to save work. */
+  private def isPlain(key: Expression): Boolean = (key match {
+    case _: Attribute => true
+    case cast: Cast =>
+      cast.child.isInstanceOf[Attribute] && Cast.canUpCast(cast.child.dataType, cast.dataType)
+    case _ => false
+  }) && (key.dataType match {
+    case ByteType | ShortType | IntegerType | LongType | DateType | BooleanType => true
+    case text: StringType => UnsafeRowUtils.isBinaryStable(text)
+    case _ => false
+  })
+}
