@@ -12,6 +12,7 @@ import carpool.system.lake.Iceberg;
 import carpool.system.lake.StockSpark;
 import carpool.system.lake.ThriftMetastore;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -122,6 +123,69 @@ class MetastoreTest {
 
     Outcome query = pool.carpool("run", metastore.options(), pool.job("query", "FROM daily"));
     assertThat(query.succeeds().out()).isEqualTo("1\tmon\n");
+  }
+
+  @Test
+  void eachInsertOfAStatementReadsTheLakeAsItWasAtTheStart() {
+    StringBuilder script = new StringBuilder();
+    for (String format : List.of("USING parquet", "STORED AS TEXTFILE")) {
+      script.append(
+          """
+          CREATE DATABASE several; USE several;
+          CREATE TABLE known %1$s AS SELECT id FROM range(10);
+          CREATE TABLE billed (id BIGINT) %1$s;
+          CREATE VIEW fresh AS SELECT id FROM range(20) LEFT ANTI JOIN known USING (id);
+          FROM fresh INSERT INTO known SELECT id INSERT INTO billed SELECT id;
+          SELECT (SELECT count(*) FROM known), (SELECT count(*) FROM billed);
+          FROM (SELECT id FROM known UNION ALL SELECT id FROM billed)
+            INSERT INTO known SELECT id INSERT INTO billed SELECT id;
+          SELECT (SELECT count(*) FROM known), (SELECT count(*) FROM billed);
+          USE default; DROP DATABASE several CASCADE;
+          """
+              .formatted(format));
+    }
+    script.append(
+        """
+        CREATE TABLE parts (id BIGINT) PARTITIONED BY (state STRING) STORED AS TEXTFILE;
+        CREATE TABLE archive (id BIGINT) USING parquet;
+        INSERT INTO parts PARTITION (state = 'open') SELECT id FROM range(10);
+        FROM parts
+          INSERT OVERWRITE parts PARTITION (state = 'open') SELECT id WHERE id < 4
+          INSERT INTO archive SELECT id WHERE id >= 4;
+        FROM (SELECT id FROM parts WHERE state = 'open')
+          INSERT OVERWRITE parts PARTITION (state = 'low') SELECT id WHERE id < 1
+          INSERT OVERWRITE parts PARTITION (state = 'high') SELECT id WHERE id >= 1;
+        """);
+    String counts = "SELECT count(*), (SELECT count(*) FROM archive) FROM parts";
+
+    assertThat(sql(script + counts).succeeds().out())
+        .isEqualTo("20\t10\n50\t40\n".repeat(2) + "8\t6\n");
+    sql("""
+        FROM parts
+          INSERT OVERWRITE parts PARTITION (state = 'open') SELECT id WHERE id < 1
+          INSERT INTO parts PARTITION (state = 'done') SELECT id WHERE id >= 1""")
+        .failsSaying("overwrites", "Nothing was written");
+    assertThat(sql(counts).succeeds().out()).isEqualTo("8\t6\n");
+  }
+
+  @Test
+  void anOverwriteRemovesAPartitionThatHasALocationOfItsOwn() throws Exception {
+    String script =
+        """
+        INSERT OVERWRITE DIRECTORY '%s' USING parquet SELECT 1 AS id;
+        CREATE TABLE moved (id INT, day STRING) USING parquet PARTITIONED BY (day);
+        ALTER TABLE moved ADD PARTITION (day = 'old') LOCATION '%1$s';
+        FROM moved;
+        INSERT OVERWRITE moved VALUES (2, 'new');
+        FROM moved"""
+            .formatted(onHdfs("cold/old"));
+
+    assertThat(sql(script).succeeds().out()).isEqualTo("1\told\n2\tnew\n");
+    assertThat(hdfs.names("/cold")).isEmpty();
+  }
+
+  private Outcome sql(String statements) {
+    return pool.carpool("sql", metastore.options(), "-e", statements);
   }
 
   @Test

@@ -17,7 +17,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Stream;
 
-/** A night file's {@code [jobs.NAME]}, with its parameters filled in. */
+/** A night file's {@code [jobs.NAME]}, with its parameters filled in, except in its SQL. */
 record JobEntry(
     @JsonPropertyDescription("A .sql, .py or .jar file to run.") String file,
     @JsonPropertyDescription("A SELECT to run.") String sql,
@@ -65,26 +65,28 @@ record JobEntry(
   }
 
   /**
-   * @param included the job of this name that the night includes, or null
+   * @param included the job of this name that the night includes, as its file has it, or null
    */
   JobOrder toOrder(
       String name, Path folder, JobOrder included, Parameters parameters, MetastoreChoice metastore)
       throws IOException {
     List<Path> shipped = files.stream().map(folder::resolve).toList();
     var programs = new Programs(args, mapper == null ? shipped : List.of(), main, python);
+    Map<String, String> settings = metastore.settingsWith(conf);
     JobOrder order;
     if (mapper != null) {
       Job job = new StreamSpec(input, mapper, combiner, reducer, reducers, env).toJob(name);
       order = new JobOrder(job, shipped);
     } else if (sql != null) {
-      order = new JobOrder(new Job(name, Job.SQL, sql), List.of());
+      var query = new JobOrder(new Job(name, Job.SQL, sql), List.of());
+      order = filled(query, name, parameters, settings);
     } else if (file != null) {
-      order = filled(onlyJobAt(folder.resolve(file), programs), name, parameters);
+      order = filled(onlyJobAt(folder.resolve(file), programs), name, parameters, settings);
     } else if (included != null && included.job().isProgram()) {
       // A program's own file is the first of those that are shipped with it.
       order = programs.order(name, included.files().get(0));
     } else if (included != null) {
-      order = included;
+      order = filled(included, name, parameters, settings);
     } else {
       throw new UserError("give it a file, sql or mapper, or include a file of its name.");
     }
@@ -95,10 +97,17 @@ record JobEntry(
     return new JobOrder(order.job().withNeeds(neededTables()), order.files());
   }
 
-  /** A job from a file, under the given name, with the parameters of its SQL filled in. */
-  static JobOrder filled(JobOrder order, String name, Parameters parameters) {
+  /**
+   * A job from a file, under the given name, with the parameters of its SQL filled in.
+   *
+   * @param settings those that it will be given
+   */
+  static JobOrder filled(
+      JobOrder order, String name, Parameters parameters, Map<String, String> settings) {
     Job job = order.job();
-    String text = job.kind().equals(Job.SQL) ? parameters.fillSql(job.text()) : job.text();
+    Map<String, String> all = new HashMap<>(job.settings());
+    all.putAll(settings);
+    String text = job.kind().equals(Job.SQL) ? parameters.fillSql(job.text(), all) : job.text();
     return new JobOrder(
         new Job(name, job.kind(), text, job.settings(), job.files()), order.files());
   }

@@ -16,11 +16,18 @@ public final class ListedJobs {
    * A script, whether or not it names a metastore.
    *
    * @param file how messages name it
+   * @param settings those that it will be given
    */
   public static JobOrder script(
-      String name, String file, String text, Programs programs, Map<String, String> given)
+      String name,
+      String file,
+      String text,
+      Programs programs,
+      Map<String, String> given,
+      Map<String, String> settings)
       throws IOException {
-    String filled = given.isEmpty() ? text : Parameters.ofCommandLine(given).fillSql(text);
+    String filled =
+        given.isEmpty() ? text : Parameters.ofCommandLine(given).fillSql(text, settings);
     return programs.sqlScript(new Job(name, Job.SQL, filled), file, given);
   }
 
@@ -40,7 +47,10 @@ public final class ListedJobs {
       String name = job.job().name();
       try {
         JobOrder filled =
-            given.isEmpty() ? job : JobEntry.filled(job, name, Parameters.ofCommandLine(given));
+            given.isEmpty()
+                ? job
+                : JobEntry.filled(
+                    job, name, Parameters.ofCommandLine(given), metastore.commandLine());
         jobs.add(
             metastore
                 .inNightWith(Map.of(), given)

@@ -115,8 +115,9 @@ public final class NightFile {
             contents.include().stream().map(parameters::fillPath).map(folder::resolve).toList(),
             Programs.PLAIN)) {
       String name = job.job().name();
-      JobOrder order = JobEntry.filled(job, name, parameters);
+      JobOrder order = job;
       if (!contents.jobs().containsKey(name)) {
+        order = JobEntry.filled(job, name, parameters, metastore.settingsWith(Map.of()));
         order = metastore.applyTo(order, name + ".sql", Programs.PLAIN, Map.of());
       }
       if (jobs.put(name, order) != null) {
@@ -173,7 +174,8 @@ public final class NightFile {
 
   private UnaryOperator<String> fillerOf(String key) {
     return switch (key) {
-      case "sql" -> parameters::fillSql;
+      // How a value is quoted in SQL depends on the job's other settings.
+      case "sql" -> UnaryOperator.identity();
       case "mapper", "combiner", "reducer" -> parameters::fillCommand;
       case "file", "files", "python" -> parameters::fillPath;
       default -> parameters::fill;

@@ -111,8 +111,11 @@ final class Parameters {
     return fill(text, (value, before, after) -> value.text());
   }
 
-  String fillSql(String sql) {
-    return fill(sql, new SqlQuoting(), this::parameterInSql);
+  /**
+   * @param settings those that the job is submitted with
+   */
+  String fillSql(String sql, Map<String, String> settings) {
+    return fill(sql, new SqlQuoting(settings), this::parameterInSql);
   }
 
   /**
@@ -121,12 +124,13 @@ final class Parameters {
    */
   private String parameterInSql(String reference, String before) {
     String name = reference.replaceFirst("^(hivevar|hiveconf):", "");
-    if (values.containsKey(name)) {
-      boolean prevails = isOfNightFile && name.equals(reference);
-      return prevails || !SqlQuoting.hasSet(before, name) ? name : null;
+    if (SqlQuoting.hasSet(before, name)) {
+      return null;
     }
-    boolean isSparks = name.matches("spark(\\.|:|conf:).*") || SqlQuoting.hasSet(before, name);
-    return isSparks || SqlQuoting.endsInComment(before) ? null : name;
+    if (values.containsKey(name)) {
+      return name;
+    }
+    return name.matches("spark(\\.|:|conf:).*") || SqlQuoting.endsInComment(before) ? null : name;
   }
 
   String fillCommand(String command) {

@@ -2,6 +2,7 @@ package carpool.cli.night;
 
 import carpool.cli.night.Parameters.Value;
 import carpool.metadata.common.UserError;
+import carpool.metadata.jobs.Escapes;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
@@ -50,7 +51,7 @@ final class ShellQuoting implements Parameters.Quoting {
     }
     char quote = openQuote(before);
     if (quote != AFTER_BACKSLASH && !INTRICATE.matcher(before).find()) {
-      String singleQuoted = "'" + text.replace("'", "'\\''") + "'";
+      String singleQuoted = "'" + Escapes.inSingleQuotes(text) + "'";
       if (quote == NO_QUOTE && !endsQuotedText(before) && !startsQuotedText(after)) {
         return singleQuoted;
       }

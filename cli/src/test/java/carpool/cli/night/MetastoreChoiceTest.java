@@ -77,16 +77,17 @@ class MetastoreChoiceTest {
         SELECT ${rate}, ${hiveconf:least}""";
     var given = Parameters.ofCommandLine(Map.of("day", "it's", "rate", "1"));
 
-    assertThat(given.fillSql(sql))
+    assertThat(given.fillSql(sql, Map.of()))
         .isEqualTo(
             """
             -- SET day=${unknown}
             SELECT 'it\\'s', 'it\\'s', '${spark.sql.warehouse.dir}', 1;
             SET hivevar:rate = 2; set least=1;
             SELECT ${rate}, ${hiveconf:least}""");
-    assertThat(given.fillSql("UPDATE t SET rate = 5; SELECT ${rate}")).endsWith("SELECT 1");
-    assertThat(given.fillSql("SET rate = ${rate}; SELECT 7")).startsWith("SET rate = 1;");
-    assertThatThrownBy(() -> given.fillSql("SELECT '${dya}'"))
+    assertThat(given.fillSql("UPDATE t SET rate = 5; SELECT ${rate}", Map.of()))
+        .endsWith("SELECT 1");
+    assertThat(given.fillSql("SET rate = ${rate}; SELECT 7", Map.of())).startsWith("SET rate = 1;");
+    assertThatThrownBy(() -> given.fillSql("SELECT '${dya}'", Map.of()))
         .hasMessageContaining("no parameter 'dya'");
   }
 

@@ -16,7 +16,14 @@ public final class CodeInSql {
   private CodeInSql() {}
 
   public static boolean isAllowed(Job job) {
-    return Boolean.parseBoolean(job.settings().get(SETTING));
+    return isAllowed(job, false);
+  }
+
+  /**
+   * @param byDefault the answer for a job that does not have the setting
+   */
+  public static boolean isAllowed(Job job, boolean byDefault) {
+    return Boolean.parseBoolean(job.settings().getOrDefault(SETTING, "" + byDefault));
   }
 
   /** The same job with that right given or taken. Other jobs than SQL are left as they are. */

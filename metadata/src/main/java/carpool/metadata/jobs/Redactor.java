@@ -2,11 +2,15 @@ package carpool.metadata.jobs;
 
 import java.io.Serializable;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -14,7 +18,8 @@ import java.util.stream.Stream;
 /**
  * Takes a job's passwords out of a message or a log. A value counts as a password if its name says
  * so, as that of {@code DB_PASSWORD=x}, {@code --api-key x} or {@code jdbc:...?password=x} does, or
- * if it follows the user's name in a URL. It is then hidden wherever it appears.
+ * if it follows the user's name in a URL. It is then hidden wherever it appears, also if it has
+ * been escaped, or cut short by "...".
  *
  * @param secrets the longest first, because one may contain another
  */
@@ -40,6 +45,21 @@ public record Redactor(List<String> secrets) implements Serializable {
           Pattern.compile("://[^/\\s:@]*:([^/\\s]+)@"),
           Pattern.compile("(?i)authorization: *\\w+ +" + VALUE));
 
+  public static final Redactor NONE = new Redactor(List.of());
+
+  /** Carpool's escapes, that of Spark's messages, and the one that JSON shares with most others. */
+  private static final List<UnaryOperator<String>> ESCAPES =
+      List.of(
+          Escapes::inSqlString,
+          Escapes::inSingleQuotes,
+          text -> text.replace("\\", "\\\\").replace("'", "\\'"),
+          text -> text.replace("\\", "\\\\").replace("\"", "\\\""));
+
+  /** As for a word of a command, in a string, in the string of an {@code EXECUTE IMMEDIATE}. */
+  private static final int MAX_NESTED_ESCAPES = 3;
+
+  private static final String CUT = "...";
+
   public Redactor {
     secrets =
         secrets.stream()
@@ -62,7 +82,7 @@ public record Redactor(List<String> secrets) implements Serializable {
           .filter(Objects::nonNull)
           .forEach(command -> found.addAll(ofCommand(command, spec.environment()).secrets));
     }
-    return new Redactor(found);
+    return new Redactor(withEscapedForms(new Redactor(found).secrets));
   }
 
   /** For the passwords in a shell command and its variables. */
@@ -77,7 +97,11 @@ public record Redactor(List<String> secrets) implements Serializable {
 
   /** Null for null. */
   public String redact(String text) {
-    if (text == null || secrets.stream().noneMatch(text::contains)) {
+    return text == null ? null : withoutCutSecrets(withoutWholeSecrets(text));
+  }
+
+  private String withoutWholeSecrets(String text) {
+    if (secrets.stream().noneMatch(text::contains)) {
       return text;
     }
     // An earlier replacement stands for itself, so that a second pass changes nothing.
@@ -86,6 +110,44 @@ public record Redactor(List<String> secrets) implements Serializable {
             .map(Pattern::quote)
             .collect(Collectors.joining("|"));
     return text.replaceAll(any, REDACTED);
+  }
+
+  /** Spark's errors quote only some characters of the SQL on either side of a mistake. */
+  private String withoutCutSecrets(String text) {
+    if (secrets.isEmpty() || !text.contains(CUT)) {
+      return text;
+    }
+    var hidden = new BitSet();
+    for (int cut = text.indexOf(CUT); cut >= 0; cut = text.indexOf(CUT, cut + 1)) {
+      int after = cut + CUT.length();
+      for (String secret : secrets) {
+        for (int chars = MIN_SECRET_CHARS; chars < secret.length(); chars++) {
+          if (text.regionMatches(cut - chars, secret, 0, chars)) {
+            hidden.set(cut - chars, cut);
+          }
+          if (text.regionMatches(after, secret, secret.length() - chars, chars)) {
+            hidden.set(after, after + chars);
+          }
+        }
+      }
+    }
+    var shown = new StringBuilder();
+    int at = 0;
+    for (int start = hidden.nextSetBit(0); start >= 0; start = hidden.nextSetBit(at)) {
+      shown.append(text, at, start).append(REDACTED);
+      at = hidden.nextClearBit(start);
+    }
+    return shown.append(text, at, text.length()).toString();
+  }
+
+  private static List<String> withEscapedForms(List<String> secrets) {
+    Set<String> forms = new LinkedHashSet<>(secrets);
+    for (int depth = 0; depth < MAX_NESTED_ESCAPES; depth++) {
+      for (String form : List.copyOf(forms)) {
+        ESCAPES.forEach(escape -> forms.add(escape.apply(form)));
+      }
+    }
+    return List.copyOf(forms);
   }
 
   private static void addArguments(List<String> arguments, Collection<String> found) {

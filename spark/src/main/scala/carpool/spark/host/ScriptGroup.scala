@@ -5,7 +5,7 @@ import scala.concurrent.duration._
 import scala.jdk.CollectionConverters._
 
 import carpool.link.Digest
-import carpool.metadata.jobs.{ApplicationSpec, Decisions, Job, SparkSettings}
+import carpool.metadata.jobs.{ApplicationSpec, Decisions, Job, Redactor, SparkSettings}
 import carpool.spark.plan.Stage
 import carpool.spark.plan.portable.ForeseenScan
 import carpool.spark.program.protocol.{Peers, PeerScript}
@@ -97,7 +97,9 @@ private[spark] object ScriptGroup {
     jobs.collect {
       case (job, decided) if usesTheCache(job) =>
         val salt = s"${decided.salt} scripts ${if (mayShare) "" else job.name}"
-        val kind = (salt, job.settings, ProcessKind.classPathOf(job.files.asScala.toSeq))
+        val classPath = ProcessKind.classPathOf(job.files.asScala.toSeq)
+        // A preview may log the script's text, and a job's log is rid of only its own passwords.
+        val kind = (salt, job.settings, classPath, Redactor.of(job).secrets.asScala.toSet)
         job.name -> groups.getOrElseUpdate(kind, new ScriptGroup(salt))
     }.toMap
   }

@@ -29,6 +29,9 @@ private object Memo {
   /** It changed the session in a way that cannot be repeated. */
   val Lost = "lost"
 
+  /** Says that progress was recorded around every write. Release 0.4.0 left some out. */
+  val Revision: Memo = Memo(0, "revision", Seq("1"))
+
   /** The job's record is written with each change to it, so it must stay small. */
   val MaxEncodedChars: Int = 32 << 10
 

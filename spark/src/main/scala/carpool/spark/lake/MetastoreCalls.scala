@@ -4,6 +4,7 @@ import java.sql.SQLNonTransientConnectionException
 import java.util.Locale
 
 import carpool.metadata.jobs.WriteLog.Write
+import carpool.spark.plan.sandbox.SqlSandbox
 import carpool.spark.program.compat.{BytecodePatch, Interception, WriteRecorder}
 import carpool.spark.program.compat.Interception.Call
 import org.apache.commons.lang3.exception.ExceptionUtils
@@ -31,9 +32,15 @@ object MetastoreCalls {
     )
       throw new IllegalStateException(s"a preview must not call ${call.method.getName}")
     try
-      if (!Changes.matches(call.method.getName)) call.proceed()
+      if (!Changes.matches(call.method.getName)) checked(call.proceed())
       else WriteRecorder.current.get.record(writeOf(call))(call.proceed())
     catch { case e: Exception if isLostConnection(e) => throw metastore.unreachable(e) }
+  }
+
+  private def checked(found: AnyRef): AnyRef = found match {
+    case function: CatalogFunction if ScriptSandbox.isOn && !function.isUserDefinedFunction =>
+      throw SqlSandbox.refusal(s"the function ${function.identifier.funcName} runs a class's code")
+    case _ => found
   }
 
   /** Such as "drop partitions" of "dw.orders". */

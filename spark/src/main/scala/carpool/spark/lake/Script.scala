@@ -14,7 +14,7 @@ import org.apache.commons.lang3.exception.ExceptionUtils
 import org.apache.spark.sql.AnalysisException
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan
 import org.apache.spark.sql.classic.SparkSession
-import org.apache.spark.sql.execution.command.SetCommand
+import org.apache.spark.sql.execution.command.{ResetCommand, SetCommand}
 import org.apache.spark.sql.internal.VariableSubstitution
 
 /**
@@ -23,8 +23,17 @@ import org.apache.spark.sql.internal.VariableSubstitution
  *
  * @param file how messages name the script
  * @param basis what decides the statements' effects besides their text, such as which metastore
+ * @param redactor knows the job's passwords, which its parameters may have put in the text
+ * @param sandbox none if the script may run code
  */
-final class Script(session: SparkSession, val file: String, text: String, basis: String) {
+final class Script(
+    session: SparkSession,
+    val file: String,
+    text: String,
+    basis: String,
+    redactor: Redactor = Redactor.NONE,
+    private[lake] val sandbox: Option[ScriptSandbox] = None
+) {
   import Script._
 
   private val statements = SqlText.statementsOf(text).toIndexedSeq
@@ -48,12 +57,18 @@ final class Script(session: SparkSession, val file: String, text: String, basis:
 
   def parsed(index: Int): LogicalPlan = plans(index)
 
+  /** Call it just before a statement runs, since dynamic SQL may have reset its variables. */
+  private[lake] def prepare(running: SparkSession, index: Int): Unit = {
+    requireSupported(statements(index), running)
+    sandbox.foreach(_.prepare(running))
+  }
+
   /** Changes with the basis and with the first `count` statements. Empty if there are fewer. */
   def digestOfFirst(count: Int): String = digests.lift(count).getOrElse("")
 
   def placeOf(index: Int): String = {
     val Statement(sql, line) = statements(index)
-    val withoutPasswords = Redactor.ofCommand(sql, java.util.Map.of()).redact(sql)
+    val withoutPasswords = Redactor.ofCommand(sql, java.util.Map.of()).redact(redactor.redact(sql))
     val start = StringUtils.abbreviate(StringUtils.normalizeSpace(withoutPasswords), MaxShownChars)
     s"$file, line $line, statement ${index + 1} of $size: $start"
   }
@@ -67,6 +82,17 @@ final class Script(session: SparkSession, val file: String, text: String, basis:
           s"error in ${placeOf(index)}\n${reasonOf(failure)}\n${effectOf(finished)}"
         )
     }
+
+  /** Gives its plan, and its text with the variables' values. */
+  private def parse(scratch: SparkSession, statement: Statement): (LogicalPlan, String) = {
+    requireSupported(statement, scratch)
+    sandbox.foreach(_.checkVariablesIn(statement.text))
+    val plan = scratch.sessionState.sqlParser.parsePlan(statement.atItsLine)
+    sandbox.foreach(_.check(plan))
+    val substituted = new VariableSubstitution().substitute(statement.text)
+    if (isAssignment(plan) || plan.isInstanceOf[ResetCommand]) scratch.sql(statement.text)
+    plan -> substituted
+  }
 }
 
 object Script {
@@ -96,21 +122,12 @@ object Script {
 
   private[lake] def digestOf(text: String): String = Digest.of(text.getBytes(UTF_8)).hex
 
-  /** Gives its plan, and its text with the variables' values. */
-  private def parse(scratch: SparkSession, statement: Statement): (LogicalPlan, String) = {
-    requireSupported(statement, name => scratch.conf.getOption(name).nonEmpty)
-    val plan = scratch.sessionState.sqlParser.parsePlan(statement.atItsLine)
-    val substituted = new VariableSubstitution().substitute(statement.text)
-    if (isAssignment(plan)) scratch.sql(statement.text)
-    plan -> substituted
-  }
-
-  private def requireSupported(statement: Statement, isSet: String => Boolean): Unit = {
+  private def requireSupported(statement: Statement, session: SparkSession): Unit = {
     val words = SqlText.wordTextsOf(statement.text)
     if (words.head.equalsIgnoreCase("BEGIN"))
       throw new UserError("Carpool does not run BEGIN ... END in a script. Use a program")
     SqlText.Reference.findAllIn(words.mkString).foreach {
-      case SqlText.Variable(name) if isSet(name) =>
+      case SqlText.Variable(name) if session.conf.getOption(name).nonEmpty =>
       // Spark would put nothing there, or a value from a node's environment.
       case other => throw new UserError(s"$other has no value. Give one with --set, or SET it")
     }

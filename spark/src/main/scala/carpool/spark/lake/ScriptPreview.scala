@@ -50,7 +50,10 @@ object ScriptPreview {
         case insert: InsertIntoDir => insert.child
         case create: V2CreateTableAsSelectPlan => create.query
       }
-      Option.unless(Repeatability.mayWrite(query) || query.exists(_.isInstanceOf[Command])) {
+      Option.unless(
+        StatementKinds
+          .mayWrite(query) || StatementKinds.revealed(query).exists(_.isInstanceOf[Command])
+      ) {
         scratch.sessionState.executePlan(query, CommandExecutionMode.SKIP).executedPlan
       }
     }

@@ -58,7 +58,7 @@ final class ScriptRunner(
   private def resume(progress: ScriptProgress, session: ScriptSession): Unit = {
     val earlier = Memo.decode(progress.memos)
     earlier.filter(_.kind == Memo.Printed).flatMap(_.values).foreach(print)
-    memos = Some(earlier.toVector)
+    memos = Some(earlier.filter(_ != Memo.Revision).toVector)
     tell(s"it was resumed after statement ${progress.confirmed} of ${script.size}")
     // An interrupted statement's writes stay on record until it has been repeated to its end.
     runFrom(progress.confirmed, session, isFirstOnRecord = progress.laterWrites > 0)
@@ -69,7 +69,7 @@ final class ScriptRunner(
       session: ScriptSession,
       isFirstOnRecord: Boolean = false
   ): Unit = {
-    def mayWrite(index: Int) = Repeatability.mayWrite(script.parsed(index))
+    def mayWrite(index: Int) = StatementKinds.mayWrite(script.parsed(index))
     for (index <- first until script.size) {
       // If the process is killed, its log says how far it had come.
       System.err.println(s"running ${script.placeOf(index)}")
@@ -81,7 +81,7 @@ final class ScriptRunner(
   }
 
   private def runStatement(index: Int, session: ScriptSession): Unit = {
-    val unseen = Option.when(Repeatability.writesUnseen(script.parsed(index))) {
+    val unseen = Option.when(StatementKinds.writesUnseen(script.parsed(index))) {
       recorder.begin(new Write("run statement", s"${index + 1}"))
     }
     val memo = session.run(index)
@@ -93,7 +93,8 @@ final class ScriptRunner(
   }
 
   private def confirm(count: Int): Unit = {
-    val encoded = memos.map(Memo.encode).filter(_.length <= Memo.MaxEncodedChars)
+    val encoded =
+      memos.map(all => Memo.encode(Memo.Revision +: all)).filter(_.length <= Memo.MaxEncodedChars)
     val (digest, withNext) = (script.digestOfFirst(count), script.digestOfFirst(count + 1))
     recorder.recordScript { before =>
       val obstacle = Option(before)
@@ -108,10 +109,19 @@ final class ScriptRunner(
   private def objectionTo(progress: ScriptProgress, session: ScriptSession): Option[Objection] =
     if (progress.obstacle != null) Some(Objection(s"${progress.obstacle}."))
     else if (progress.digest != script.digestOfFirst(progress.confirmed)) Some(Objection(Changed))
+    else if (mayBeBehind(progress)) Some(Objection(Unrecorded))
     else
       Memo.decode(progress.memos).iterator.flatMap(replay(_, session)).nextOption().orElse {
         if (progress.laterWrites == 0) None else objectionToRepeat(progress, session.session)
       }
+
+  /** Release 0.4.0 recorded no progress around a write whose name is computed. */
+  private def mayBeBehind(progress: ScriptProgress): Boolean =
+    progress.laterWrites > 0 && !Memo.decode(progress.memos).contains(Memo.Revision) &&
+      (progress.confirmed until script.size)
+        .map(script.parsed)
+        .find(StatementKinds.mayWrite)
+        .exists(next => StatementKinds.revealed(next) != next)
 
   private def replay(memo: Memo, session: ScriptSession): Option[Objection] =
     try { session.replay(memo); None }
@@ -147,6 +157,9 @@ private object ScriptRunner {
   private val MaxMemoChars = 1 << 20
 
   private val TooMuchPrinted = "the rows that it has printed were too many to keep in the journal"
+
+  private val Unrecorded =
+    "Carpool 0.4.0 did not record which of its later statements with IDENTIFIER(...) took effect."
 
   private val Changed =
     "its confirmed statements, its metastore or an output that it needs have changed."

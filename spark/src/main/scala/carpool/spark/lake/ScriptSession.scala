@@ -1,6 +1,6 @@
 package carpool.spark.lake
 
-import java.util.Base64
+import java.util.{Base64, Locale}
 
 import carpool.metadata.common.UserError
 import org.apache.spark.sql.catalyst.InternalRow
@@ -30,6 +30,8 @@ private final class ScriptSession(
 ) {
   import ScriptSession._
 
+  script.sandbox.foreach(_.install(session))
+
   private def catalog = session.sessionState.catalog
 
   /** Runs a statement, and prints its rows as `spark-sql` does. */
@@ -41,8 +43,8 @@ private final class ScriptSession(
         headerOf(query) ++
           SQLExecution.withNewExecutionId(query)(HiveResult.hiveResultString(query.executedPlan))
     rows.foreach(print)
-    val variables = variablesSetBy(query.analyzed)
-    if (cannotBeReplayed(script.parsed(index))) Some(Memo(index, Memo.Lost, Nil))
+    val variables = variablesSetBy(query.analyzed).map(asStored)
+    if (cannotBeReplayed(kindOf(index))) Some(Memo(index, Memo.Lost, Nil))
     else if (variables.nonEmpty)
       Some(Memo(index, Memo.Variables, variables.flatMap(name => Seq(name, valueOf(name)))))
     else if (changedViews.nonEmpty || changesTheSession(query.analyzed))
@@ -60,15 +62,17 @@ private final class ScriptSession(
 
   /** Throws if the session cannot be made as it was. It prints nothing, and writes nothing. */
   def replay(memo: Memo): Unit = memo.kind match {
-    case Memo.Printed =>
+    case Memo.Printed | Memo.Revision.kind =>
     case Memo.Lost => throw new UserError("What it had left there was lost.")
     case Memo.Session =>
       if (execute(memo.statement)._2 != memo.values)
         throw new UserError("Its view would now have other columns or files.")
     case Memo.Variables =>
-      if (script.parsed(memo.statement).isInstanceOf[CreateVariable]) execute(memo.statement)
+      if (kindOf(memo.statement).isInstanceOf[CreateVariable]) execute(memo.statement)
       memo.values.grouped(2).foreach(pair => restore(pair.head, pair.last))
   }
+
+  private def kindOf(index: Int): LogicalPlan = StatementKinds.revealed(script.parsed(index))
 
   private def headerOf(query: QueryExecution): Seq[String] = {
     val isWanted = Seq("spark.sql.cli.print.header", "hive.cli.print.header")
@@ -78,6 +82,7 @@ private final class ScriptSession(
 
   /** Also describes each temporary view that the statement has made, changed or dropped. */
   private def execute(index: Int): (QueryExecution, Seq[String]) = {
+    script.prepare(session, index)
     val before = temporaryViews
     val query = session.sql(script.sql(index)).queryExecution
     val after = temporaryViews
@@ -95,6 +100,11 @@ private final class ScriptSession(
   }
 
   private def variables = session.sessionState.catalogManager.tempVariableManager
+
+  /** The name under which Spark keeps a variable. */
+  private def asStored(variable: String): String =
+    if (session.sessionState.conf.caseSensitiveAnalysis) variable
+    else variable.toLowerCase(Locale.ROOT)
 
   private def valueOf(variable: String): String = {
     val value = variables.get(Seq(variable)).get.currentValue

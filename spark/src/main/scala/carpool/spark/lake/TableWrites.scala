@@ -18,7 +18,7 @@ object TableWrites {
 
   /** @param isScript a script's output is only what it prints, so it writes to a path in this way too */
   def binding(isScript: Boolean): PartialFunction[LogicalPlan, LogicalPlan] = {
-    case write: DataWritingCommand if Metastore.isInUse && (isScript || !isSaveToPath(write)) =>
+    case write: DataWritingCommand if isLeftToSpark(write, isScript) =>
       StagedCommitProtocol.putInForce(SQLConf.get)
       write match {
         case files: InsertIntoHadoopFsRelationCommand =>
@@ -26,6 +26,9 @@ object TableWrites {
         case withHiveSerDe => withHiveSerDe
       }
   }
+
+  def isLeftToSpark(write: DataWritingCommand, isScript: Boolean): Boolean =
+    Metastore.isInUse && (isScript || !isSaveToPath(write))
 
   private def isSaveToPath(write: DataWritingCommand): Boolean = write match {
     case files: InsertIntoHadoopFsRelationCommand => files.catalogTable.isEmpty && !isCreatingTable

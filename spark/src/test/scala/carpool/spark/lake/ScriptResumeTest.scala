@@ -109,6 +109,46 @@ class ScriptResumeTest {
     }
   }
 
+  @Test def aStatementThatComputesItsNamesRunsOnce(): Unit = {
+    val text = Ledger +
+      """DECLARE target = 'dw.ledger';
+        |INSERT INTO IDENTIFIER(target) VALUES (2);
+        |WITH w AS (SELECT 3) INSERT INTO IDENTIFIER(target) FROM w SELECT *;
+        |CREATE TABLE IDENTIFIER(target || '2') USING parquet AS FROM dw.ledger;
+        |FROM VALUES (4) INSERT INTO IDENTIFIER(target) SELECT * INSERT INTO IDENTIFIER(target) SELECT *;
+        |DECLARE IDENTIFIER(lower('FIVE')) = 5;
+        |SELECT * FROM IDENTIFIER('dw.' || 'late');
+        |SELECT sum(n), five FROM dw.ledger""".stripMargin
+    // Without Carpool's plug-in, Spark's own commands make no entry in the log of writes.
+    assertThrows(classOf[UserError], () => run(text)())
+    state = state.withWrites(_.begin(new Write("change", "the lake")))
+    spark.sql("CREATE TABLE dw.late (n INT) USING parquet")
+    assertEquals(Seq("14\t5"), run(text)())
+  }
+
+  @Test def aQueryAfterWhichWritesAreOnRecordIsNotRepeated(): Unit = {
+    val text = Ledger + "SELECT 1; SELECT 2"
+    kill(text, 1, isConfirmed = true)
+    state = state.mapScript(_.plusWrites(1))
+    assertRefused(text, "statement 2 of 3", "has written")
+  }
+
+  @Test def variablesComeBackWhateverTheirCase(): Unit =
+    for (isCaseSensitive <- Seq(false, true)) {
+      startAfresh()
+      val text = s"SET spark.sql.caseSensitive=$isCaseSensitive; DECLARE runDay = 1;" +
+        s"DECLARE MAX_ID INT; SET VAR MAX_ID = 41; $Ledger SELECT MAX_ID + runDay"
+      kill(text, 5, isConfirmed = true)
+      assertEquals(Seq("42"), run(text)())
+    }
+
+  @Test def aResetIsReplayed(): Unit = {
+    val zone = "spark.sql.session.timeZone"
+    val text = s"SET $zone=Asia/Tokyo; RESET $zone; $Ledger SELECT '$${$zone}' = 'Asia/Tokyo'"
+    kill(text, 3, isConfirmed = true)
+    assertEquals(Seq("false"), run(text)())
+  }
+
   @Test def anInterruptedStatementIsRepeatedWhereThatIsSafe(): Unit = {
     val folder = Files.createTempDirectory("export")
     for (
@@ -118,6 +158,8 @@ class ScriptResumeTest {
         s"INSERT OVERWRITE DIRECTORY '$folder' USING csv FROM dw.ledger SELECT n",
         "CREATE TABLE IF NOT EXISTS dw.other (n INT) USING parquet",
         "ALTER TABLE dw.days ADD IF NOT EXISTS PARTITION (day = 'tue')",
+        "INSERT OVERWRITE IDENTIFIER('dw.' || 'days') SELECT n, 'mon' FROM dw.ledger",
+        "DROP TABLE IF EXISTS IDENTIFIER('dw.' || 'days')",
         "CREATE OR REPLACE VIEW dw.v AS FROM dw.ledger",
         "DROP TABLE IF EXISTS dw.days"
       )
@@ -141,6 +183,9 @@ class ScriptResumeTest {
         "INSERT OVERWRITE dw.days SELECT n + 1, day FROM dw.seen" -> "reads its own target",
         "INSERT OVERWRITE dw.days SELECT (SELECT max(n) FROM dw.days), 'tue'" -> "its own target",
         s"INSERT OVERWRITE dw.days SELECT n + 1, 'mon' FROM parquet.`$days/day=mon`" -> "own target",
+        "INSERT INTO IDENTIFIER('dw.' || 'ledger') VALUES (2)" -> "add its rows twice",
+        "INSERT OVERWRITE dw.days SELECT 1, string(id) FROM range(9) TABLESAMPLE (50 PERCENT)" ->
+          "not deterministic",
         "INSERT OVERWRITE dw.days SELECT 1, uuid()" -> "not deterministic",
         "INSERT OVERWRITE dw.days SELECT 1, string(current_date())" -> "depend on the time",
         "CREATE TABLE IF NOT EXISTS dw.copy USING parquet AS FROM dw.ledger" -> "not an overwrite",
@@ -169,6 +214,7 @@ class ScriptResumeTest {
     for (
       (statements, reason) <- Seq(
         "CACHE TABLE dw.ledger; INSERT INTO dw.ledger VALUES (2)" -> "was lost",
+        "CACHE TABLE IDENTIFIER('dw.' || 'ledger'); INSERT INTO dw.ledger VALUES (2)" -> "was lost",
         "CREATE TEMP VIEW v AS FROM dw.ledger; DROP TABLE dw.ledger" -> "TABLE_OR_VIEW_NOT_FOUND",
         "CREATE TEMP VIEW v AS SELECT * FROM dw.ledger; ALTER TABLE dw.ledger ADD COLUMN m INT" ->
           "other columns"

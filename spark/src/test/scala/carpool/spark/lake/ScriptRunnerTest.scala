@@ -52,6 +52,14 @@ class ScriptRunnerTest {
   @Test def aStatementIsShownWithoutItsPassword(): Unit =
     assertFails("SELECT 'password=hunter22' FROM nowhere", "password=*********(redacted)")
 
+  @Test def aVariableThatWasResetHasNoValue(): Unit = {
+    def script(reset: String) = s"SET hivevar:suffix=_tmp; $reset; SELECT 'orders$${suffix}'"
+    for (reset <- Seq("RESET", "RESET suffix"))
+      assertFails(script(reset), "${suffix} has no value", "No earlier statement has run.")
+    assertFails(script("EXECUTE IMMEDIATE 'RESET'"), "${suffix} has no value", "1 to 2 took effect")
+    assertEquals(Nil, printed.toList)
+  }
+
   @Test def mistakesInTheTextAreFoundBeforeAnyStatementRuns(): Unit = {
     for (
       (mistake, reason) <- Seq(

@@ -97,14 +97,52 @@ class SqlCommandTest {
   @Test
   void aProcessInWhichUsersCodeHasRunIsNotHandedOn() {
     // Spark evaluates a query over VALUES in the script's own process.
-    sql("SELECT java_method('java.lang.System', 'setProperty', 'left', 'over') FROM VALUES 1")
+    code("SELECT java_method('java.lang.System', 'setProperty', 'left', 'over') FROM VALUES 1")
         .succeeds();
 
     assertThat(
-            sql("SELECT java_method('java.lang.System', 'getProperty', 'left') FROM VALUES 1")
+            code("SELECT java_method('java.lang.System', 'getProperty', 'left') FROM VALUES 1")
                 .succeeds()
                 .out())
         .isEqualTo("null\n");
+  }
+
+  @Test
+  void itNeitherRunsCodeNorReadsFilesUnlessThatIsAllowed() {
+    String file = "SELECT * FROM text.`%s`".formatted(pool.folder().write("canary.txt", "song\n"));
+    String reflect = "SELECT reflect('java.lang.Integer', 'toHexString', 255) FROM rates LIMIT 1";
+    String transform = "SELECT TRANSFORM(v) USING 'tr a-z A-Z' AS (v) FROM VALUES ('piped') t(v)";
+
+    sql(file).failsSaying("TABLE_OR_VIEW_NOT_FOUND");
+    sql(reflect).failsSaying("reflect calls any Java method", "allowCode=true");
+    sql(transform).failsSaying("run a command", "allowCode=true");
+    // The process of this command is handed on to the next, which must have Spark's own functions.
+    sql("SELECT 1").succeeds();
+    assertThat(code(String.join(";", file, reflect, transform)).succeeds().out())
+        .isEqualTo("song\nff\nPIPED\n");
+  }
+
+  @Test
+  void noPartOfAPasswordIsShown() {
+    String password = "Gf9t{Mb'Wd4n  Rx8p\\\\Ls3b";
+    String query = "SELECT '%s', '${db_password}' FROM nowhere";
+    for (int padding : List.of(0, 75)) {
+      String error =
+          pool.carpool(
+                  "sql",
+                  "--set",
+                  "db_password=" + password,
+                  "-e",
+                  query.formatted("x".repeat(padding)))
+              .failsSaying("nowhere")
+              .err();
+      assertThat(error + pool.carpool("logs", "_sql-1").out())
+          .doesNotContain("Gf9t", "Wd4n", "Ls3b");
+    }
+  }
+
+  private Outcome code(String statements) {
+    return pool.carpool("sql", "--conf", "spark.carpool.sql.allowCode=true", "-e", statements);
   }
 
   private Outcome sql(String statements) {

@@ -28,6 +28,10 @@ final class SettingsOption {
     }
   }
 
+  Map<String, String> values() {
+    return Map.copyOf(settings);
+  }
+
   MetastoreChoice metastore(LocalPool local) {
     return new MetastoreChoice(new LocalMetastore(local.dir()).exists(), settings);
   }

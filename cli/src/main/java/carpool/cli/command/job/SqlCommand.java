@@ -76,7 +76,9 @@ public final class SqlCommand extends PoolCommand {
     settings.cache(cache);
     var programs = new Programs(List.of(), files, null, null);
     List<JobOrder> script =
-        settings.applyTo(List.of(ListedJobs.script("sql", shown, text, programs, parameters)));
+        settings.applyTo(
+            List.of(
+                ListedJobs.script("sql", shown, text, programs, parameters, settings.values())));
     if (header) {
       script = JobOrder.withSettings(script, Map.of("spark.sql.cli.print.header", "true"));
     }

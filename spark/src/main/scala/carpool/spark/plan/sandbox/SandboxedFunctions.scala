@@ -50,6 +50,20 @@ private[spark] object SandboxedFunctions {
    */
   def restrictProcess(): Unit = restrict(FunctionRegistry.builtin)
 
+  /**
+   * For a process that runs one job at a time. Spark evaluates the default in a `CREATE TABLE`
+   * with the process's functions, and not with the session's.
+   */
+  def whileProcessIsRestricted[T](body: => T): T = {
+    val functions = FunctionRegistry.builtin
+    val stock = Names.flatMap { name =>
+      functions.lookupFunctionBuilder(FunctionIdentifier(name)).map(name -> _)
+    }
+    restrictProcess()
+    try body
+    finally for ((name, builder) <- stock) replace(functions, name)(_ => builder)
+  }
+
   /** Whether its options may name a file or a class, such as one that a script has shipped. */
   def mayNeedFiles(function: Expression): Boolean = Try(checked(function)).isFailure
 

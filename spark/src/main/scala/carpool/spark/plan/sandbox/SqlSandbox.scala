@@ -23,7 +23,7 @@ import carpool.metadata.jobs.{CodeInSql, Job}
  * a view, a function, a variable or `IDENTIFIER`. Statements such as `ADD JAR` and `CREATE
  * FUNCTION ... AS 'class'` are not on [[SqlScript]]'s list. See journal/safe-by-default.md.
  */
-private[plan] object SqlSandbox {
+private[spark] object SqlSandbox {
 
   /** Spark makes an object of the class that such a setting names. */
   private val NamesAClass =
@@ -31,8 +31,14 @@ private[plan] object SqlSandbox {
 
   /** Call it on the job's own session, before any statement runs. */
   def install(session: SparkSession, job: Job): Unit = if (!CodeInSql.isAllowed(job)) {
+    session.experimental.extraStrategies +:= Scans
+    refuseCode(session)
+  }
+
+  /** Refuses the functions that reach code or files, and `TRANSFORM`, even in a view. */
+  def refuseCode(session: SparkSession): Unit = {
     SandboxedFunctions.restrict(session)
-    session.experimental.extraStrategies +:= Operators
+    session.experimental.extraStrategies +:= Commands
   }
 
   /**
@@ -40,15 +46,17 @@ private[plan] object SqlSandbox {
    * can run any command, and so would pass by [[SqlScript]]'s list.
    */
   def checkStatement(parsed: LogicalPlan): LogicalPlan = {
-    parsed.foreachWithSubqueries {
-      case _: UnresolvedExecuteImmediate | _: CompoundBody | _: Call =>
-        throw new UserError(
-          "Carpool does not run EXECUTE IMMEDIATE, CALL or BEGIN ... END in an SQL job, because they " +
-            "can run any statement. Write the query itself, with IDENTIFIER() for a computed name, or use a program"
-        )
-      case _ =>
-    }
+    parsed.foreachWithSubqueries(checkOperator)
     parsed
+  }
+
+  def checkOperator(parsed: LogicalPlan): Unit = parsed match {
+    case _: UnresolvedExecuteImmediate | _: CompoundBody | _: Call =>
+      throw new UserError(
+        "Carpool does not run EXECUTE IMMEDIATE, CALL or BEGIN ... END in an SQL job, because they " +
+          "can run any statement. Write the query itself, with IDENTIFIER() for a computed name, or use a program"
+      )
+    case _ =>
   }
 
   /** Refuses a setting that would load code or reveal the driver's, whatever the job is allowed. */
@@ -62,18 +70,21 @@ private[plan] object SqlSandbox {
       refuse("Spark would fill in the ${...} in its value from the driver's own settings")
   }
 
-  private object Operators extends SparkStrategy {
-    override def apply(plan: LogicalPlan): Seq[SparkPlan] = {
-      // Other strategies take several operators at once, so the whole tree is looked at.
-      plan.foreach {
-        case _: ScriptTransformation => throw refusal("TRANSFORM, MAP and REDUCE run a command")
-        case _: LogicalRelation | _: DataSourceV2ScanRelation =>
-          throw refusal("the query reads from outside the pool's tables")
-        case _ =>
-      }
-      Nil
-    }
+  private object Commands extends Refusing({ case _: ScriptTransformation => commandRefusal })
+
+  private object Scans
+      extends Refusing({ case _: LogicalRelation | _: DataSourceV2ScanRelation =>
+        refusal("the query reads from outside the pool's tables")
+      })
+
+  private class Refusing(objection: PartialFunction[LogicalPlan, UserError]) extends SparkStrategy {
+
+    /** Other strategies take several operators at once, so the whole tree is looked at. */
+    override def apply(plan: LogicalPlan): Seq[SparkPlan] =
+      plan.collectFirst(objection).fold(Nil)(throw _)
   }
+
+  def commandRefusal: UserError = refusal("TRANSFORM, MAP and REDUCE run a command")
 
   def refusal(what: String) = new UserError(
     s"$what, which an SQL job may not do unless you allow it. If you trust this job as you would a " +

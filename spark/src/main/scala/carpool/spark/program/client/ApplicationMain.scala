@@ -13,7 +13,7 @@ import carpool.metadata.jobs.ApplicationSpec.Form
 import carpool.metadata.jobs.{Job, Redactor}
 import carpool.node.process.ExitStatus
 import carpool.spark.common.{Settings, ZstdLibrary}
-import carpool.spark.lake.{Metastore, MetastoreCalls, Script, ScriptRunner}
+import carpool.spark.lake.{Metastore, MetastoreCalls, Script, ScriptRunner, ScriptSandbox}
 import carpool.spark.program.compat.{
   DeltaOptimizedWrites,
   HadoopWrites,
@@ -142,11 +142,13 @@ object ApplicationMain {
     import application.{job, launch, spec, tell}
     val session = SparkSession.builder().getOrCreate()
     val basis = Metastore.current.fold("")(_.address) + launch.neededOutputs
-    val script = new Script(session, spec.main, spec.sql, basis)
-    val runner =
-      new ScriptRunner(script, job.name, WriteRecorder.current.get, System.out.println, tell)
-    runner.run(session)
-    !runner.mayHaveRunUsersCode
+    ScriptSandbox.around(job, Metastore.isInUse) { sandbox =>
+      val script = new Script(session, spec.main, spec.sql, basis, Redactor.of(job), sandbox)
+      val runner =
+        new ScriptRunner(script, job.name, WriteRecorder.current.get, System.out.println, tell)
+      runner.run(session)
+      !runner.mayHaveRunUsersCode
+    }
   }
 
   private def haltIfDamaged(application: Application): Unit =

@@ -96,7 +96,7 @@ private object Extensions {
         "add each night's files to a table with `carpool load --append`"
     )
 
-  private def isScript = Application.current.spec.form == ApplicationSpec.Form.SQL
+  def isScript: Boolean = Application.current.spec.form == ApplicationSpec.Form.SQL
 
   private def isNeededOutput(name: String): Boolean =
     Application.current.job.needs

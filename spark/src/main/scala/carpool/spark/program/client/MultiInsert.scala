@@ -1,9 +1,11 @@
 package carpool.spark.program.client
 
 import carpool.metadata.common.UserError
+import carpool.spark.lake.{InsertOrder, TableWrites}
 import carpool.spark.plan.{Snapshot, StoredTable}
 import org.apache.spark.sql.catalyst.optimizer.InlineCTE
 import org.apache.spark.sql.catalyst.plans.logical._
+import org.apache.spark.sql.classic.SparkSession
 import org.apache.spark.sql.execution.command.InsertIntoDataSourceDirCommand
 import org.apache.spark.sql.execution.datasources.InsertIntoDataSourceCommand
 import org.apache.spark.sql.execution.datasources.v2.DataSourceV2Relation
@@ -16,7 +18,7 @@ private object MultiInsert {
   val Binding: PartialFunction[LogicalPlan, LogicalPlan] = {
     case union: Union if isOne(union) =>
       refuseMixedTargets(union)
-      bound(union)
+      if (poolTargetsOf(union).isEmpty) ordered(union) else bound(union)
     case whole @ WithCTE(union: Union, _) if isOne(union) && whole.resolved =>
       Binding(InlineCTE(alwaysInline = true)(whole))
   }
@@ -29,10 +31,7 @@ private object MultiInsert {
    * halfway, the pool's tables could keep their new rows, and a retry would add them again.
    */
   private def refuseMixedTargets(union: Union): Unit = {
-    val tables = union.children.flatMap {
-      case write: V2WriteCommand => stored(write.table)
-      case _ => None
-    }
+    val tables = poolTargetsOf(union)
     if (tables.nonEmpty && tables.size < union.children.size) {
       throw new UserError(
         s"this statement inserts into the pool's table ${tables.head.name} and into a target " +
@@ -40,6 +39,23 @@ private object MultiInsert {
           "statement for each"
       )
     }
+  }
+
+  private def poolTargetsOf(union: Union): Seq[PoolTable.Stored] = union.children.flatMap {
+    case write: V2WriteCommand => stored(write.table)
+    case _ => None
+  }
+
+  /** For targets outside the pool. A query of the pool's own tables is the same in any order. */
+  private def ordered(union: Union): LogicalPlan = {
+    val session = SparkSession.active
+    val order = new InsertOrder(
+      session,
+      TableWrites.isLeftToSpark(_, Extensions.isScript),
+      // It must show the lake's own files, and not their copies in the cache.
+      query => Locally(session.sessionState.executePlan(query).optimizedPlan)
+    )
+    union.copy(children = order.of(union.children))
   }
 
   private def bound(union: Union): LogicalPlan = union.withNewChildren(

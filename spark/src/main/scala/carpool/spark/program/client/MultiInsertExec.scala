@@ -1,5 +1,6 @@
 package carpool.spark.program.client
 
+import carpool.spark.lake.Metastore
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.catalyst.expressions.Attribute
@@ -10,9 +11,14 @@ import org.apache.spark.sql.execution.datasources.v2.V2CommandExec
 /** Runs the `INSERT`s of one statement in order. Those to the pool's tables commit together. */
 private final case class MultiInsertExec(children: Seq[SparkPlan]) extends SparkPlan {
   @transient private lazy val result: Array[InternalRow] = {
+    if (Metastore.isInUse) children.tail.foreach(listFiles)
     Application.current.writes.asOneStatement(session)(children.foreach(_.executeCollect()))
     Array.empty
   }
+
+  /** A query lists its files when its RDD is made, and keeps that RDD. See `InsertOrder`. */
+  private def listFiles(insert: SparkPlan): Unit =
+    insert.collectFirst { case query: PoolExec => query }.foreach(_.execute().partitions)
 
   override def output: Seq[Attribute] = Nil
   override def executeCollect(): Array[InternalRow] = result

@@ -1,8 +1,11 @@
 package carpool.spark.program.compat
 
+import java.io.IOException
+
 import scala.util.Try
 
 import carpool.metadata.common.UserError
+import carpool.metadata.jobs.WriteLog.Write
 import carpool.spark.program.compat.StagingFolder.IfExists
 import org.apache.hadoop.fs.{FileAlreadyExistsException, FileSystem, Path}
 import org.apache.hadoop.mapreduce.{JobContext, TaskAttemptContext}
@@ -27,6 +30,7 @@ final class StagedCommitProtocol(jobId: String, path: String, replacesPartitions
   import StagedCommitProtocol._
 
   @transient private var replaced = Vector.empty[Path]
+  @transient private var elsewhere = Seq.empty[OldLocation]
   @transient private var staging: StagingFolder = _
   @transient private var target: Path = _
   private var stock: FileCommitProtocol = _
@@ -54,7 +58,9 @@ final class StagedCommitProtocol(jobId: String, path: String, replacesPartitions
       case _ => IfExists.Proceed
     }
     val recorder = WriteRecorder.current.get
-    staging = new StagingFolder(recorder, fs, target, replaced, replacesPartitions, ifExists)
+    val (within, outside) = replaced.partition(liesIn(target))
+    elsewhere = outside.distinct.map(new OldLocation(fs, _, target))
+    staging = new StagingFolder(recorder, fs, target, within, replacesPartitions, ifExists)
     LocalSaves.check(fs, staging, target)
     settings.set(FileOutputFormat.OUTDIR, staging.output.toString)
     // Spark leaves no marker after it has overwritten some partitions.
@@ -70,6 +76,7 @@ final class StagedCommitProtocol(jobId: String, path: String, replacesPartitions
     stock.commitJob(job, counted.map(_.message))
     try staging.commit(counted.map(_.files).sum)
     catch { case _: FileAlreadyExistsException if isNew(job) => throw pathExists(target) }
+    elsewhere.foreach(_.remove())
   }
 
   override def abortJob(job: JobContext): Unit = {
@@ -113,6 +120,34 @@ object StagedCommitProtocol {
   private val PartitionKey = "carpool.save.partition"
 
   private final case class Counted(message: TaskCommitMessage, files: Int)
+
+  private def liesIn(folder: Path)(path: Path): Boolean =
+    Iterator.iterate(path)(_.getParent).takeWhile(_ != null).contains(folder)
+
+  /**
+   * The folder of a partition that an overwrite replaces, outside its table's folder. No rename of the
+   * commit can reach it, so its files are deleted afterwards. Only those that it had at the start
+   * are, since a link may lead from it to the new files.
+   */
+  private final class OldLocation(fs: FileSystem, folder: Path, target: Path) {
+    if (liesIn(folder)(target)) {
+      throw new UserError(
+        s"nothing was written, because a partition's location $folder holds the whole table. " +
+          "Drop that partition, or give it another location"
+      )
+    }
+
+    private val files = new CommitFiles(fs)
+    private val old = files.filesIn(folder).toSet
+
+    def remove(): Unit = WriteRecorder.current.get.record(new Write("delete", s"$folder")) {
+      val doomed =
+        if (files.filesIn(folder).forall(old)) Seq(folder)
+        else old.toSeq.map(CommitFiles.below(folder, _))
+      for (path <- doomed if !fs.delete(path, true) && fs.exists(path))
+        throw new IOException(s"could not delete $path")
+    }
+  }
 
   /** Spark tells a protocol nothing of the write's mode. It does pass on the write's options. */
   def withIntent(write: InsertIntoHadoopFsRelationCommand): InsertIntoHadoopFsRelationCommand = {

@@ -148,7 +148,7 @@ object WriteRecorder {
 
   /** For a writer that is no job's try, such as `carpool get`. It records nothing. */
   def withoutJob(id: String): WriteRecorder =
-    new WriteRecorder(id, new Redactor(java.util.List.of()), _(ProgramState.NONE), () => ())
+    new WriteRecorder(id, Redactor.NONE, _(ProgramState.NONE), () => ())
 
   def stagingPrefixOf(tryId: String): String = s".carpool-staging-${tryId.take(16)}-"
 }

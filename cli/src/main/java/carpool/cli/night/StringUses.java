@@ -1,0 +1,163 @@
+package carpool.cli.night;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/**
+ * Finds what a script does with one of its strings. Spark hands some to a shell, and parses others
+ * as SQL, also after they have passed through variables. It cannot follow one through a table.
+ */
+final class StringUses {
+  enum Use {
+    DATA,
+    /** Spark takes it as it is written, and undoes no escape. */
+    VERBATIM,
+    /** It is the whole command of a {@code TRANSFORM}, {@code MAP} or {@code REDUCE}. */
+    COMMAND,
+    /** It is the whole statement of an {@code EXECUTE IMMEDIATE}. */
+    SQL,
+    /** It is a JDBC source's query, whose database has rules of its own for strings. */
+    REMOTE_SQL,
+    /** It may become any part of a statement or a command. */
+    UNKNOWN
+  }
+
+  private static final String STRING = "(?:'_*+'|\"_*+\")";
+  private static final String STRING_OR_VARIABLE = "(?:r?" + STRING + "|\\$\\{[^}]*+})";
+  private static final Pattern ONE_STRING = pattern(STRING + "(?!\\s*+" + STRING_OR_VARIABLE + ")");
+  private static final Pattern WHOLE_STATEMENT = pattern(STRING + "\\s*(?:INTO\\b|USING\\b|;|$)");
+
+  private static final Pattern DYNAMIC = pattern("\\bEXECUTE\\s+IMMEDIATE\\b(.*)");
+  private static final Pattern BINDING = pattern("\\b(?:INTO|USING)\\b");
+  private static final Pattern IN_COMMAND =
+      pattern("\\bUSING\\s*((?:" + STRING_OR_VARIABLE + "\\s*)*+)r?$");
+  private static final Pattern IN_NAME = pattern("\\bIDENTIFIER\\s*\\((?:[^()]|\\([^()]*+\\)?)*+$");
+  private static final Pattern OPTIONS = pattern("\\b(?:OPTIONS|WITH)\\s*\\(");
+  private static final Pattern QUERY_OPTION =
+      pattern("\\b(?:query|dbtable|prepareQuery|sessionInitStatement)['\"`]?\\s*=?\\s*r?$");
+  private static final Pattern RESOURCE = pattern("\\s*(?:ADD|LIST)\\s");
+  private static final Pattern SETTING =
+      pattern("\\s*SET\\s+(?!(?:VAR|VARIABLE|TIME|CATALOG)\\s+[^=\\s])`?(?:hivevar:)?([^=\\s`]*)");
+  private static final Pattern DECLARATION =
+      pattern(
+          "\\s*DECLARE\\s+(?:OR\\s+REPLACE\\s+)?(?:VAR(?:IABLE)?\\s+)?((?:[\\w.`]+\\s*,\\s*)*+[\\w.`]+)");
+  private static final Pattern ASSIGNMENT = pattern("\\s*SET\\s+VAR(?:IABLE)?\\b");
+  private static final Pattern TARGET = pattern("(\\w+)`?\\s*[=,)]");
+
+  private final String sql;
+  private final String code;
+  private final Map<Integer, Use> found = new HashMap<>();
+
+  StringUses(String sql) {
+    this.sql = sql;
+    this.code = SqlOutline.of(sql).code();
+  }
+
+  /**
+   * @param at where a string or a quoted name opens, or where a variable that holds one is read
+   */
+  Use of(int at) {
+    if (!found.containsKey(at)) {
+      Use direct = directUse(at);
+      Use later = laterUse(at);
+      found.put(at, later == Use.DATA ? direct : direct == Use.DATA ? later : Use.UNKNOWN);
+    }
+    return found.get(at);
+  }
+
+  private Use directUse(int at) {
+    String head = headOfStatement(at);
+    var dynamic = DYNAMIC.matcher(head);
+    if (dynamic.find()) {
+      boolean isWhole = dynamic.group(1).matches("\\s*[rR]?") && startsAt(WHOLE_STATEMENT, at);
+      return isWhole ? Use.SQL : BINDING.matcher(dynamic.group(1)).find() ? Use.DATA : Use.UNKNOWN;
+    }
+    var command = IN_COMMAND.matcher(head);
+    if (command.find()) {
+      return command.group(1).isEmpty() && startsAt(ONE_STRING, at) ? Use.COMMAND : Use.UNKNOWN;
+    }
+    if (OPTIONS.matcher(head).find()
+        && QUERY_OPTION.matcher(sql).region(at - head.length(), at).find()) {
+      return Use.REMOTE_SQL;
+    }
+    // A name may be that of a file, as text.`/etc/passwd` is.
+    if (IN_NAME.matcher(head).find()) {
+      return Use.UNKNOWN;
+    }
+    return RESOURCE.matcher(head).lookingAt() ? Use.VERBATIM : Use.DATA;
+  }
+
+  /** If the statement puts the string in a variable, this follows the variable. */
+  private Use laterUse(int at) {
+    String head = headOfStatement(at);
+    var setting = SETTING.matcher(head);
+    if (setting.lookingAt()) {
+      return useOfSetting(setting.group(1), at);
+    }
+    boolean staysData =
+        variablesAssignedIn(head)
+            .flatMap(
+                name ->
+                    placesAfterStatement(at, code, "\\b" + Pattern.quote(name) + "\\b").stream())
+            .allMatch(read -> of(read) == Use.DATA);
+    return staysData ? Use.DATA : Use.UNKNOWN;
+  }
+
+  /** Spark pastes a setting's value with its quotes, but without those of a quoted name. */
+  private Use useOfSetting(String key, int at) {
+    if (!key.matches("[\\w.:-]+")) {
+      return Use.UNKNOWN;
+    }
+    List<Integer> reads =
+        placesAfterStatement(at, sql, "\\$\\{(?:\\w+:)?" + Pattern.quote(key) + "}").stream()
+            .filter(read -> code.charAt(read) != ' ')
+            .toList();
+    if (reads.isEmpty()) {
+      return key.contains(".") ? Use.VERBATIM : Use.DATA;
+    }
+    boolean staysString =
+        code.charAt(at) != '`'
+            && reads.stream().allMatch(read -> code.charAt(read) == '$' && of(read) == Use.DATA);
+    if (!staysString) {
+      return Use.UNKNOWN;
+    }
+    return ParserSettings.areNamedIn(sql.substring(at)) ? Use.VERBATIM : Use.DATA;
+  }
+
+  private static Stream<String> variablesAssignedIn(String head) {
+    var declaration = DECLARATION.matcher(head);
+    String targets =
+        declaration.lookingAt()
+            ? declaration.group(1) + "="
+            : ASSIGNMENT.matcher(head).lookingAt() ? head : "";
+    return TARGET.matcher(targets).results().map(target -> target.group(1));
+  }
+
+  private List<Integer> placesAfterStatement(int at, String text, String regex) {
+    int end = code.indexOf(';', at);
+    return end < 0
+        ? List.of()
+        : pattern(regex)
+            .matcher(text)
+            .region(end, text.length())
+            .results()
+            .map(MatchResult::start)
+            .toList();
+  }
+
+  private String headOfStatement(int at) {
+    return code.substring(code.lastIndexOf(';', at) + 1, at);
+  }
+
+  private boolean startsAt(Pattern pattern, int at) {
+    return pattern.matcher(code).region(at, code.length()).lookingAt();
+  }
+
+  private static Pattern pattern(String regex) {
+    return Pattern.compile(regex, Pattern.CASE_INSENSITIVE | Pattern.DOTALL);
+  }
+}
