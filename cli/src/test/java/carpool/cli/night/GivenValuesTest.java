@@ -57,6 +57,10 @@ class GivenValuesTest {
           sql = 'FROM ${v}'                     | t--
           sql = 'FROM `${v}`'                   | t` UNION FROM `u
           sql = "/* ' */ ${v} /* ' */"          | 1 OR true
+          sql = "EXECUTE IMMEDIATE 'a = ${v}'"  | 1 OR true
+          sql = "MAP a USING 'sort ${v}'"       | --compress-program=id
+          sql = "MAP a USING 'echo ' '${v}'"    | ; id
+          sql = "FROM IDENTIFIER('${v}')"       | text.`/etc/passwd`
           sql = "r'${v}'"                       | ' OR '
           sql = "'\\\\${v}'"                    | ' OR '
           mapper = "awk '$1 < ${v}'"            | 1 { system("id") }
@@ -134,6 +138,35 @@ class GivenValuesTest {
     assertThatThrownBy(() -> job(sql, conf, code)).hasMessageContaining("cannot --set v");
     assertThat(job(sql, conf, "Oslo").settings()).containsEntry("spark.my.city", "Oslo");
     assertThat(job("sql = 'SELECT 1'", conf, code).settings()).containsEntry("spark.my.city", code);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SET c='echo ${v}'; SELECT TRANSFORM(a) USING ${c}",
+        "SET c='${v}'; SELECT '${c}'",
+        "DECLARE q = 'SELECT ${v}'; EXECUTE IMMEDIATE q",
+        "DECLARE a = '${v}'; SET VAR q = 'SELECT ' || a; EXECUTE IMMEDIATE q",
+        "CREATE TEMP VIEW r USING jdbc OPTIONS (query 'SELECT ${v}')",
+        "SET spark.sql.parser.escapedStringLiterals=true; SELECT '${v}'",
+        "SET spark.sql.ansi.doubleQuotedIdentifiers=true; SELECT \"${v}\""
+      })
+  void aStringIsRefusedWhereItWouldNotStayData(String sql) throws IOException {
+    String setting = "sql = '''" + sql + " '''";
+    assertThatThrownBy(() -> job(setting, "", "it's")).hasMessageContaining("cannot --set v");
+    assertThat(job(setting, "", "Oslo").text()).contains("Oslo");
+  }
+
+  @Test
+  void aValueInATransformsCommandIsQuotedForTheShell() throws IOException {
+    assertThat(job("sql = \"REDUCE a USING 'grep ${v}'\"", "", "a; id").text())
+        .isEqualTo("REDUCE a USING 'grep \\'a; id\\''");
+  }
+
+  @Test
+  void aScriptsOwnSetPrevailsOverTheNightsValues() throws IOException {
+    String sql = "SET hivevar:today=${v}; SET v=2; SELECT '${today}', ${v}, ${hivevar:v}";
+    assertThat(job("sql = \"" + sql + "\"", "", "1").text()).isEqualTo(sql.replace("=${v}", "=1"));
   }
 
   @Test

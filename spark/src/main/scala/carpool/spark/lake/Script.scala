@@ -127,7 +127,7 @@ object Script {
     if (words.head.equalsIgnoreCase("BEGIN"))
       throw new UserError("Carpool does not run BEGIN ... END in a script. Use a program")
     SqlText.Reference.findAllIn(words.mkString).foreach {
-      case SqlText.Variable(name) if session.conf.getOption(name).nonEmpty =>
+      case SqlText.Variable(name) if session.sessionState.conf.contains(name) =>
       // Spark would put nothing there, or a value from a node's environment.
       case other => throw new UserError(s"$other has no value. Give one with --set, or SET it")
     }

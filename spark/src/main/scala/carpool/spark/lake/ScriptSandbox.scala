@@ -2,7 +2,8 @@ package carpool.spark.lake
 
 import scala.jdk.CollectionConverters._
 
-import carpool.metadata.jobs.{CodeInSql, Job}
+import carpool.metadata.jobs.{CodeInSql, Job, SparkSettings}
+import carpool.metadata.jobs.SparkSettings.Scope
 import carpool.spark.plan.SqlText
 import carpool.spark.plan.sandbox.SqlSandbox.refusal
 import carpool.spark.plan.sandbox.{SandboxedFunctions, SqlSandbox}
@@ -33,7 +34,10 @@ final class ScriptSandbox(submitted: Set[String]) {
     session.conf.set(SQLConf.RUN_SQL_ON_FILES.key, value = false)
 
   private[lake] def checkVariablesIn(text: String): Unit =
-    SqlText.Variable.findAllMatchIn(text).foreach(found => checkReadable(found.group(1)))
+    SqlText.Reference
+      .findAllIn(text)
+      .flatMap(SqlText.Variable.findAllMatchIn)
+      .foreach(found => checkReadable(found.group(1)))
 
   private[lake] def check(parsed: LogicalPlan): Unit = checkAllIn(parsed)
 
@@ -55,6 +59,8 @@ final class ScriptSandbox(submitted: Set[String]) {
     case SetCommand(None) => throw refusal("SET reads the settings of the pool's processes")
     case _: ScriptTransformation => throw SqlSandbox.commandRefusal
     case _: CreateTempViewUsing | _: InsertIntoDir => throw refusal(NamesFiles)
+    // Only for a better message than Spark's, which is that there is no such table.
+    case UnresolvedRelation(Seq(_, path), _, _) if path.contains('/') => throw refusal(NamesFiles)
     case table: UnresolvedRelation => checkOptions(table.options.asScala)
     case table: UnresolvedTableSpec =>
       val options = table.optionExpression.options.map { case (key, value) => key -> s"$value" }
@@ -78,7 +84,7 @@ final class ScriptSandbox(submitted: Set[String]) {
 
   /** The process's own settings include Spark's secret. */
   private def checkReadable(key: String): Unit =
-    if (key.startsWith("spark.") && !key.startsWith("spark.sql.") && !submitted(key))
+    if (isOfProcess(key) && !submitted(key) || key.matches("(?is)(env|system):.*"))
       throw refusal(s"the statement reads $key from the settings of the pool's processes")
 }
 
@@ -106,7 +112,7 @@ object ScriptSandbox {
 
   /** Spark hands each of a session's settings to Hadoop and Hive, for which many name a class or a path. */
   private val SettingOfLibrary =
-    "(avro|dfs|fs|hadoop|hive|io|javax|mapred|mapreduce|orc|parquet|spark)\\..*".r
+    "(avro|dfs|fs|hadoop|hive|io|javax|mapred|mapreduce|orc|parquet|spark\\.hive)\\..*".r
 
   private val Word = "[\\w-]*".r
 
@@ -130,6 +136,10 @@ object ScriptSandbox {
       finally active = false
     }
 
+  private def isOfProcess(key: String): Boolean =
+    key.startsWith("spark.carpool.") || key.startsWith("spark.") &&
+      !Seq(Scope.SQL, Scope.USER_DEFINED).contains(SparkSettings.ruleFor(key).scope)
+
   private def checkTable(
       location: Option[Any],
       provider: Option[String],
@@ -148,10 +158,9 @@ object ScriptSandbox {
     }
 
   private def checkSetting(key: String, value: String): Unit = {
-    val isSql = key.startsWith("spark.sql.")
     if (key == SQLConf.RUN_SQL_ON_FILES.key)
       throw refusal(s"$key lets SQL read files by their paths")
-    if (!isSql && SettingOfLibrary.matches(key) && !Word.matches(value))
+    if ((isOfProcess(key) || SettingOfLibrary.matches(key)) && !Word.matches(value))
       throw refusal(s"the setting $key may name files or a class")
     SqlSandbox.checkSetting(key, value)
   }

@@ -8,7 +8,7 @@ import scala.util.control.ControlThrowable
 import carpool.metadata.common.UserError
 import carpool.metadata.jobs.ScriptProgress.Verdict
 import carpool.metadata.jobs.WriteLog.Write
-import carpool.metadata.jobs.{ProgramState, Redactor}
+import carpool.metadata.jobs.{ProgramState, Redactor, ScriptProgress}
 import carpool.spark.common.Settings
 import carpool.spark.program.compat.WriteRecorder
 import org.apache.spark.sql.classic.SparkSession
@@ -133,6 +133,15 @@ class ScriptResumeTest {
     assertRefused(text, "statement 2 of 3", "has written")
   }
 
+  @Test def aRecordOfRelease040IsNotTrustedPastAComputedName(): Unit = {
+    val text = Ledger + "INSERT OVERWRITE IDENTIFIER('dw.' || 'ledger') VALUES (2)"
+    kill(text, 2)
+    state = state.mapScript { it =>
+      new ScriptProgress(it.confirmed, it.digest, it.digestWithNext, 1, Memo.encode(Nil), null)
+    }
+    assertRefused(text, "0.4.0 did not record")
+  }
+
   @Test def variablesComeBackWhateverTheirCase(): Unit =
     for (isCaseSensitive <- Seq(false, true)) {
       startAfresh()
@@ -144,7 +153,8 @@ class ScriptResumeTest {
 
   @Test def aResetIsReplayed(): Unit = {
     val zone = "spark.sql.session.timeZone"
-    val text = s"SET $zone=Asia/Tokyo; RESET $zone; $Ledger SELECT '$${$zone}' = 'Asia/Tokyo'"
+    val text =
+      s"SET $zone=Asia/Tokyo; RESET $zone; $Ledger SELECT current_timezone() = 'Asia/Tokyo'"
     kill(text, 3, isConfirmed = true)
     assertEquals(Seq("false"), run(text)())
   }
@@ -184,7 +194,7 @@ class ScriptResumeTest {
         "INSERT OVERWRITE dw.days SELECT (SELECT max(n) FROM dw.days), 'tue'" -> "its own target",
         s"INSERT OVERWRITE dw.days SELECT n + 1, 'mon' FROM parquet.`$days/day=mon`" -> "own target",
         "INSERT INTO IDENTIFIER('dw.' || 'ledger') VALUES (2)" -> "add its rows twice",
-        "INSERT OVERWRITE dw.days SELECT 1, string(id) FROM range(9) TABLESAMPLE (50 PERCENT)" ->
+        "INSERT OVERWRITE dw.days SELECT 1, string(n) FROM dw.ledger TABLESAMPLE (50 PERCENT)" ->
           "not deterministic",
         "INSERT OVERWRITE dw.days SELECT 1, uuid()" -> "not deterministic",
         "INSERT OVERWRITE dw.days SELECT 1, string(current_date())" -> "depend on the time",

@@ -57,6 +57,8 @@ class ScriptRunnerTest {
     for (reset <- Seq("RESET", "RESET suffix"))
       assertFails(script(reset), "${suffix} has no value", "No earlier statement has run.")
     assertFails(script("EXECUTE IMMEDIATE 'RESET'"), "${suffix} has no value", "1 to 2 took effect")
+    // Spark substitutes no setting's default.
+    assertFails("SELECT '${spark.sql.sources.default}'", "has no value")
     assertEquals(Nil, printed.toList)
   }
 
