@@ -52,7 +52,7 @@ task, and then kills the process, the driver or the node. It compares the result
 The statement that was interrupted is run again if it had not begun to change the lake, as when its tasks were still running. Otherwise it is run again only if it is:
 
 - a deterministic `INSERT OVERWRITE` of a Hive or file table, or of a directory, that does not read its own target;
-- a `CREATE`, `ADD` or `DROP` with `IF EXISTS` or `IF NOT EXISTS`, but not `CREATE TABLE ... AS SELECT`;
+- a `CREATE`, `ADD` or `DROP` with `IF EXISTS` or `IF NOT EXISTS`, but not `CREATE TABLE ... AS SELECT`, and a `DROP` of data only with a metastore service;
 - `CREATE OR REPLACE VIEW`, `ANALYZE` or `MSCK REPAIR`.
 
 A script cannot be resumed, and says why, once it has:

@@ -6,6 +6,7 @@ import org.antlr.v4.runtime.tree.ParseTree
 import org.apache.spark.sql.catalyst.parser.{ParseException, SqlBaseParser}
 import org.apache.spark.sql.catalyst.parser.SqlBaseParser._
 import org.apache.spark.sql.execution.SparkSqlParser
+import org.apache.spark.sql.internal.SQLConf
 import org.junit.jupiter.api.Assertions.{assertEquals, assertThrows, assertTrue}
 import org.junit.jupiter.api.Test
 
@@ -43,7 +44,11 @@ class StatementKindsTest {
 
   private val unsupported = Seq("SET ROLE a", "GRANT a")
 
-  private def mayWrite(sql: String) = StatementKinds.mayWrite(Parser.parsePlan(sql))
+  private def mayWrite(sql: String) = {
+    val settings = new SQLConf
+    settings.setConfString(SQLConf.SCHEMA_LEVEL_COLLATIONS_ENABLED.key, "true")
+    SQLConf.withExistingConf(settings)(StatementKinds.mayWrite(Parser.parsePlan(sql)))
+  }
 
   @Test def aStatementIsAWriteUnlessItIsKnownNotToBe(): Unit = {
     assertEquals(Nil, writes.filterNot(mayWrite))

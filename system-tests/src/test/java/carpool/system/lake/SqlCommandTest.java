@@ -113,7 +113,7 @@ class SqlCommandTest {
     String reflect = "SELECT reflect('java.lang.Integer', 'toHexString', 255) FROM rates LIMIT 1";
     String transform = "SELECT TRANSFORM(v) USING 'tr a-z A-Z' AS (v) FROM VALUES ('piped') t(v)";
 
-    sql(file).failsSaying("TABLE_OR_VIEW_NOT_FOUND");
+    sql(file).failsSaying("names files", "allowCode=true");
     sql(reflect).failsSaying("reflect calls any Java method", "allowCode=true");
     sql(transform).failsSaying("run a command", "allowCode=true");
     // The process of this command is handed on to the next, which must have Spark's own functions.
