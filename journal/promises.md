@@ -24,7 +24,7 @@ holder. A scrub finds rot; a returning node fetches what it lacks before it join
 A program's output is committed when the program ends. Until then its driver replaces the copies that are lost, and it has the holders confirm them before the commit.
 A ZooKeeper member with an old or empty disk may not lead, nor follow a leader that is behind it, until it has caught up
 ([journal/zookeeper.md](zookeeper.md)). It notices records that are missing from its log, and a disk that
-changes while it runs. A member that can [verify its disk](zookeeper-restart-with-a-server-down.md) needs only a majority to start. If the last copy is gone, the job or `get` fails and names it.
+changes while it runs. A member that starts [hears from all the others, or from a quorum that serves](bugs/reverted-keeper-loses-a-confirmed-load.md). If the last copy is gone, the job or `get` fails and names it.
 
 A node deletes a file only if a majority of ZooKeeper's servers, each asked alone, agree that it is not needed there. Its folder names its pool and its catalog,
 so it neither joins nor deletes by a catalog that is empty, older than one it has seen, or another pool's.

@@ -1,5 +1,7 @@
 # A ZooKeeper server restarts while another is down
 
+**This design was withdrawn in 0.5.0,** apart from the five servers, because [it lost a confirmed load](bugs/reverted-keeper-loses-a-confirmed-load.md). The page describes 0.4.0.
+
 **Problem.** With one of three servers down, a restart of another stopped the pool until a person came. A server that starts had to hear from all
 the others, because [an old disk looked like any other](zookeeper.md#a-member-with-an-old-or-empty-disk). On hundreds of machines one is often down for hours.
 

@@ -24,8 +24,8 @@ launch). One rejoin in an earlier run took 11.4 s from launch; it did not recur 
 epoch's first zxid and its followers their last write, so a keeper that rejoined an idle pool never reached its floor, and the
 next loss of a leader stopped the pool. A test reproduced it; `Position` now makes the two equal.
 
-**The price.** While one keeper was down, another that restarted waited for it, and the pool had no quorum. We thought that nothing could tell that
-from the dangerous case, and [were mostly wrong](zookeeper-restart-with-a-server-down.md): now only one that cannot verify its disk waits. If the first is lost for good the operator says so (`carpool up --force-quorum`), and it must come back,
+**The price.** While one keeper was down, another that restarted waited for it, and the pool had no quorum. Nothing can tell that
+from the dangerous case. Release 0.4.0 [tried](zookeeper-restart-with-a-server-down.md), and [lost a confirmed load](bugs/reverted-keeper-loses-a-confirmed-load.md). If the first is lost for good the operator says so (`carpool up --force-quorum`), and it must come back,
 if ever, with an empty folder. The argument covers one bad disk at a time. A pool of one keeper has no protection, so [a pool of two nodes has two](bugs/pool-begun-with-two-nodes-dies-with-one.md).
 
 Data that cannot be read is set aside and copied from the others. If all three are damaged the pool stays down rather than

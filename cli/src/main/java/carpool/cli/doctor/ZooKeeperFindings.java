@@ -60,8 +60,8 @@ record ZooKeeperFindings(PoolSpec spec, Consumer<Finding> findings) {
             CHECK,
             found,
             List.of(spec.node(spec.keepers().get(index))),
-            "Most keepers must be up, with their disks as they left them. Start it, or if it is lost"
-                + " for good,\n`carpool replace` it before another keeper fails.");
+            "Most keepers must be up, and one that restarts waits for the others. Start it, or if it"
+                + " is lost for good,\n`carpool replace` it before another keeper restarts.");
   }
 
   private void warn(String found, String advice) {

@@ -63,7 +63,7 @@ public final class Startup {
   private static final long POLL_MILLIS = 200;
   private static final long ANSWER_SECONDS = 5;
   private static final String QUORUM =
-      "ZooKeeper (it needs most of its keepers, with their disks as they left them)";
+      "ZooKeeper (it needs most of its keepers, and one that starts must hear from all the others)";
   private static final String USER_ERROR_PREFIX = "carpool: ";
 
   private final LocalPool local;
@@ -265,7 +265,7 @@ public final class Startup {
     if (forQuorum.hasPassed()) {
       throw new UserError(
           failure(keepers.get(0))
-              + " It is a keeper, and too few of the others have verified disks to go on without it. If its disk is lost for good, run `carpool up --force-quorum`.");
+              + " It is a keeper, and it may have confirmed changes that the others lack. If its disk is lost for good, run `carpool up --force-quorum`.");
     }
   }
 

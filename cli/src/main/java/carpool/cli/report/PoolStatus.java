@@ -293,8 +293,8 @@ public record PoolStatus(
       return "The pool is down: `carpool up` starts it.";
     }
     if (!quorum) {
-      return "ZooKeeper does not answer: most keepers must be up, with their disks as they left them."
-          + " `carpool up` restarts those on this machine.";
+      return "ZooKeeper does not answer: most keepers must be up, and one that has restarted waits for all the others."
+          + " `carpool up` restarts those on this machine. If one is lost for good, add --force-quorum.";
     }
     return driverReady ? "The pool takes jobs." : "No driver is ready yet: jobs will wait for one.";
   }

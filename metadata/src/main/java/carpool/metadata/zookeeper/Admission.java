@@ -16,8 +16,9 @@ import java.util.function.Function;
  * <i>floor</i>, covers it. Until its own log reaches the floor it does not lead, and follows only a
  * leader whose log does.
  *
- * <p>Fewer answers are enough if they include a majority of members whose disks are known to be
- * whole ({@link DiskVerifier}), because every confirmed write is on one of those.
+ * <p>Nothing on a member's own disk can spare it that wait, because a snapshot of the block device
+ * takes all such evidence back in time too. Fewer answers are enough only if they come from a
+ * quorum that serves without this member ({@link ServerStatus#includeQuorum}).
  */
 final class Admission {
   /** The floor of a member that knows that it once had data. */
@@ -29,7 +30,7 @@ final class Admission {
   private final Function<List<Integer>, Map<Integer, Position>> ask;
   private final BooleanSupplier overridden;
   private final Map<Integer, Position> answers = new HashMap<>();
-  private BooleanSupplier hasVerifiedMajority = () -> false;
+  private BooleanSupplier hasHeardQuorum = () -> false;
   private boolean hasEnoughAnswers;
 
   /**
@@ -50,8 +51,8 @@ final class Admission {
   }
 
   /** Stops waiting for the other members once the condition holds of those that have answered. */
-  synchronized Admission orVerifiedMajority(BooleanSupplier condition) {
-    hasVerifiedMajority = condition;
+  synchronized Admission orServingQuorum(BooleanSupplier condition) {
+    hasHeardQuorum = condition;
     return this;
   }
 
@@ -82,7 +83,7 @@ final class Admission {
       // Those that have answered are asked again, since they may have caught up meanwhile.
       ask.apply(others)
           .forEach((member, answer) -> answers.merge(member, answer, Admission::further));
-      hasEnoughAnswers = hasVerifiedMajority.getAsBoolean();
+      hasEnoughAnswers = hasHeardQuorum.getAsBoolean();
     }
     return hasEnoughAnswers || unheard().isEmpty()
         ? Optional.of(furthest(leastFloor()))

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.ServerSocket;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -32,13 +33,11 @@ public final class EmbeddedZooKeeper implements Closeable {
   private static final Duration RESTART_PAUSE = Duration.ofSeconds(2);
   private static final Duration REMIND_EVERY = Duration.ofSeconds(10);
   private static final Duration MAX_PORT_WAIT = Duration.ofSeconds(10);
-  private static final Duration ANNOUNCE_EVERY = Duration.ofSeconds(2);
   private static final Duration PURGE_EVERY = Duration.ofMinutes(5);
 
   private final NodeSpec node;
   private final ZooKeeperFolder folder;
   private final StatusPort status;
-  private final DiskVerifier verifier;
   private final CountDownLatch closed = new CountDownLatch(1);
   private final Thread supervisor = new Thread(this::supervise, "keeper");
   private final CompletableFuture<UserError> refusal = new CompletableFuture<>();
@@ -47,6 +46,10 @@ public final class EmbeddedZooKeeper implements Closeable {
   private volatile PoolSpec latest;
   private Admission admission;
   private volatile boolean hasServed;
+
+  /** Whether the last answers from the other keepers came from a quorum that serves. */
+  private volatile boolean hasHeardQuorum;
+
   private Position reached = Position.EMPTY;
   private volatile Peer peer;
 
@@ -55,9 +58,7 @@ public final class EmbeddedZooKeeper implements Closeable {
     this.latest = spec;
     this.node = node;
     folder = new ZooKeeperFolder(node);
-    status =
-        new StatusPort(spec, node, secret, () -> Optional.ofNullable(peer).map(Peer::position));
-    verifier = status.verifier();
+    status = new StatusPort(spec, node, secret, () -> Optional.ofNullable(peer).map(Peer::status));
     admission = newAdmission();
   }
 
@@ -171,10 +172,9 @@ public final class EmbeddedZooKeeper implements Closeable {
     Peer current = loadCatalogOrNothing();
     try {
       distrustIfChanged(current.position());
-      verifier.inspect(spec, current);
       peer = current;
       if (awaitFloor()) {
-        current.serve(admission, verifier, leader -> hasOtherCatalog(leader, current.position()));
+        current.serve(admission, leader -> hasOtherCatalog(leader, current.position()));
         tend(current);
       }
     } finally {
@@ -188,13 +188,12 @@ public final class EmbeddedZooKeeper implements Closeable {
    * The disk may have been wiped, rolled back or exchanged since the server's last life. What the
    * others said before then does not cover the writes that this member has acknowledged since.
    */
-  private void distrustIfChanged(Position loaded) throws IOException {
+  private void distrustIfChanged(Position loaded) {
     if (!loaded.reaches(reached) || loaded.isForeignTo(reached)) {
       if (spec.keepers().size() == 1) {
         throw loneKeeperFailed("has lost writes while the node ran", null);
       }
       LOG.warn("keeper {} finds that its disk has lost writes, and will ask the others", node.id());
-      verifier.distrust();
       hasServed = false;
       admission = newAdmission();
     }
@@ -280,7 +279,9 @@ public final class EmbeddedZooKeeper implements Closeable {
    * elections without any, until it starts again and is empty.
    */
   private Map<Integer, Position> askOthers(List<Integer> keepers) {
-    Map<Integer, Position> answers = status.ask(keepers);
+    Map<Integer, ServerStatus> statuses = status.ask(keepers);
+    Map<Integer, Position> answers = new HashMap<>();
+    statuses.forEach((keeper, theirs) -> answers.put(keeper, theirs.position()));
     Position own = Optional.ofNullable(peer).map(Peer::position).orElse(Position.EMPTY);
     foreignOrigins.keySet().removeAll(keepers);
     answers.forEach(
@@ -291,6 +292,8 @@ public final class EmbeddedZooKeeper implements Closeable {
         });
     answers.keySet().removeAll(foreignOrigins.keySet());
     answers.values().removeIf(theirs -> own.origin() != 0 && theirs.hasOnlyElections());
+    statuses.keySet().retainAll(answers.keySet());
+    hasHeardQuorum = ServerStatus.includeQuorum(statuses.values(), spec.keepers().size());
     return answers;
   }
 
@@ -299,13 +302,13 @@ public final class EmbeddedZooKeeper implements Closeable {
     if (hasServed || leader == node.id() || own.origin() == 0) {
       return false;
     }
-    Position theirs = status.ask(List.of(leader)).get(leader);
-    return theirs != null && (theirs.hasOnlyElections() || theirs.isForeignTo(own));
+    return status.ask(List.of(leader)).values().stream()
+        .map(ServerStatus::position)
+        .anyMatch(theirs -> theirs.hasOnlyElections() || theirs.isForeignTo(own));
   }
 
   private void tend(Peer current) throws IOException, InterruptedException {
     long purgeAt = System.nanoTime();
-    long announceAt = System.nanoTime();
     while (pause(POLL) && !isOutdated()) {
       if (!current.isHealthy()) {
         throw new IOException("ZooKeeper's server stopped; is its disk full?");
@@ -316,10 +319,6 @@ public final class EmbeddedZooKeeper implements Closeable {
       if (current.isServing()) {
         hasServed = true;
         folder.caughtUp();
-        if (System.nanoTime() - announceAt > 0) {
-          status.announce(current.position());
-          announceAt = System.nanoTime() + ANNOUNCE_EVERY.toNanos();
-        }
         if (System.nanoTime() - purgeAt > 0) {
           folder.purge();
           purgeAt = System.nanoTime() + PURGE_EVERY.toNanos();
@@ -345,7 +344,7 @@ public final class EmbeddedZooKeeper implements Closeable {
             folder.isDamaged(),
             this::askOthers,
             folder::isColdStartAllowed)
-        .orVerifiedMajority(verifier::hasVerifiedMajority);
+        .orServingQuorum(() -> hasHeardQuorum);
   }
 
   private static void requireFree(NodeSpec node, ZooKeeperPort port) {

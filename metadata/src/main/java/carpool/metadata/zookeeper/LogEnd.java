@@ -6,13 +6,12 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.util.Map;
 import java.util.OptionalLong;
 
 /**
- * Notes, beside a ZooKeeper server's log, how far that log goes, because a log that has lost its
- * end looks like a shorter one. The note is synced after the log and before the server acknowledges
- * the write.
+ * Notes, beside a lone ZooKeeper server's log, how far that log goes, because a log that has lost
+ * its end looks like a shorter one. The note is synced after the log and before the server
+ * acknowledges the write.
  */
 public record LogEnd(Path file) {
   /** The zxid, and its complement as a check. */
@@ -21,24 +20,6 @@ public record LogEnd(Path file) {
   public void write(long zxid) throws IOException {
     byte[] bytes = ByteBuffer.allocate(BYTES).putLong(zxid).putLong(~zxid).array();
     DurableFiles.overwrite(file, bytes);
-  }
-
-  /** False if the log once went further than this, or if the note is missing or damaged. */
-  public boolean isReachedBy(long zxid) {
-    try {
-      return zxid >= read().orElse(Long.MAX_VALUE);
-    } catch (IOException unreadable) {
-      return false;
-    }
-  }
-
-  /**
-   * Whether another program has put the note here. A write sets a file's modification time and its
-   * change time alike, and a program such as rsync can set only the first back.
-   */
-  boolean wasRestored() throws IOException {
-    Map<String, Object> times = Files.readAttributes(file, "unix:lastModifiedTime,ctime");
-    return !times.get("lastModifiedTime").equals(times.get("ctime"));
   }
 
   /**

@@ -78,7 +78,6 @@ public final class Peer extends QuorumPeer {
   private final ZooKeeperFolder folder;
   private final ZooKeeperLog log;
   private volatile Admission admission;
-  private volatile DiskVerifier verifier;
   private volatile IntPredicate hasOtherCatalog;
   private final int fatalErrorsAtBirth = FATAL_ERRORS.get();
 
@@ -138,11 +137,8 @@ public final class Peer extends QuorumPeer {
   }
 
   /** Opens the ports and looks for a leader, which must not be one that has another catalog. */
-  void serve(Admission rules, DiskVerifier verifier, IntPredicate hasOtherCatalog)
-      throws IOException {
+  void serve(Admission rules, IntPredicate hasOtherCatalog) throws IOException {
     admission = rules;
-    this.verifier = verifier;
-    verifier.deleteMarkerIfUnverified();
     this.hasOtherCatalog = hasOtherCatalog;
     ServerCnxnFactory clients = ServerCnxnFactory.createFactory();
     clients.configure(ZooKeeperPort.CLIENT.address(node), 0, -1, true);
@@ -174,8 +170,13 @@ public final class Peer extends QuorumPeer {
     return getZabState() == ZabState.BROADCAST && server != null && server.isRunning();
   }
 
-  boolean isLeading() {
-    return getPeerState() == ServerState.LEADING;
+  ServerStatus status() {
+    ServerStatus.State role =
+        getPeerState() == ServerState.LEADING
+            ? ServerStatus.State.LEADING
+            : ServerStatus.State.FOLLOWING;
+    ServerStatus.State state = isServing() ? role : ServerStatus.State.WAITING;
+    return new ServerStatus(position(), state);
   }
 
   boolean isHealthy() {
@@ -193,7 +194,6 @@ public final class Peer extends QuorumPeer {
   @Override
   public void setAcceptedEpoch(long epoch) throws IOException {
     super.setAcceptedEpoch(epoch);
-    log.noteEnd(); // So that no restore can take the promise back without touching the note.
     folder.sync();
   }
 
@@ -204,7 +204,6 @@ public final class Peer extends QuorumPeer {
     super.setCurrentEpoch(epoch);
     log.noteEnd();
     folder.sync();
-    verifier.caughtUp();
   }
 
   @Override

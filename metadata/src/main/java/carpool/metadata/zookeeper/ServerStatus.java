@@ -3,38 +3,19 @@ package carpool.metadata.zookeeper;
 import carpool.link.MalformedException;
 import carpool.link.WireReader;
 import carpool.link.WireWriter;
-import java.util.List;
+import java.util.Collection;
 
 /**
  * What one ZooKeeper server tells another over their {@link StatusPort}s.
  *
  * @param position how far its log goes, with the writes that are not yet synced
- * @param seen the last that it has heard of the other servers' disks
  */
-record ServerStatus(Position position, State state, DiskVersion disk, List<DiskVersion> seen) {
+record ServerStatus(Position position, State state) {
   enum State {
-    /** Its disk may lack writes that it has acknowledged. */
-    UNVERIFIED,
-    /** It is in no quorum, and has found its disk as it left it. */
-    VERIFIED,
+    /** It is in no quorum. */
+    WAITING,
     FOLLOWING,
     LEADING
-  }
-
-  /** Which disk a server runs on, and how far the log on it is synced. */
-  record DiskVersion(int server, long diskId, Position synced) {
-    /** Whether this is the same disk, with everything that it had then. */
-    boolean includes(DiskVersion earlier) {
-      return diskId == earlier.diskId && synced.reaches(earlier.synced);
-    }
-
-    static DiskVersion read(WireReader in) {
-      return new DiskVersion(in.varint32(), in.int64(), Position.parse(in.bytes()));
-    }
-
-    static void write(WireWriter out, DiskVersion disk) {
-      out.varint(disk.server).int64(disk.diskId).bytes(disk.synced.toBytes());
-    }
   }
 
   /**
@@ -44,25 +25,32 @@ record ServerStatus(Position position, State state, DiskVersion disk, List<DiskV
     WireReader in = new WireReader(bytes);
     Position position = Position.parse(in.bytes());
     int state = in.u8();
+    in.end();
     if (state >= State.values().length) {
       throw new MalformedException("a ZooKeeper server has no state " + state);
     }
-    ServerStatus status =
-        new ServerStatus(
-            position, State.values()[state], DiskVersion.read(in), in.list(DiskVersion::read));
-    in.end();
-    return status;
+    return new ServerStatus(position, State.values()[state]);
   }
 
   byte[] toBytes() {
-    WireWriter out = new WireWriter().bytes(position.toBytes()).u8(state.ordinal());
-    DiskVersion.write(out, disk);
-    return out.list(seen, DiskVersion::write).toBytes();
+    return new WireWriter().bytes(position.toBytes()).u8(state.ordinal()).toBytes();
   }
 
-  /** Whether this server has seen the other on another disk, or with a longer log. */
-  boolean contradicts(ServerStatus other) {
-    return other.state == State.VERIFIED
-        && seen.stream().anyMatch(it -> it.server == other.disk.server && !other.disk.includes(it));
+  /**
+   * Whether these answers come from a leader with a catalog and enough of its followers to be a
+   * majority. They have caught up since they started, so between them they have every confirmed
+   * write. The leader must be among them, because it may still count an acknowledgement that the
+   * asking server has forgotten.
+   */
+  static boolean includeQuorum(Collection<ServerStatus> answers, int servers) {
+    return answers.stream()
+        .filter(it -> it.state == State.LEADING && it.position.origin() != 0)
+        .anyMatch(leader -> 2 * answers.stream().filter(leader::servesWith).count() > servers);
+  }
+
+  private boolean servesWith(ServerStatus other) {
+    return other.state != State.WAITING
+        && other.position.epoch() == position.epoch()
+        && other.position.origin() == position.origin();
   }
 }

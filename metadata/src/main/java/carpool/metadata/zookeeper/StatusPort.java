@@ -10,12 +10,12 @@ import carpool.metadata.client.Session;
 import carpool.metadata.spec.NodeSpec;
 import carpool.metadata.spec.PoolSpec;
 import carpool.metadata.spec.ZooKeeperPort;
-import carpool.metadata.zookeeper.ServerStatus.DiskVersion;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -28,22 +28,17 @@ final class StatusPort implements Closeable {
   private final CallServer server;
   private final TcpCalls calls;
   private final int self;
-  private final Supplier<Optional<Position>> own;
-  private final DiskVerifier verifier;
-  private final Map<Integer, Announcement> announcements = new HashMap<>();
+  private final Supplier<Optional<ServerStatus>> own;
   private volatile PoolSpec spec;
-
-  private record Announcement(DiskVersion disk, CompletableFuture<ServerStatus> reply) {}
 
   /**
    * @param own empty while it is not known
    */
-  StatusPort(PoolSpec spec, NodeSpec node, PoolSecret secret, Supplier<Optional<Position>> own)
+  StatusPort(PoolSpec spec, NodeSpec node, PoolSecret secret, Supplier<Optional<ServerStatus>> own)
       throws IOException {
     this.self = node.id();
     this.spec = spec;
     this.own = own;
-    verifier = new DiskVerifier(spec, node);
     server =
         CallServer.tcp(
             secret,
@@ -61,23 +56,14 @@ final class StatusPort implements Closeable {
     spec = latest;
   }
 
-  /** Knows what this server has told the others of its disk, and what they have told it. */
-  DiskVerifier verifier() {
-    return verifier;
-  }
-
-  /** The caller's disk is on record before it gets the answer that may let it vote. */
   private byte[] answer(WireReader request) {
+    int caller = request.varint32();
     int theirChanges = request.varint32();
-    ServerStatus theirs = ServerStatus.parse(request.bytes());
-    Optional<Position> position = own.get();
-    if (position.isEmpty() || !mayJoin(theirs.disk().server(), theirChanges)) {
-      return Session.EMPTY;
-    }
-    if (!position.get().isForeignTo(theirs.position())) {
-      verifier.observe(theirs);
-    }
-    return verifier.status(position.get()).toBytes();
+    request.end();
+    return own.get()
+        .filter(status -> mayJoin(caller, theirChanges))
+        .map(ServerStatus::toBytes)
+        .orElse(Session.EMPTY);
   }
 
   /**
@@ -91,44 +77,18 @@ final class StatusPort implements Closeable {
   }
 
   /** Leaves out those that don't answer, or don't know. */
-  Map<Integer, Position> ask(List<Integer> keepers) {
-    ServerStatus sent = verifier.status(own.get().orElse(Position.EMPTY));
+  Map<Integer, ServerStatus> ask(List<Integer> keepers) {
     Map<Integer, CompletableFuture<ServerStatus>> replies = new HashMap<>();
-    keepers.forEach(keeper -> replies.put(keeper, call(keeper, sent)));
-    Map<Integer, Position> positions = new HashMap<>();
-    boolean wasClaimTrue = true;
-    for (int keeper : keepers) {
-      ServerStatus answer = replies.get(keeper).join();
-      if (answer != null) {
-        positions.put(keeper, answer.position());
-        if (!sent.position().isForeignTo(answer.position())) {
-          wasClaimTrue &= verifier.recordAnswer(sent, answer);
-        }
-      }
-    }
-    // The others must learn that this disk is unverified before their answers count.
-    return wasClaimTrue ? positions : ask(keepers);
-  }
-
-  /** Tells the other servers how far this one's log goes, if they don't know. Awaits no answer. */
-  void announce(Position position) {
-    ServerStatus status = verifier.status(position);
-    for (int keeper : spec.keepers()) {
-      Announcement last = announcements.get(keeper);
-      boolean isDue =
-          last == null
-              || last.reply.isDone()
-                  && (last.reply.join() == null || !last.disk.equals(status.disk()));
-      if (keeper != self && isDue) {
-        announcements.put(keeper, new Announcement(status.disk(), call(keeper, status)));
-      }
-    }
+    keepers.forEach(keeper -> replies.put(keeper, call(keeper)));
+    Map<Integer, ServerStatus> answers = new HashMap<>();
+    replies.forEach((keeper, reply) -> answers.put(keeper, reply.join()));
+    answers.values().removeIf(Objects::isNull);
+    return answers;
   }
 
   /** Completes with null if there is no answer. */
-  private CompletableFuture<ServerStatus> call(int keeper, ServerStatus status) {
-    byte[] request =
-        new WireWriter().varint(spec.changes().ofKeepers()).bytes(status.toBytes()).toBytes();
+  private CompletableFuture<ServerStatus> call(int keeper) {
+    byte[] request = new WireWriter().varint(self).varint(spec.changes().ofKeepers()).toBytes();
     return calls
         .call(keeper, request, new Meter())
         .thenApply(ServerStatus::parse)

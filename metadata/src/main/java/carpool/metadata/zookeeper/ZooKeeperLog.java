@@ -70,7 +70,7 @@ final class ZooKeeperLog extends FileTxnSnapLog {
             "the log has lost transaction 0x%x"
                 .formatted(missing == null ? truncatedAtZxid : missing));
       }
-      // One of several servers gets the lost end back from the others: see DiskVerifier.
+      // One of several servers gets the lost end back from the others: see Admission.
       if (isAlone) {
         folder.logEnd().requireReachedBy(restored);
       }
@@ -82,10 +82,15 @@ final class ZooKeeperLog extends FileTxnSnapLog {
     }
   }
 
-  /** Records how far the files go, so that the next start notices if they have lost their end. */
+  /**
+   * Records how far the files go, so that a lone server notices at its next start if they have lost
+   * their end.
+   */
   void noteEnd() throws IOException {
-    synchronized (folder) {
-      folder.logEnd().write(durableZxid.get());
+    if (isAlone) {
+      synchronized (folder) {
+        folder.logEnd().write(durableZxid.get());
+      }
     }
   }
 

@@ -99,7 +99,10 @@ class EmbeddedZooKeeperTest {
             keepers.spec,
             keepers.spec.node(0),
             keepers.secret,
-            () -> Optional.of(ahead).filter(told::add))) {
+            () ->
+                Optional.of(ahead)
+                    .filter(told::add)
+                    .map(it -> new ServerStatus(it, ServerStatus.State.WAITING)))) {
       keepers.start(1);
       keepers.start(2);
       await("both have heard", () -> told.size() >= 2);

@@ -9,13 +9,11 @@ import carpool.metadata.LocalKeepers;
 import carpool.metadata.Pool;
 import carpool.metadata.catalog.Table;
 import carpool.metadata.client.ServerCheck;
-import carpool.metadata.common.DurableFiles;
 import carpool.metadata.spec.PoolSpec;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -40,7 +38,9 @@ class ServerRestartTest {
   enum Rollback {
     /** As by {@code rsync -a --inplace --delete}: unchanged files are not touched. */
     CHANGED_FILES_ONLY,
-    END_OF_LOG_LOST
+    END_OF_LOG_LOST,
+    /** Files keep their inodes, and nothing in the folder shows that it has gone back. */
+    BLOCK_SNAPSHOT
   }
 
   @AfterEach
@@ -49,28 +49,31 @@ class ServerRestartTest {
   }
 
   @Test
-  void twoOfThreeGoOnHoweverOftenTheyRestart() throws IOException {
+  void aServerThatRestartsWaitsForTheOneThatIsDownAndThenGoesOnByItself() throws IOException {
     start(3);
     servers.stop(2);
     commit("a");
     restart(1);
+    assertNoneServes();
+    servers.startAll();
+    servers.stop(2);
     commit("b");
-    restart(0);
-    commit("c");
     restart(0, 1);
-    commit("d");
+    assertNoneServes();
 
     servers.startAll();
-    assertTablesOn(2, "first", "a", "b", "c", "d");
+    assertTablesOn(2, "first", "a", "b");
   }
 
   @Test
-  void aWholeDiskGivesItsWritesToAServerThatMissedThem() throws IOException {
+  void aWholeDiskGivesItsWritesToAServerThatMissedThemOnceTheThirdIsGivenUp() throws IOException {
     start(3);
     commitWithoutServerTwoAndStopAll();
-
     servers.start(1);
     servers.start(2);
+    assertNoneServes();
+
+    List.of(1, 2).forEach(id -> EmbeddedZooKeeper.allowColdStart(servers.spec, id));
 
     assertTablesOn(2, "first", "confirmed");
   }
@@ -81,13 +84,13 @@ class ServerRestartTest {
       throws IOException {
     start(3);
     servers.stop(2);
-    servers.stop(1);
+    commit("second");
     servers.backUp(1);
-    servers.start(1);
     commit("confirmed");
     servers.stopAll();
     switch (rollback) {
-      case CHANGED_FILES_ONLY -> restoreChangedFiles(1);
+      case CHANGED_FILES_ONLY -> restoreChangedFiles(1, true);
+      case BLOCK_SNAPSHOT -> restoreChangedFiles(1, false);
       case END_OF_LOG_LOST -> cutLogsAt("/tables/confirmed", 1);
     }
 
@@ -104,28 +107,6 @@ class ServerRestartTest {
     commitWithoutServerTwoAndStopAll();
     servers.wipe(1);
     Files.move(unmounted, folderOf(1));
-    assertThat(markerOf(1).read()).isPresent();
-
-    assertOneAndTwoWaitForZero();
-  }
-
-  @Test
-  void aSnapshotOfTheBlockDeviceIsExposedByAServerThatSawALongerLog() throws IOException {
-    start(3);
-    servers.stop(1);
-    servers.backUp(1);
-    DiskMarker.Contents marker = markerOf(1).read().orElseThrow();
-    servers.startAll();
-    commit("second");
-    Position further = servers.keeper(1).peer().durablePosition();
-    await("server 2 has seen the longer log", () -> hasSeen(2, 1, further));
-    commitWithoutServerTwoAndStopAll();
-    // A snapshot keeps inodes and change times, so its marker is valid.
-    servers.restore(1);
-    Path note = markerOf(1).logEnd().file();
-    DurableFiles.overwrite(note, Files.readAllBytes(note));
-    markerOf(1).write(marker);
-    assertThat(markerOf(1).read()).contains(marker);
 
     assertOneAndTwoWaitForZero();
   }
@@ -149,14 +130,16 @@ class ServerRestartTest {
   }
 
   @Test
-  void fiveServersBearTwoThatAreDownAndARestartOfAThird() throws IOException {
+  void ofFiveServersOneRestartsWhileAnotherIsDownButNotWhileTwoAre() throws IOException {
     start(NODES_OF_LARGE_POOL);
     assertThat(servers.spec.keepers()).containsExactly(0, 1, 2, 3, 4);
-    servers.stop(3);
     servers.stop(4);
-    commit("a");
     restart(0);
+    commit("a");
+    servers.stop(3);
     commit("b");
+    restart(0);
+    assertNoneServes();
 
     servers.startAll();
     assertTablesOn(4, "first", "a", "b");
@@ -185,8 +168,7 @@ class ServerRestartTest {
     servers.wipe(2);
 
     List.of(1, 2, 3, 4).forEach(servers::start);
-    sleep(LONG_ENOUGH_TO_ELECT);
-    assertThat(servers.anyServes()).isFalse();
+    assertNoneServes();
 
     servers.startAll();
     assertTablesOn(1, "first", "confirmed");
@@ -212,9 +194,11 @@ class ServerRestartTest {
       awaitWrites(spec);
     }
 
-    servers.stop(2);
     servers.stop(3);
     servers.start(3, spec);
+    assertTablesOn(3, "first", "five");
+    // Two are a majority again.
+    servers.stop(2);
     assertTablesOn(3, "first", "five");
   }
 
@@ -260,15 +244,18 @@ class ServerRestartTest {
   private void assertOneAndTwoWaitForZero() {
     servers.start(1);
     servers.start(2);
-    sleep(LONG_ENOUGH_TO_ELECT);
-    assertThat(servers.anyServes()).isFalse();
+    assertNoneServes();
     // The first start must not have made the old disk look whole.
     restart(1);
-    sleep(LONG_ENOUGH_TO_ELECT);
-    assertThat(servers.anyServes()).isFalse();
+    assertNoneServes();
 
     servers.startAll();
     assertThat(servers.connectTo(1).catalog().table("confirmed")).isPresent();
+  }
+
+  private void assertNoneServes() {
+    sleep(LONG_ENOUGH_TO_ELECT);
+    assertThat(servers.anyServes()).isFalse();
   }
 
   private void assertTablesOn(int id, String... names) {
@@ -279,30 +266,21 @@ class ServerRestartTest {
     servers.closeClients();
   }
 
-  private boolean hasSeen(int observer, int server, Position position) {
-    SeenDisks seen = new SeenDisks(folderOf(observer).resolve("seen-disks"));
-    seen.load(List.of(server));
-    return seen.all().stream().anyMatch(disk -> disk.synced().reaches(position));
-  }
-
   private Path folderOf(int id) {
     return servers.spec.node(id).zooKeeper();
   }
 
-  private DiskMarker markerOf(int id) {
-    ZooKeeperFolder folder = new ZooKeeperFolder(servers.spec.node(id));
-    return new DiskMarker(folder.data(), folder.logEnd(), servers.spec.id() + "/" + id);
-  }
-
-  private void restoreChangedFiles(int id) throws IOException {
+  private void restoreChangedFiles(int id, boolean withTimes) throws IOException {
     Path backup = dir.resolve("backup" + id);
     for (Path file : filesIn(folderOf(id))) {
       Path old = backup.resolve(folderOf(id).relativize(file));
       if (Files.notExists(old)) {
         Files.delete(file);
       } else if (Files.mismatch(file, old) >= 0) {
-        FileTime modified = Files.getLastModifiedTime(old);
-        Files.setLastModifiedTime(Files.write(file, Files.readAllBytes(old)), modified);
+        Files.write(file, Files.readAllBytes(old));
+        if (withTimes) {
+          Files.setLastModifiedTime(file, Files.getLastModifiedTime(old));
+        }
       }
     }
   }
