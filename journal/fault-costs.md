@@ -43,6 +43,7 @@ The night took 21.3 and 22.2 s and sent 11 MB without a fault. That is far too s
 
 **While jobs run, repairs that can wait get 4% of the measured link** (`RepairPace`). They are the outputs that have a recorded plan, then those of jobs that are running again, and last the spare copies. Small files go first.
 The last safe copy of a chunk, a job's file or a program's output never waits. The price is that a large output stays on one disk until the jobs end, or for 30 minutes. If its tables have changed since, running its job again would not bring it back.
+That [lost data](bugs/output-that-cannot-be-remade-waits-on-one-disk.md), so since 0.5.0 only spare copies wait.
 
 | Other options, not built | |
 |---|---|

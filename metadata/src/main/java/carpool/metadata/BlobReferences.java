@@ -1,7 +1,6 @@
 package carpool.metadata;
 
 import carpool.coding.Layout;
-import carpool.link.Digest;
 import carpool.metadata.catalog.Segment;
 import carpool.metadata.catalog.Table;
 import carpool.metadata.catalog.TableSnapshot;
@@ -19,10 +18,7 @@ import carpool.metadata.jobs.KeptOutput;
 import carpool.metadata.jobs.Output;
 import carpool.metadata.spec.StoredFile;
 import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
@@ -92,24 +88,6 @@ public final class BlobReferences {
       entry.text().optional().ifPresent(job -> shipped.addAll(job.blobs()));
     }
     return new Inventory(leases, unfinished(all), storedTables(), written, shipped);
-  }
-
-  /** By digest, the jobs of the output files that a recorded plan would give again. */
-  public Map<Digest, String> repeatableOutputs() {
-    Map<Digest, String> jobs = new HashMap<>();
-    Set<Digest> others = new HashSet<>();
-    for (Document<KeptOutput> kept : outputs.all()) {
-      Output output = kept.value().output();
-      for (StoredFile file : output.files()) {
-        if (output.choices() != null && !output.varies()) {
-          jobs.put(file.digest(), ZnodePaths.nameOf(kept.path()));
-        } else {
-          others.add(file.digest());
-        }
-      }
-    }
-    jobs.keySet().removeAll(others);
-    return jobs;
   }
 
   /**

@@ -12,6 +12,7 @@ import carpool.node.store.StoreClient;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -68,6 +69,8 @@ public final class LocalRepair {
     duties =
         files.stream()
             .filter(f -> f.holders().contains(self.id()) && seen.add(f.digest()))
+            // A file with two holders is down to its last copy while this node lacks it.
+            .sorted(Comparator.comparing(file -> file.holders().size()))
             .toList();
     List<StoredFile> wanted = missing();
     if (wanted.isEmpty()) {

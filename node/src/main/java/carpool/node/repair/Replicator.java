@@ -208,27 +208,39 @@ final class Replicator implements AutoCloseable {
     gone.retainAll(absent);
     gone.removeAll(stillHolding(peers.stats(gone), needs));
     Repair repair = repair(spec, peers, gone);
-    List<Repair.Need> due = needs.stream().filter(repair::isDue).toList();
-    BooleanSupplier jobsRun = () -> !pool.holdings().unfinishedJobs().isEmpty();
-    int tried = repairAndRecord(repair, due, jobsRun);
-    if (tried == due.size()) {
-      pace.clear();
-    } else {
-      tried += repairAndRecord(repair, paced(repair, due.subList(tried, due.size())), () -> false);
-    }
+    Map<Boolean, List<Repair.Need>> dueByIsSpare =
+        needs.stream()
+            .filter(repair::isDue)
+            .collect(Collectors.partitioningBy(repair::lacksOnlySpareCopies));
+    // A further loss may leave other files with one copy, and the next pass begins with those.
+    BooleanSupplier isOutdated = () -> hasLostAnother(absent);
+    int tried = repairAndRecord(repair, dueByIsSpare.get(false), () -> false);
+    tried += repairSpareCopies(repair, dueByIsSpare.get(true), isOutdated);
     if (tried > 0) {
       MirroredHolders.recordStandIns(pool, pod);
     }
   }
 
-  private List<Repair.Need> paced(Repair repair, List<Repair.Need> due) {
-    Map<Digest, String> repeatable = pool.holdings().repeatableOutputs();
-    Set<String> unfinished = pool.holdings().unfinishedJobs();
-    return pace.choose(
-        due,
-        need -> RepairPace.Urgency.of(need, repair, repeatable, unfinished),
-        pool.journal().linkBytesPerSecond().orElse(Double.POSITIVE_INFINITY),
-        System.nanoTime());
+  /** Returns how many it tried. It goes at full pace only while no job runs. */
+  private int repairSpareCopies(Repair repair, List<Repair.Need> due, BooleanSupplier isOutdated)
+      throws InterruptedException {
+    BooleanSupplier jobsRun = () -> !pool.holdings().unfinishedJobs().isEmpty();
+    int tried =
+        repairAndRecord(repair, due, () -> jobsRun.getAsBoolean() || isOutdated.getAsBoolean());
+    if (tried == due.size()) {
+      pace.clear();
+      return tried;
+    }
+    double linkBytesPerSecond =
+        pool.journal().linkBytesPerSecond().orElse(Double.POSITIVE_INFINITY);
+    List<Repair.Need> chosen =
+        pace.choose(due.subList(tried, due.size()), linkBytesPerSecond, System.nanoTime());
+    return tried + repairAndRecord(repair, chosen, isOutdated);
+  }
+
+  private boolean hasLostAnother(Set<Integer> absent) {
+    roster.refresh();
+    return !absent.containsAll(roster.absentFor(patience.lastCopy()));
   }
 
   private static Set<Integer> holdersOf(List<Repair.Need> needs) {

@@ -5,11 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import carpool.link.Digest;
 import carpool.metadata.spec.StoredFile;
-import carpool.node.repair.RepairPace.Urgency;
 import carpool.node.store.Repair;
-import java.util.LinkedHashMap;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -20,23 +18,20 @@ class RepairPaceTest {
   private static final double LINK_BYTES_PER_SECOND = 25 * MB;
 
   private final RepairPace pace = new RepairPace();
-  private final Map<Repair.Need, Urgency> due = new LinkedHashMap<>();
+  private final List<Repair.Need> due = new ArrayList<>();
 
   @Test
-  void theMostUrgentAndThenTheSmallestGoFirst() {
-    add("chunk", 1, Urgency.SPARE);
-    add("yesterday", 1, Urgency.SUPERSEDED);
-    add("large", 2, Urgency.REPEATABLE);
-    add("small", 1, Urgency.REPEATABLE);
-    add("last", 3, Urgency.IRREPLACEABLE);
+  void theSmallestGoFirst() {
+    add("large", 2);
+    add("small", 1);
 
-    assertThat(passAt(0)).containsExactly("last", "small", "large", "yesterday", "chunk");
+    assertThat(passAt(0)).containsExactly("small", "large");
     assertThat(pace.hasBacklog()).isFalse();
   }
 
   @Test
   void repairsThatCanWaitKeepToTheirPartOfTheLink() {
-    IntStream.range(0, 100).forEach(i -> add("part" + i, 30, Urgency.REPEATABLE));
+    IntStream.range(0, 100).forEach(i -> add("part" + i, 30));
 
     IntStream.rangeClosed(0, 60).forEach(pass -> passAt(10 * pass));
 
@@ -44,26 +39,22 @@ class RepairPaceTest {
   }
 
   @Test
-  void anIrreplaceableFileNeverWaitsAndNoOtherForOverHalfAnHour() {
-    add("first", 10_000, Urgency.SPARE);
-    add("second", 20_000, Urgency.SPARE);
+  void noneWaitsForOverHalfAnHour() {
+    add("first", 10_000);
+    add("second", 20_000);
     assertThat(passAt(0)).containsExactly("first");
 
-    add("last", 30_000, Urgency.IRREPLACEABLE);
-    assertThat(passAt(10)).containsExactly("last");
     assertThat(passAt(1_800)).isEmpty();
     assertThat(passAt(1_801)).containsExactly("second");
   }
 
-  private void add(String name, long megabytes, Urgency urgency) {
+  private void add(String name, long megabytes) {
     StoredFile file = new StoredFile(name, new Digest(0, 0), megabytes * MB, 1, List.of(0, 1));
-    due.put(new Repair.Need(file, 2, List.of()), urgency);
+    due.add(new Repair.Need(file, 2, List.of()));
   }
 
   private List<String> passAt(long seconds) {
-    List<Repair.Need> chosen =
-        pace.choose(
-            List.copyOf(due.keySet()), due::get, LINK_BYTES_PER_SECOND, SECONDS.toNanos(seconds));
+    List<Repair.Need> chosen = pace.choose(due, LINK_BYTES_PER_SECOND, SECONDS.toNanos(seconds));
     chosen.forEach(due::remove);
     return chosen.stream().map(need -> need.file().name()).toList();
   }

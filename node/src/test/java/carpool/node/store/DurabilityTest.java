@@ -38,6 +38,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Supplier;
 import org.apache.curator.framework.CuratorFramework;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -446,7 +447,7 @@ class DurabilityTest {
   }
 
   @Test
-  void whileAJobRunsOnANarrowLinkOnlyWhatCouldBeMadeAgainWaitsForItsRepair() throws Exception {
+  void whileAJobRunsOnANarrowLinkNoLastCopyWaitsForItsRepair() throws Exception {
     load("t", 1, 3);
     commitOutput("program", 2, 3);
     List<String> queries = List.of("first", "second", "third");
@@ -462,16 +463,34 @@ class DurabilityTest {
 
     Eventually.holds(() -> assertThat(chunkOf("t").holders()).hasSize(2).doesNotContain(3));
     Eventually.holds(() -> assertThat(partOf("program").holders()).hasSize(2).doesNotContain(3));
-    Thread.sleep(2_000); // Several more passes.
-    assertThat(queries)
-        .filteredOn(query -> partOf(query).holders().contains(3))
-        .hasSizeGreaterThan(1);
-
-    pool.journal().cancel(List.of("running"));
     for (String query : queries) {
       Eventually.holds(() -> assertThat(partOf(query).holders()).hasSize(2).doesNotContain(3));
       assertIntact(partOf(query));
     }
+  }
+
+  @Test
+  void whileAJobRunsOnANarrowLinkSpareCopiesWaitForTheirRepair() throws Exception {
+    List<String> tables = List.of("first", "second", "third");
+    tables.forEach(table -> load(table, 1, 2, 3));
+    pool.journal().noteLink(1);
+    Job running = new Job("running", "sql", "select 1");
+    pool.journal().submit(new Night("later", List.of(running), 0, true, false, 0));
+    nodes.replaceSpareCopiesSoon();
+    nodes.stop(1);
+    nodes.start(1);
+    nodes.elect(1);
+
+    nodes.stop(3);
+
+    Supplier<Long> waiting =
+        () -> tables.stream().filter(it -> chunkOf(it).holders().contains(3)).count();
+    Eventually.holds(() -> assertThat(waiting.get()).isEqualTo(2));
+    Thread.sleep(2_000); // Several more passes.
+    assertThat(waiting.get()).isEqualTo(2);
+
+    pool.journal().cancel(List.of("running"));
+    Eventually.holds(() -> assertThat(waiting.get()).isZero());
   }
 
   @Test
