@@ -74,7 +74,7 @@ public record Download(
               .filter(id -> spec.nodes().contains(spec.node(id)))
               .sorted(liveFirst)
               .toList();
-      store.downloadAskingTwice(file.withHolders(holders), target);
+      store.downloadPatiently(file.withHolders(holders), target);
       arrival.accept(target);
       return target;
     } catch (RefusedException e) {

@@ -21,6 +21,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -184,42 +185,16 @@ public final class StoreClient {
     }
   }
 
-  /**
-   * A {@link #download} that asks once more if a holder did not answer. The holders are asked in
-   * turn, so one may have come back by the time that the last has failed.
-   */
-  public void downloadAskingTwice(StoredFile file, Path target) {
-    try {
-      download(file, target);
-    } catch (RefusedException gone) {
-      if (!mayStillExist(gone) || !new RetryWindow().awaitRetry()) {
-        throw gone;
-      }
-      download(file, target);
-    }
+  /** A {@link #download} that asks again, for a {@link RetryWindow}, while a holder is silent. */
+  public void downloadPatiently(StoredFile file, Path target) {
+    downloadPatiently(file, target, sources -> {});
   }
 
   /**
-   * A {@link #downloadAskingTwice} for a command that a user is waiting for.
-   *
-   * @throws UserError as {@link #asUserError} gives it
+   * @param beforeRetry may add to the nodes that are asked
    */
-  public void downloadForCommand(StoredFile file, Path target) {
-    try {
-      downloadAskingTwice(file, target);
-    } catch (RefusedException gone) {
-      throw asUserError(gone, gone.getMessage() + ". See `carpool status`.");
-    }
-  }
-
-  /**
-   * A {@link #download} for a program, which nobody is there to run again. While a holder does not
-   * answer, it asks again for a {@link RetryWindow}. Since only this node may be cut off from the
-   * holders, it also has other nodes fetch the file, one at a time, and reads it from them.
-   *
-   * @param live gives the nodes that are up
-   */
-  public void downloadForJob(StoredFile file, Path target, Supplier<Set<Integer>> live) {
+  private void downloadPatiently(
+      StoredFile file, Path target, Consumer<List<Integer>> beforeRetry) {
     RetryWindow window = new RetryWindow();
     List<Integer> sources = new ArrayList<>(file.holders());
     while (true) {
@@ -231,14 +206,42 @@ public final class StoreClient {
           throw gone;
         }
       }
-      List<Integer> others = new ArrayList<>(live.get());
-      others.removeAll(sources);
-      Collections.shuffle(others);
-      for (int relay : others.subList(0, Math.min(RELAYS_A_TRY, others.size()))) {
-        if (Answers.await(copy(relay, file).handle((bytes, failure) -> failure == null))) {
-          sources.add(0, relay);
-          break;
-        }
+      beforeRetry.accept(sources);
+    }
+  }
+
+  /**
+   * A {@link #downloadPatiently} for a command that a user is waiting for.
+   *
+   * @throws UserError as {@link #asUserError} gives it
+   */
+  public void downloadForCommand(StoredFile file, Path target) {
+    try {
+      downloadPatiently(file, target);
+    } catch (RefusedException gone) {
+      throw asUserError(gone, gone.getMessage() + ". See `carpool status`.");
+    }
+  }
+
+  /**
+   * A {@link #downloadPatiently} for a program, which nobody is there to run again. Since only this
+   * node may be cut off from the holders, it also has other nodes fetch the file, one at a time,
+   * and reads it from them.
+   *
+   * @param live gives the nodes that are up
+   */
+  public void downloadForJob(StoredFile file, Path target, Supplier<Set<Integer>> live) {
+    downloadPatiently(file, target, sources -> addRelay(file, sources, live.get()));
+  }
+
+  private void addRelay(StoredFile file, List<Integer> sources, Set<Integer> live) {
+    List<Integer> others = new ArrayList<>(live);
+    others.removeAll(sources);
+    Collections.shuffle(others);
+    for (int relay : others.subList(0, Math.min(RELAYS_A_TRY, others.size()))) {
+      if (Answers.await(copy(relay, file).handle((bytes, failure) -> failure == null))) {
+        sources.add(0, relay);
+        return;
       }
     }
   }

@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -37,6 +38,18 @@ class CommandDownloadTest {
               ? CompletableFuture.completedFuture(BYTES)
               : unreachable();
         };
+
+    new StoreClient(calls).downloadForCommand(FILE, dir.resolve("part"));
+
+    assertThat(dir.resolve("part")).hasBinaryContent(BYTES);
+  }
+
+  @Test
+  void holdersThatAreBothAwayForAFewTriesAreWaitedFor() {
+    AtomicInteger asked = new AtomicInteger();
+    Calls calls =
+        (node, request, meter) ->
+            asked.incrementAndGet() > 8 ? CompletableFuture.completedFuture(BYTES) : unreachable();
 
     new StoreClient(calls).downloadForCommand(FILE, dir.resolve("part"));
 
