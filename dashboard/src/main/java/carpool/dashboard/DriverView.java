@@ -14,15 +14,17 @@ import java.util.stream.Stream;
  * @param stagesDone by unfinished program or recursive query, with a fraction for those that are
  *     under way
  * @param drained the nodes that get no new tasks, and have none left
+ * @param runningPrograms the nodes on other machines than the driver's on which a program runs
  */
 public record DriverView(
     Map<Integer, String> troubles,
     Map<String, Double> efforts,
     Map<String, Double> progress,
     Map<String, Double> stagesDone,
-    List<Integer> drained) {
+    List<Integer> drained,
+    List<Integer> runningPrograms) {
   static final DriverView UNKNOWN =
-      new DriverView(Map.of(), Map.of(), Map.of(), Map.of(), List.of());
+      new DriverView(Map.of(), Map.of(), Map.of(), Map.of(), List.of(), List.of());
 
   /** Of two pods together. */
   DriverView plus(DriverView other) {
@@ -31,7 +33,8 @@ public record DriverView(
         union(efforts, other.efforts),
         union(progress, other.progress),
         union(stagesDone, other.stagesDone),
-        Stream.concat(drained.stream(), other.drained.stream()).toList());
+        Stream.concat(drained.stream(), other.drained.stream()).toList(),
+        Stream.concat(runningPrograms.stream(), other.runningPrograms.stream()).toList());
   }
 
   private static <K, V> Map<K, V> union(Map<K, V> some, Map<K, V> others) {

@@ -19,7 +19,8 @@ class NightRecordsTest {
 
   @Test
   void jobsThatEndedShortOrNeededNoRunDoNotFlatterThePace() {
-    var drivers = new DriverView(Map.of(), Map.of(), Map.of("running", 0.5), Map.of(), List.of());
+    var drivers =
+        new DriverView(Map.of(), Map.of(), Map.of("running", 0.5), Map.of(), List.of(), List.of());
     JobRecord unchanged = JobRecord.queued(sql("unchanged"), "id").withState(State.COMPLETE);
     NightRecords night =
         night(
@@ -34,7 +35,8 @@ class NightRecordsTest {
 
   @Test
   void aProgramShowsAPercentageOnlyIfThereIsARunToCompareWith() {
-    var drivers = new DriverView(Map.of(), Map.of(), Map.of(), Map.of("program", 1.0), List.of());
+    var drivers =
+        new DriverView(Map.of(), Map.of(), Map.of(), Map.of("program", 1.0), List.of(), List.of());
     NightRecords first = night(0, started(program(ApplicationSpec.Form.PYTHON), 0));
     var again =
         new NightRecords(

@@ -5,6 +5,7 @@ import carpool.cli.text.Progress;
 import carpool.dashboard.DriverView;
 import carpool.dashboard.Drivers;
 import carpool.link.TcpCalls;
+import carpool.metadata.BlobReference;
 import carpool.metadata.Pool;
 import carpool.metadata.client.ServerCheck;
 import carpool.metadata.common.Subscription;
@@ -15,6 +16,7 @@ import carpool.metadata.membership.DriverAddress;
 import carpool.metadata.spec.NodeSpec;
 import carpool.metadata.spec.PoolSpec;
 import carpool.node.checkup.CheckupClient;
+import carpool.node.client.ConfirmedCopies;
 import carpool.node.store.StoreClient;
 import carpool.node.store.StoreStats;
 import java.io.IOException;
@@ -22,7 +24,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -102,7 +103,6 @@ public final class RollingRestart implements AutoCloseable {
     }
     require(() -> whyNeeded(node), SAFETY_TIMEOUT);
     try (Subscription cordon = pool.membership().cordon(node.id())) {
-      // A program ends with its driver, and may not be restartable.
       await(() -> runningProgram(node), Optional.empty());
       await(() -> runningTasks(node), Optional.of(drainTimeout))
           .ifPresent(busy -> progress.print(busy + ". They will run again."));
@@ -125,31 +125,46 @@ public final class RollingRestart implements AutoCloseable {
         return Optional.of("ZooKeeper would have no majority without " + node.name());
       }
     }
-    Set<Integer> others = new HashSet<>(pool.membership().live());
-    others.remove(node.id());
-    if (others.size() == spec.nodes().size() - 1) {
-      return Optional.empty();
-    }
-    return pool.holdings().all().stream()
-        .filter(it -> it.file().holders().contains(node.id()))
-        .filter(it -> Collections.disjoint(it.file().holders(), others))
+    return spec.nodes().size() == 1 ? Optional.empty() : lastCopyOn(node);
+  }
+
+  /** The holders are asked, because a node that is up may be refilling a disk that has failed. */
+  private Optional<String> lastCopyOn(NodeSpec node) {
+    List<BlobReference> held =
+        pool.holdings().all().stream()
+            .filter(it -> it.file().holders().contains(node.id()))
+            .toList();
+    Set<Integer> live = pool.membership().live();
+    ConfirmedCopies copies =
+        new ConfirmedCopies(
+            new StoreClient(calls),
+            held.stream().map(BlobReference::file).toList(),
+            id -> id == node.id() || live.contains(id));
+    return held.stream()
+        .filter(it -> copies.mayBeOnlyOn(node.id(), it.file()))
         .findAny()
         .map(
             it ->
-                "only %s is up of the nodes that hold a file of %s"
+                "only %s is up and has its copy, of the nodes that hold a file of %s"
                     .formatted(node.name(), it.owner()));
   }
 
+  /** A program ends with its own node and with its driver's, and may not be restartable. */
   private Optional<String> runningProgram(NodeSpec node) {
-    if (!nodesWithDrivers().contains(node.id())) {
-      return Optional.empty();
+    Optional<String> program =
+        pool.journal().jobs().stream()
+            .filter(
+                it -> it.runState() == JobRecord.State.RUNNING && it.posting().pod() == node.pod())
+            .map(JobRecord::job)
+            .filter(job -> job.isProgram() && !ApplicationSpec.isServer(job))
+            .findAny()
+            .map(job -> "the program " + job.name() + " runs on " + node.name());
+    if (program.isEmpty() || nodesWithDrivers().contains(node.id())) {
+      return program;
     }
-    return pool.journal().jobs().stream()
-        .filter(it -> it.runState() == JobRecord.State.RUNNING && it.posting().pod() == node.pod())
-        .map(JobRecord::job)
-        .filter(job -> job.isProgram() && !ApplicationSpec.isServer(job))
-        .findAny()
-        .map(job -> "the program " + job.name() + " runs on " + node.name());
+    return viewOf(node).filter(view -> !view.runningPrograms().contains(node.id())).isPresent()
+        ? Optional.empty()
+        : Optional.of("a program or script may still run on " + node.name());
   }
 
   private Optional<String> runningTasks(NodeSpec node) {

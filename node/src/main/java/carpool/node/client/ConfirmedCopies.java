@@ -59,6 +59,12 @@ public final class ConfirmedCopies {
         .toList();
   }
 
+  /** Whether no other holder has confirmed the file, and this one has not denied having it. */
+  public boolean mayBeOnlyOn(int node, StoredFile file) {
+    List<Integer> confirmed = of(file);
+    return confirmed.isEmpty() ? isSilent(node) : confirmed.equals(List.of(node));
+  }
+
   /** Whether the node was asked and gave no answer, so that it may yet have its copies. */
   boolean isSilent(int node) {
     return silent.contains(node);

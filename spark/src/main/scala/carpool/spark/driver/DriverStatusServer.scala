@@ -33,7 +33,8 @@ private[spark] final class DriverStatusServer(driver: Driver, pods: Seq[(PodCont
           boxed(runner.efforts),
           boxed(runner.workDone),
           boxed(runner.stagesDone),
-          podContext.pod.cores.drained
+          podContext.pod.cores.drained,
+          driver.programPlaces.remoteNodes.map(Int.box).asJava
         ),
       podContext.loop
     )

@@ -39,6 +39,9 @@ private[spark] final class ProgramPlaces(
   /** The jobs whose latest failures are not held against this node. */
   private var excused = Set.empty[String]
 
+  /** The nodes on other machines that run a program. A restart of one of them waits for it. */
+  def remoteNodes: Seq[Int] = slots.remoteNodes
+
   /** The next [[recordMisfit]] of that job has no effect. */
   def excuse(job: String): Unit = synchronized(excused += job)
 
@@ -117,7 +120,9 @@ private[spark] final class ProgramPlaces(
     }
     def takeASlot() = {
       var slot = ticket.tryTake(millis = 1)
-      while (slot.isEmpty) {
+      // A restart may have cordoned the node, and found no program there, just before the slot was taken.
+      while (!slot.exists(_.forall(takesPrograms))) {
+        if (slot.nonEmpty) ticket.release()
         waiting("behind other applications")
         slot = ticket.tryTake(ProgramPlaces.PollMillis)
       }

@@ -69,6 +69,10 @@ private[spark] final class ProgramSlots(
       waiting.last
     }
 
+  /** The nodes on other machines than the driver's that have given a program a slot. */
+  def remoteNodes: Seq[Int] =
+    synchronized(seated.values.flatten.filterNot(isOnDriversMachine).map(_.id).toSeq.distinct)
+
   def isOnDriversMachine(node: NodeSpec): Boolean = driverHost.forall(_ == node.host)
 
   /** It may pass one that is before it only to take a slot that the other cannot use. */

@@ -1,6 +1,7 @@
 package carpool.system.lake;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import carpool.system.harness.FileTree;
 import carpool.system.harness.Meanwhile;
@@ -13,6 +14,8 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -64,6 +67,32 @@ class ProgramOnAnotherMachineTest {
       }
       assertThat(pool.nodes().stream().filter(TestNode::runsDriver).map(TestNode::name))
           .containsExactly(driver.name());
+    }
+  }
+
+  @Test
+  void aRestartOfThatMachineWaitsForItsProgram() throws Exception {
+    try (var pool = new TestPool("restart-of-another-machine")) {
+      pool.export("CARPOOL_DRIVER_OPTS", "-XX:ActiveProcessorCount=2");
+      pool.carpool("up", "--pool", pool.folder().write("pool.toml", machines())).succeeds();
+      FileTree started = pool.folder().resolve("started");
+      Files.createDirectory(started.root());
+      pool.folder().write("held.py", PROGRAM);
+      Path night = pool.folder().write("night.toml", night(started.root()));
+      pool.carpool("run", "--detach", night).succeeds();
+      Meanwhile.await("six to start", () -> started.files().size() >= 6);
+      TestNode away = pool.nodes().stream().filter(it -> !it.runsDriver()).findAny().orElseThrow();
+      assertThat(programsOn(away, started)).isNotEmpty();
+
+      // The command only shows when the restart has come to it.
+      Object[] words = {"restart", away.name(), "--drain-seconds", 0, "--command", "exit 7"};
+      var restart =
+          CompletableFuture.supplyAsync(() -> pool.carpool(words), it -> new Thread(it).start());
+      assertThatThrownBy(() -> restart.get(15, TimeUnit.SECONDS))
+          .isInstanceOf(TimeoutException.class);
+      started.write("go", "");
+
+      restart.join().failsSaying("ended with status 7");
     }
   }
 
