@@ -91,7 +91,7 @@ public final class Daemon {
     Node node = resources.add(Node.serve(poolDir, id, Timeouts.DEFAULT));
     node.retirement().thenRun(() -> Threads.start("retirement", Daemon::retire));
     node.refusal().thenAccept(why -> Threads.start("refusal", () -> refuse(why, console)));
-    resources.add(DiskWatchdog.of(Path.of(self.dir())));
+    resources.add(DiskWatchdog.of(self));
     resources.add(
         new PeriodicTask("shrink", HeapShrinker.LOOK_MILLIS, new HeapShrinker()::shrinkIfIdle));
     Pool pool = node.join();

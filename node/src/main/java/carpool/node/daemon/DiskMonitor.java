@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -19,8 +20,9 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Decides which of a node's data folders it uses. A folder is dropped when it fails or hangs, and
- * is taken back once it has worked for a while. The last one is never dropped. Time is counted in
- * ticks, so that a pause of the whole process is held against no disk. Thread-safe.
+ * is taken back once it has worked for a while. The last one is never dropped, but is reported if
+ * it is stuck. Time is counted in ticks, so that a pause of the whole process is held against no
+ * disk. Thread-safe.
  */
 final class DiskMonitor {
   static final long TICK_MILLIS = 2_000;
@@ -51,6 +53,10 @@ final class DiskMonitor {
     CompletableFuture<Result> probe;
     boolean inUse;
     int silentTicks;
+
+    /** Unlike the silent ticks, these also count while no other folder answers. */
+    int unansweredTicks;
+
     int failuresInARow;
     long passesInARow;
     long probationTicks;
@@ -66,6 +72,9 @@ final class DiskMonitor {
   private final Function<DataFolder, Executor> threads;
   private final Map<DataFolder, Health> folders = new LinkedHashMap<>();
 
+  /** The node's own folder, which the {@link DiskWatchdog} probes while there is no other. */
+  private List<DataFolder> untested = List.of();
+
   /**
    * @param threads gives each folder a thread for its probes
    */
@@ -80,7 +89,8 @@ final class DiskMonitor {
   synchronized List<DataFolder> useUntested() {
     followList();
     folders.values().forEach(health -> health.inUse = true);
-    return inUse();
+    untested = inUse();
+    return untested;
   }
 
   /**
@@ -109,7 +119,8 @@ final class DiskMonitor {
   /** Call it every {@link #TICK_MILLIS}. Returns the folders to use, and never waits for a disk. */
   synchronized List<DataFolder> tick() {
     followList();
-    if (folders.size() > 1 || inUse().isEmpty()) {
+    if (folders.size() > 1 || inUse().isEmpty() || !inUse().equals(untested)) {
+      folders.values().forEach(health -> health.unansweredTicks++);
       // If all disks are slow at once, the machine is only overloaded.
       if (folders.values().stream().anyMatch(DiskMonitor::hasPassed)) {
         folders.values().forEach(this::count);
@@ -118,6 +129,14 @@ final class DiskMonitor {
       folders.values().forEach(this::startProbe);
     }
     return inUse();
+  }
+
+  /** A folder that has hung for two minutes, and is still in use because no other works. */
+  synchronized Optional<DataFolder> stuckFolder() {
+    return folders.values().stream()
+        .filter(it -> it.inUse && it.unansweredTicks >= DiskWatchdog.MAX_SILENT_TICKS)
+        .map(it -> it.folder)
+        .findFirst();
   }
 
   /** Tests every folder afresh. */
@@ -154,6 +173,7 @@ final class DiskMonitor {
     boolean inUse = health.inUse;
     if (isFirst || health.probe.isDone()) {
       health.silentTicks = 0;
+      health.unansweredTicks = 0;
       health.probe =
           CompletableFuture.supplyAsync(() -> test(health.folder, isFirst, inUse), health.thread);
     }
@@ -206,7 +226,7 @@ final class DiskMonitor {
     }
   }
 
-  private List<DataFolder> inUse() {
+  synchronized List<DataFolder> inUse() {
     return folders.values().stream().filter(it -> it.inUse).map(it -> it.folder).toList();
   }
 

@@ -1,5 +1,8 @@
 package carpool.node.daemon;
 
+import carpool.metadata.common.DurableFiles;
+import carpool.metadata.spec.NodeSpec;
+import carpool.node.store.FileSystems;
 import carpool.node.store.PeriodicTask;
 import carpool.node.store.Resources;
 import java.io.IOException;
@@ -18,7 +21,7 @@ public final class DiskWatchdog implements AutoCloseable {
   static final String PROBE_FILE = "disk-probe";
 
   /** Counted in ticks and not by the clock, so that a pause of the whole process is not blamed. */
-  private static final int MAX_SILENT_TICKS = 60;
+  static final int MAX_SILENT_TICKS = 60;
 
   private final AtomicInteger silentTicks = new AtomicInteger();
   private final Resources chores = new Resources();
@@ -45,12 +48,25 @@ public final class DiskWatchdog implements AutoCloseable {
   }
 
   /** Halts the process, without a word in the log: that is on the same disk. */
-  public static DiskWatchdog of(Path folder) {
-    Path file = folder.resolve(PROBE_FILE);
-    return new DiskWatchdog(
-        TICK_MILLIS,
-        () -> Files.write(file, new byte[1], StandardOpenOption.CREATE, StandardOpenOption.DSYNC),
-        () -> Runtime.getRuntime().halt(1));
+  public static DiskWatchdog of(NodeSpec node) {
+    return new DiskWatchdog(TICK_MILLIS, () -> touch(node), () -> Runtime.getRuntime().halt(1));
+  }
+
+  /**
+   * Its subfolders may be mounts of other disks. {@link DiskMonitor} watches listed data folders.
+   */
+  private static void touch(NodeSpec node) throws IOException {
+    Path own = Path.of(node.dir());
+    Files.write(
+        own.resolve(PROBE_FILE), new byte[1], StandardOpenOption.CREATE, StandardOpenOption.DSYNC);
+    if (node.dataDirs().isEmpty()) {
+      for (Path subfolder : node.ownFolder().subfolders()) {
+        if (Files.exists(subfolder)
+            && FileSystems.deviceOf(subfolder) != FileSystems.deviceOf(own)) {
+          DurableFiles.sync(subfolder);
+        }
+      }
+    }
   }
 
   @Override

@@ -36,6 +36,8 @@ import java.util.concurrent.CompletableFuture;
  * no other node: so nodes that start together, each lacking what another has, cannot deadlock.
  */
 public final class Node implements AutoCloseable {
+  private static final long FOLDERS_MILLIS = 500;
+
   private final Path poolDir;
   private volatile PoolSpec spec;
   private final NodeSpec self;
@@ -177,7 +179,9 @@ public final class Node implements AutoCloseable {
     return retirement;
   }
 
-  /** Completes, with advice, when the node finds that its folder and the catalog do not fit. */
+  /**
+   * Completes, with advice, when the node must stop: its folders and the catalog do not fit, say.
+   */
   public CompletableFuture<UserError> refusal() {
     return refusal;
   }
@@ -244,11 +248,24 @@ public final class Node implements AutoCloseable {
     data.listen();
     guard = new CatalogGuard(poolDir, self, label, data.store());
     data.guardWith(guard);
-    resources.add(
-        new PeriodicTask("disks", DiskMonitor.TICK_MILLIS, () -> useFolders(disks.tick())));
+    resources.add(new PeriodicTask("disks", DiskMonitor.TICK_MILLIS, () -> watch(disks)));
+    // On a thread of its own, because a disk may hang just as its folder is opened.
+    resources.add(new PeriodicTask("folders", FOLDERS_MILLIS, () -> useFolders(disks.inUse())));
 
     seat = resources.add(new ZooKeeperSupervisor(self.id(), secret, refusal::complete));
     seat.follow(spec);
+  }
+
+  /** The others would wait for a daemon that is stuck on a disk, but not for one that has ended. */
+  private void watch(DiskMonitor disks) {
+    disks.tick();
+    disks
+        .stuckFolder()
+        .map(
+            it ->
+                "the data folder %s has not answered for two minutes, and the node has no other that works."
+                    .formatted(it.root()))
+        .ifPresent(problem -> refusal.complete(new UserError(problem)));
   }
 
   /** The node's ZooKeeper server, its membership and its driver are not disturbed. */

@@ -13,6 +13,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DiskMonitorTest {
   private static final DataFolder A = new DataFolder(Path.of("/a"));
@@ -21,8 +23,9 @@ class DiskMonitorTest {
   private final Set<DataFolder> failing = new HashSet<>();
   private final Set<DataFolder> hanging = new HashSet<>();
   private final List<Runnable> stuckProbes = new ArrayList<>();
+  private List<DataFolder> listed = List.of(A, B);
   private final DiskMonitor monitor =
-      new DiskMonitor(() -> List.of(A, B), this::probe, folder -> probe -> run(folder, probe));
+      new DiskMonitor(() -> listed, this::probe, folder -> probe -> run(folder, probe));
 
   @Test
   void aFolderThatKeepsFailingIsDroppedAndMustWorkLongerEachTime() {
@@ -66,6 +69,42 @@ class DiskMonitorTest {
     assertThat(tick(2)).containsExactly(A, B);
     stuckProbes.remove(0).run();
     assertThat(tick(DiskMonitor.MAX_SILENT_TICKS)).containsExactly(A, B);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void aHungFolderThatNoOtherCanReplaceIsReportedAfterTwoMinutes(int folders) {
+    listed = List.of(A, B).subList(0, folders);
+    monitor.useThoseThatWork();
+    tick(2 * DiskWatchdog.MAX_SILENT_TICKS);
+    hanging.addAll(listed);
+
+    tick(DiskWatchdog.MAX_SILENT_TICKS);
+    assertThat(monitor.stuckFolder()).isEmpty();
+    tick(1);
+    assertThat(monitor.stuckFolder()).contains(A);
+  }
+
+  @Test
+  void aFolderThatHasTakenThePlaceOfTheNodesOwnIsWatchedToo() {
+    listed = List.of(A);
+    monitor.useUntested();
+    listed = List.of(B);
+    assertThat(tick(2 * DiskWatchdog.MAX_SILENT_TICKS)).containsExactly(B);
+
+    hanging.add(B);
+    tick(DiskWatchdog.MAX_SILENT_TICKS + 1);
+
+    assertThat(monitor.stuckFolder()).contains(B);
+  }
+
+  @Test
+  void aHungFolderThatWasDroppedDoesNotStopItsNode() {
+    monitor.useThoseThatWork();
+    hanging.add(B);
+
+    assertThat(tick(2 * DiskWatchdog.MAX_SILENT_TICKS)).containsExactly(A);
+    assertThat(monitor.stuckFolder()).isEmpty();
   }
 
   @Test
