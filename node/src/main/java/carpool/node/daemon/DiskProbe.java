@@ -103,6 +103,7 @@ public final class DiskProbe implements DiskMonitor.Probe {
       labelled.write(new NodeFolder.Label(spec.get().id(), pool, self.id(), null, 0));
     }
     if (!inUse) {
+      PrivateFolders.ensure(root);
       requireNoAlias(new DataFolder(root));
       recordMountPoint(root, mountPointOf(root));
     }

@@ -13,8 +13,10 @@ import carpool.shuffle.worker.storage.Folders;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -105,31 +107,40 @@ class StoreFoldersTest {
   @Test
   void aFolderOfAnotherPoolOrOneThatIsListedTwiceIsRefusedUntouched() throws IOException {
     DataFolder alias = new DataFolder(Files.createSymbolicLink(dir.resolve("alias"), a.root()));
-    NodeSpec node =
-        new NodeSpec(
-                0,
-                "n",
-                "mid",
-                0,
-                "host",
-                "127.0.0.1",
-                7400,
-                1,
-                1,
-                1,
-                "" + Files.createDirectory(dir.resolve("own")))
-            .withDisks(List.of("" + a.root(), "" + b.root(), "" + alias.root()), 1);
-    PoolSpec spec = new PoolSpec("ours", List.of(node), List.of(0), null, "239.1.1.1", 1, false);
-    DiskProbe probe = new DiskProbe(dir, () -> spec, node);
+    DiskProbe probe = probeOf(a, b, alias);
     put(open(b), BYTES);
     assertThatThrownBy(() -> probe.test(b, true, false))
         .hasMessageContaining("has files in blobs/");
-    new NodeFolder(node, b.root()).write(new NodeFolder.Label("theirs", "/srv/other", 0, null, 0));
+    new NodeFolder(nodeOn(b), b.root())
+        .write(new NodeFolder.Label("theirs", "/srv/other", 0, null, 0));
 
     assertThat(probe.test(a, true, false)).hasSize(1);
     assertThatThrownBy(() -> probe.test(b, true, false)).hasMessageContaining("another pool");
     assertThatThrownBy(() -> probe.test(alias, true, false)).hasMessageContaining("same folder");
     assertThat(b.blob(DIGEST)).hasBinaryContent(BYTES);
+  }
+
+  @Test
+  void aDataFolderIsClosedToOtherUsersAtEachStart() throws IOException {
+    probeOf(a).test(a, true, false);
+    Files.setPosixFilePermissions(a.root(), PosixFilePermissions.fromString("rwxrwxrwx"));
+
+    probeOf(a).test(a, true, false);
+
+    assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(a.root())))
+        .isEqualTo("rwx------");
+  }
+
+  private NodeSpec nodeOn(DataFolder... folders) throws IOException {
+    String own = "" + Files.createDirectories(dir.resolve("own"));
+    return new NodeSpec(0, "n", "mid", 0, "host", "127.0.0.1", 7400, 1, 1, 1, own)
+        .withDisks(Stream.of(folders).map(it -> "" + it.root()).toList(), 1);
+  }
+
+  private DiskProbe probeOf(DataFolder... folders) throws IOException {
+    NodeSpec node = nodeOn(folders);
+    PoolSpec spec = new PoolSpec("ours", List.of(node), List.of(0), null, "239.1.1.1", 1, false);
+    return new DiskProbe(dir, () -> spec, node);
   }
 
   private static BlobStore open(DataFolder... folders) throws IOException {
