@@ -9,7 +9,7 @@
 **Fix.** A node no longer raises its stamp on joining a catalog that its folder already names. It raises none of its own accord until most of the keepers' daemons have accepted the catalog too.
 With an external ZooKeeper it waits for most of the pool's first three nodes, which are witnesses there, unless it has stored a blob.
 
-**Limits.** If the keepers' whole disks go back, no keeper's daemon refuses. A node that goes on with such a backup still refuses the newer catalog afterwards, until `up --accept-catalog`. So does one that has stored a blob or witnessed a change under a backup. [These cases are open](two-nodes-that-were-down-refuse-the-right-catalog.md).
+**Limits.** If the keepers' whole disks go back, no keeper's daemon refuses. A node that goes on with such a backup [takes the newer catalog back](two-nodes-that-were-down-refuse-the-right-catalog.md), unless it has stored a new file or witnessed a change under the backup.
 
 **Test.** `WrongCatalogTest.theRightCatalogIsTakenBackByANodeThatCouldNotTellTheBackupFromIt` and `theRightCatalogIsTakenBackAfterAnExternalZooKeeperWasRestoredFromABackup`.
 

@@ -12,7 +12,10 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.stream.Stream;
@@ -29,13 +32,17 @@ import org.apache.zookeeper.data.Stat;
  * lower count than the folder's has gone back in time. ZooKeeper's transaction ids cannot show
  * that, because those of a restored backup overtake the lost ones after a few elections. {@link
  * Witnesses} has stamps raised before a change is confirmed.
+ *
+ * <p>Each of a node's data disks notes the stamp too, and has a count of its own here, which stands
+ * still while the disk is away. So an old catalog cannot overtake a disk that returns later.
  */
 public final class CatalogIdentity {
   /**
    * @param catalog the catalog's id, or null if it has none yet
+   * @param countsByDisk the count when each data disk was last in use, by the disk's id
    * @param version of the stamp's node in ZooKeeper, or -1
    */
-  public record Stamp(String catalog, long count, int version) {}
+  public record Stamp(String catalog, long count, Map<Long, Long> countsByDisk, int version) {}
 
   private record Identity(String catalog, String pool) {}
 
@@ -55,25 +62,36 @@ public final class CatalogIdentity {
           String catalog = identity(zooKeeper).map(Identity::catalog).orElse(null);
           try {
             Stat stat = new Stat();
-            byte[] count = zooKeeper.getData(session.absolute(pathOf(node)), false, stat);
-            return new Stamp(catalog, ByteBuffer.wrap(count).getLong(), stat.getVersion());
+            ByteBuffer data =
+                ByteBuffer.wrap(zooKeeper.getData(session.absolute(pathOf(node)), false, stat));
+            long count = data.getLong();
+            Map<Long, Long> countsByDisk = new HashMap<>();
+            while (data.hasRemaining()) {
+              countsByDisk.put(data.getLong(), data.getLong());
+            }
+            return new Stamp(catalog, count, countsByDisk, stat.getVersion());
           } catch (KeeperException.NoNodeException none) {
-            return new Stamp(catalog, 0, -1);
+            return new Stamp(catalog, 0, Map.of(), -1);
           }
         });
   }
 
   /**
-   * Sets the node's count, and gives the catalog an id if it has none. Returns the new stamp, or
-   * nothing if the catalog may no longer be as {@code seen} describes it.
+   * Sets the count of the node and of those disks, and gives the catalog an id if it has none.
+   * Returns the new stamp, or nothing if the catalog may no longer be as {@code seen} describes it.
    */
-  public Optional<Stamp> raise(int node, Stamp seen, long count) {
+  public Optional<Stamp> raise(int node, Stamp seen, long count, Collection<Long> disks) {
     List<Op> ops = new ArrayList<>();
     String catalog = seen.catalog() == null ? UUID.randomUUID().toString() : seen.catalog();
     if (seen.catalog() == null) {
       ops.add(session.create(ZnodePaths.IDENTITY, Json.toBytes(new Identity(catalog, poolId))));
     }
-    byte[] data = ByteBuffer.allocate(Long.BYTES).putLong(count).array();
+    Map<Long, Long> countsByDisk = new HashMap<>(seen.countsByDisk());
+    disks.forEach(disk -> countsByDisk.put(disk, count));
+    ByteBuffer counts = ByteBuffer.allocate(Long.BYTES * (1 + 2 * countsByDisk.size()));
+    counts.putLong(count);
+    countsByDisk.forEach((disk, itsCount) -> counts.putLong(disk).putLong(itsCount));
+    byte[] data = counts.array();
     ops.add(
         seen.version() < 0
             ? session.create(pathOf(node), data)
@@ -82,7 +100,7 @@ public final class CatalogIdentity {
         zooKeeper -> {
           try {
             zooKeeper.multi(ops);
-            return Optional.of(new Stamp(catalog, count, seen.version() + 1));
+            return Optional.of(new Stamp(catalog, count, countsByDisk, seen.version() + 1));
           } catch (KeeperException.NodeExistsException
               | KeeperException.NoNodeException
               | KeeperException.BadVersionException changed) {

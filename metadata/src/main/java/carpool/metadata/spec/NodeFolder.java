@@ -11,6 +11,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
 
@@ -21,10 +22,32 @@ public final class NodeFolder {
    * @param poolDir the pool's folder from which the node was last started
    * @param catalog the id of the catalog that the node has joined, or null
    * @param stamp see {@link CatalogIdentity}
+   * @param witnessed the last stamp that the node raised on joining a catalog or as a witness. The
+   *     later ones only protect its blobs. An earlier release's label has none, and so all count.
+   * @param disk the id of a data folder that has been stamped, and otherwise 0
    */
-  public record Label(String pool, String poolDir, int node, String catalog, long stamp) {
-    public Label withStamp(String newCatalog, long newStamp) {
-      return new Label(pool, poolDir, node, newCatalog, newStamp);
+  public record Label(
+      String pool,
+      String poolDir,
+      int node,
+      String catalog,
+      long stamp,
+      Long witnessed,
+      long disk) {
+    public Label {
+      witnessed = Objects.requireNonNullElse(witnessed, stamp);
+    }
+
+    public Label(String pool, String poolDir, int node, String catalog, long stamp) {
+      this(pool, poolDir, node, catalog, stamp, stamp, 0);
+    }
+
+    public Label withStamp(String newCatalog, long newStamp, long newWitnessed) {
+      return new Label(pool, poolDir, node, newCatalog, newStamp, newWitnessed, disk);
+    }
+
+    public Label onDisk(long id) {
+      return new Label(pool, poolDir, node, catalog, stamp, witnessed, id);
     }
   }
 

@@ -23,24 +23,41 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Ties a node's folder to one catalog, and keeps the node from joining, or deleting by, one that is
- * empty, older or another pool's. See {@link CatalogIdentity}. Thread-safe.
+ * Ties a node's folders to one catalog, and keeps the node from joining, or deleting by, one that
+ * is empty, another pool's, or older than any of those folders. See {@link CatalogIdentity}.
+ * Thread-safe.
  */
 public final class CatalogGuard {
   private static final Logger LOG = LoggerFactory.getLogger(CatalogGuard.class);
 
+  /** Why the node raises its stamp. */
+  private enum Occasion {
+    /** It takes a catalog for its own, whatever the labels say. */
+    ADOPTION,
+    /** It has found the catalog fit to join, but cannot go on with its labels as they are. */
+    REJOINING,
+    /** It has stored a blob, or seen its files change. */
+    OWN_FILES,
+    /** A change is about to be confirmed. */
+    WITNESSING
+  }
+
   private final Path poolDir;
   private final NodeSpec self;
   private final NodeFolder folder;
+  private final DataFolderLabels dataLabels;
   private final Set<Digest> blobsAtStart;
   private final Set<Digest> unknownBlobs = new HashSet<>();
   private volatile BlobStore store;
   private Label label;
+  private BlobStore stampedStore;
   private long stampedClaims;
   private int heldFilesHash;
   private boolean heldFilesChanged;
@@ -54,7 +71,10 @@ public final class CatalogGuard {
     this.self = self;
     this.label = label;
     this.store = store;
+    stampedStore = store;
     folder = new NodeFolder(self);
+    dataLabels = new DataFolderLabels(self, label.pool());
+    dataLabels.use(store.folders());
     blobsAtStart = store.list().stream().map(Blob::digest).collect(Collectors.toSet());
   }
 
@@ -67,13 +87,16 @@ public final class CatalogGuard {
     NodeFolder folder = new NodeFolder(self);
     folder.requireOwn(spec);
     Optional<Label> old = folder.label();
+    Optional<Label> own = old.filter(it -> it.node() == self.id());
     Label label =
         new Label(
             spec.id(),
             poolDir.toAbsolutePath().toString(),
             self.id(),
             old.map(Label::catalog).orElse(null),
-            old.filter(it -> it.node() == self.id()).map(Label::stamp).orElse(0L));
+            own.map(Label::stamp).orElse(0L),
+            own.map(Label::witnessed).orElse(0L),
+            0);
     if (!old.equals(Optional.of(label))) {
       DurableFiles.syncParents(Path.of(self.dir()));
       save(folder, label);
@@ -84,6 +107,7 @@ public final class CatalogGuard {
   /** The node has opened its store again, with other folders. */
   public void follow(BlobStore reopened) {
     store = reopened;
+    dataLabels.use(reopened.folders());
   }
 
   /**
@@ -96,20 +120,10 @@ public final class CatalogGuard {
       readUnknownBlobs();
       if (Files.exists(folder.acceptCatalogFile())) {
         LOG.warn("joining whatever catalog ZooKeeper has, as the operator asked");
-        raise(pool, false);
+        raise(pool, Occasion.ADOPTION);
         Files.deleteIfExists(folder.acceptCatalogFile());
-      } else if (label.catalog() == null) {
-        adoptBlobs(pool);
-        raise(pool, false);
       } else {
-        Stamp found = pool.identity().stampOf(self.id());
-        if (blobsAtStart.isEmpty() && !label.catalog().equals(found.catalog())) {
-          raise(
-              pool, false); // A folder without blobs has nothing that another catalog could disown.
-        } else {
-          // The stamp stays, since this may be a backup that only other nodes can recognize.
-          require(found);
-        }
+        joinIfItFits(pool);
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
@@ -117,11 +131,47 @@ public final class CatalogGuard {
     blobsAtStart.clear();
   }
 
+  private void joinIfItFits(Pool pool) throws IOException {
+    List<Label> labels = labels();
+    Stamp found = pool.identity().stampOf(self.id());
+    if (labels.stream().allMatch(it -> it.catalog() == null)) {
+      adoptBlobs(pool);
+      raise(pool, Occasion.ADOPTION);
+    } else if (store.list().isEmpty() && labels.stream().noneMatch(it -> isOf(found, it))) {
+      // Folders without blobs have nothing that another catalog could disown.
+      raise(pool, Occasion.ADOPTION);
+    } else {
+      require(labels, found, Label::witnessed);
+      // Stamps that only protect blobs may have been raised in a backup that was tried meanwhile.
+      boolean lacksStamps = labels.stream().anyMatch(it -> countOf(it, found) < it.stamp());
+      if (lacksStamps && !listsAllBlobs(pool)) {
+        throw olderCatalog();
+      }
+      // Otherwise the stamp stays, since this may be a backup that only other nodes can recognize.
+      if (lacksStamps || label.catalog() == null) {
+        raise(pool, Occasion.REJOINING);
+      }
+    }
+  }
+
+  private boolean listsAllBlobs(Pool pool) {
+    Set<Digest> unlisted = store.list().stream().map(Blob::digest).collect(Collectors.toSet());
+    unlisted.removeAll(unknownBlobs);
+    pool.holdings()
+        .inventory()
+        .filesWithDigest(unlisted::contains)
+        .forEach(file -> unlisted.remove(file.digest()));
+    return unlisted.isEmpty();
+  }
+
   /**
    * @throws WrongCatalogException if ZooKeeper no longer has the catalog that the node joined
    */
-  public synchronized void verify(Pool pool) {
-    require(pool.identity().stampOf(self.id()));
+  public void verify(Pool pool) {
+    dataLabels.read();
+    synchronized (this) {
+      require(labels(), pool.identity().stampOf(self.id()), Label::stamp);
+    }
   }
 
   /** The inventories of a majority of ZooKeeper's servers, each of which has been verified. */
@@ -157,15 +207,17 @@ public final class CatalogGuard {
   }
 
   /**
-   * Raises the node's stamp if it has stored a blob, or seen its files change, since the last time.
-   * A backup of the catalog from before then will be refused. Returns whether it did.
+   * Raises the node's stamp if it has stored a blob, or seen its files or folders change, since the
+   * last time. A backup of the catalog from before then will be refused. Returns whether it did.
    */
   public synchronized boolean stampIfChanged(Pool pool) throws IOException {
-    long claims = store.claims();
-    if (claims == stampedClaims && !heldFilesChanged) {
+    BlobStore current = store;
+    long claims = current.claims();
+    if (current == stampedStore && claims == stampedClaims && !heldFilesChanged) {
       return false;
     }
-    raise(pool, true);
+    raise(pool, Occasion.OWN_FILES);
+    stampedStore = current;
     stampedClaims = claims;
     heldFilesChanged = false;
     if (holdsFiles) {
@@ -180,7 +232,7 @@ public final class CatalogGuard {
 
   /** Raises the node's stamp now. Returns whether its folder has the new one. */
   public synchronized boolean stamp(Pool pool) {
-    return raise(pool, true);
+    return raise(pool, Occasion.WITNESSING);
   }
 
   /** The folder is from an earlier release, or has lost its label. Only its blobs say whose. */
@@ -223,31 +275,59 @@ public final class CatalogGuard {
         .collect(Collectors.joining(", "));
   }
 
-  private boolean raise(Pool pool, boolean mustMatchLabel) {
+  private boolean raise(Pool pool, Occasion occasion) {
+    List<Label> labels = labels();
+    List<Long> disks = labels.stream().map(Label::disk).filter(disk -> disk != 0).toList();
+    long highest = labels.stream().mapToLong(Label::stamp).max().orElseThrow();
     Optional<Stamp> raised;
     do {
       Stamp found = pool.identity().stampOf(self.id());
-      if (mustMatchLabel) {
-        require(found);
+      if (occasion != Occasion.ADOPTION) {
+        require(labels, found, occasion == Occasion.REJOINING ? Label::witnessed : Label::stamp);
       }
-      raised = pool.identity().raise(self.id(), found, Math.max(found.count(), label.stamp()) + 1);
+      raised = pool.identity().raise(self.id(), found, Math.max(found.count(), highest) + 1, disks);
     } while (raised.isEmpty());
-    label = label.withStamp(raised.get().catalog(), raised.get().count());
+    long count = raised.get().count();
+    long witnessed =
+        occasion == Occasion.ADOPTION || occasion == Occasion.WITNESSING
+            ? count
+            : labels.stream().mapToLong(Label::witnessed).max().orElseThrow();
+    label = label.withStamp(raised.get().catalog(), count, witnessed);
     folder.requireOwn(pool.spec()); // Another disk may have been mounted here meanwhile.
+    dataLabels.write(label, disks);
     return save(folder, label);
   }
 
-  private void require(Stamp found) {
-    if (!label.catalog().equals(found.catalog())) {
-      throw new WrongCatalogException(
-          (found.catalog() == null ? "is empty, or older than" : "is not")
-              + " the one that lists the files in "
-              + blobFolders());
+  /** Take them before the catalog's stamp, which is raised before they are. */
+  private List<Label> labels() {
+    return Stream.concat(Stream.of(label), dataLabels.all().stream()).toList();
+  }
+
+  private void require(List<Label> labels, Stamp found, ToLongFunction<Label> leastCount) {
+    for (Label each : labels) {
+      if (each.catalog() != null && !isOf(found, each)) {
+        throw new WrongCatalogException(
+            (found.catalog() == null ? "is empty, or older than" : "is not")
+                + " the one that lists the files in "
+                + blobFolders());
+      }
+      if (countOf(each, found) < leastCount.applyAsLong(each)) {
+        throw olderCatalog();
+      }
     }
-    if (found.count() < label.stamp()) {
-      throw new WrongCatalogException(
-          "is older than the one that node " + self.name() + " last saw");
-    }
+  }
+
+  private static boolean isOf(Stamp found, Label label) {
+    return label.catalog() != null && label.catalog().equals(found.catalog());
+  }
+
+  private static long countOf(Label label, Stamp found) {
+    return label.disk() == 0 ? found.count() : found.countsByDisk().getOrDefault(label.disk(), 0L);
+  }
+
+  private WrongCatalogException olderCatalog() {
+    return new WrongCatalogException(
+        "is older than the one that node " + self.name() + " last saw");
   }
 
   /** A node whose disk is full must still serve what it has. An old label only protects less. */

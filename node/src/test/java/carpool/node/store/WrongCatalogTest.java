@@ -34,6 +34,8 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -48,6 +50,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * No node deletes a blob on the word of a catalog that is not the pool's. A lone keeper cannot
@@ -117,6 +121,120 @@ class WrongCatalogTest {
     Eventually.holds(() -> assertThat(copies(later)).noneMatch(Files::exists));
     assertThat(copies(earlier)).allMatch(Files::exists);
     assertThat(new NodeFolder(nodes.spec.node(1)).acceptCatalogFile()).doesNotExist();
+  }
+
+  @Test
+  void aBackupIsRefusedByANodeThatWitnessedNothingButHasAFileThatItLacks() throws Exception {
+    nodes.start(0, 1);
+    load("t", 0, 1);
+    nodes.stop(0);
+    copy(zooKeeper(), dir.resolve("backup"));
+    nodes.start(0);
+    long stamp = stampOf(1);
+    try (Pool pool = Pool.connect(nodes.dir);
+        Uploader uploader = new Uploader(pool)) {
+      uploader.upload("c", new byte[1], 1, List.of(0, 1));
+      Eventually.holds(() -> assertThat(stampOf(1)).isGreaterThan(stamp));
+      nodes.stop(1);
+    }
+    nodes.stop(0);
+    Folders.delete(zooKeeper());
+    copy(dir.resolve("backup"), zooKeeper());
+
+    nodes.serve(0);
+    assertRefuses(1, "is older");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void dataDisksRefuseABackupOfThePoolsFolder(boolean ownFolderIsLost) throws Exception {
+    giveEachNodeTwoDataDisks();
+    startAndLoad();
+    nodes.stop(2, 1, 0);
+    copy(nodes.dir, dir.resolve("monday"));
+    nodes.start(0, 1, 2);
+    load("later", 1, 2);
+    nodes.stop(2, 1, 0);
+    Files.move(nodes.dir, dir.resolve("tuesday"));
+    copy(dir.resolve("monday"), nodes.dir);
+    if (ownFolderIsLost) {
+      Folders.delete(Path.of(nodes.spec.node(1).dir()));
+    }
+
+    nodes.serve(0);
+    assertRefuses(1, "is older");
+    nodes.stop(1, 0);
+
+    Folders.delete(nodes.dir);
+    Files.move(dir.resolve("tuesday"), nodes.dir);
+    nodes.start(0, 1, 2);
+  }
+
+  @Test
+  void aDataDiskThatReturnsRefusesABackupWhoseStampsHaveOvertakenIt() throws Exception {
+    giveEachNodeTwoDataDisks();
+    startAndLoad();
+    nodes.stop(2, 1, 0);
+    Path newer = dir.resolve("disks/n1-a");
+    Path other = dir.resolve("disks/n1-b");
+    copy(nodes.dir, dir.resolve("monday"));
+    copy(other, dir.resolve("monday-b"));
+    nodes.start(0, 1, 2);
+    load("later", 1, 2);
+    load("latest", 1, 2);
+    nodes.stop(2, 1, 0);
+    long stamp = stampOf(1);
+    Folders.delete(nodes.dir);
+    Files.move(dir.resolve("monday"), nodes.dir);
+    Folders.delete(other);
+    Files.move(dir.resolve("monday-b"), other);
+    List<Path> blobs = Folders.list(newer.resolve("blobs"));
+    Files.move(newer, dir.resolve("unmounted"));
+    Files.createFile(newer);
+
+    // Node 0 lends only its ZooKeeper server, since its own disks would refuse.
+    nodes.serve(0);
+    Node node = nodes.serve(1);
+    Pool pool = node.join();
+    while (stampOf(1) <= stamp) {
+      pool.witnesses().confirm();
+    }
+    Files.delete(newer);
+    Files.move(dir.resolve("unmounted"), newer);
+
+    assertThat(node.refusal().get(60, TimeUnit.SECONDS)).hasMessageContaining("is older");
+    assertThat(blobs).isNotEmpty().allMatch(Files::exists);
+  }
+
+  @Test
+  void aDataDiskThatIsOlderThanTheCatalogCatchesUp() throws Exception {
+    giveEachNodeTwoDataDisks();
+    startAndLoad();
+    nodes.stop(2, 1, 0);
+    copy(dir.resolve("disks/n1-a"), dir.resolve("monday"));
+    nodes.start(0, 1, 2);
+    StoredFile later = load("later", 1, 2);
+    nodes.stop(2, 1, 0);
+    // It also comes back in its neighbour's place, and that one is empty.
+    Folders.delete(dir.resolve("disks/n1-a"));
+    Folders.delete(dir.resolve("disks/n1-b"));
+    Files.move(dir.resolve("monday"), dir.resolve("disks/n1-b"));
+
+    nodes.start(0, 1, 2);
+
+    assertThat(Stream.of("a", "b"))
+        .anyMatch(
+            it -> Files.exists(dir.resolve("disks/n1-" + it + "/blobs/" + later.digest().hex())));
+  }
+
+  private void giveEachNodeTwoDataDisks() {
+    PoolSpec spec = nodes.spec;
+    List<NodeSpec> changed = new ArrayList<>();
+    for (NodeSpec node : spec.nodes()) {
+      Path disks = dir.resolve("disks/" + node.name());
+      changed.add(node.withDisks(List.of(disks + "-a", disks + "-b"), node.diskBytes()));
+    }
+    spec.with(changed, spec.keepers(), spec.changes(), spec.pairs()).write(nodes.dir);
   }
 
   @Test
@@ -191,6 +309,37 @@ class WrongCatalogTest {
       Eventually.holds(() -> assertThat(stampOf(1)).isGreaterThan(stamp));
       nodes.start(0, 2);
       nodes.stop(2, 1, 0);
+    }
+  }
+
+  @Test
+  void theRightCatalogIsTakenBackByMostNodesThatMissedAChangeAndWentOnWithABackup()
+      throws Exception {
+    Path own = Files.createDirectory(dir.resolve("own"));
+    Path backup = dir.resolve("backup");
+    try (var zooKeeper = useExternalZooKeeper(own)) {
+      startAndLoad();
+      nodes.stop(1, 0);
+      copy(own, backup);
+      try (Pool pool = Pool.connect(nodes.dir)) {
+        pool.catalog().commit(new Table("late", "{}", List.of()));
+      }
+      nodes.stop(2);
+    }
+    try (var zooKeeper = useExternalZooKeeper(backup)) {
+      assertRefuses(2, "is older");
+      long stamp = stampOf(1);
+      nodes.start(0, 1);
+      Eventually.holds(() -> assertThat(stampOf(1)).isGreaterThan(stamp));
+      nodes.stop(2, 1, 0);
+    }
+    try (var zooKeeper = useExternalZooKeeper(own)) {
+      nodes.start(0, 1, 2);
+      nodes.stop(2, 1, 0);
+    }
+    try (var zooKeeper = useExternalZooKeeper(backup)) {
+      assertRefuses(2, "is older");
+      nodes.stop(2);
     }
   }
 
@@ -456,8 +605,9 @@ class WrongCatalogTest {
 
   private static void copy(Path from, Path to) throws IOException {
     try (Stream<Path> paths = Files.walk(from)) {
-      for (Path path : paths.toList()) {
-        Files.copy(path, to.resolve(from.relativize(path)));
+      for (Path path :
+          paths.filter(it -> Files.isDirectory(it) || Files.isRegularFile(it)).toList()) {
+        Files.copy(path, to.resolve(from.relativize(path)), StandardCopyOption.COPY_ATTRIBUTES);
       }
     }
   }
