@@ -7,6 +7,7 @@ import carpool.metadata.catalog.Catalog;
 import carpool.metadata.catalog.ShardedLoads;
 import carpool.metadata.catalog.Table;
 import carpool.metadata.catalog.TableSnapshots;
+import carpool.metadata.client.CatalogFormat;
 import carpool.metadata.client.CatalogIdentity;
 import carpool.metadata.client.DocumentFolder;
 import carpool.metadata.client.Documents;
@@ -64,6 +65,7 @@ public final class Pool implements Closeable {
   private final Witnesses witnesses;
   private final Documents documents;
   private final CatalogIdentity identity;
+  private final CatalogFormat format;
   private final Catalog catalog;
   private final TableSnapshots snapshots;
   private final ShardedLoads shardedLoads;
@@ -79,6 +81,7 @@ public final class Pool implements Closeable {
     this.session = session;
     session.require(CatalogIdentity.check(session, spec.get().id(), spec.poolDir()));
     identity = new CatalogIdentity(session, spec.get().id());
+    format = new CatalogFormat(session);
     writer = new Writer(session);
     watches = new Watches(session);
     witnesses = new Witnesses(session, spec::get, () -> newCalls(null));
@@ -113,7 +116,8 @@ public final class Pool implements Closeable {
   /**
    * Returns when ZooKeeper has answered.
    *
-   * @throws UserError if the folder holds no pool, or the pool is not running
+   * @throws UserError if the folder holds no pool, or the pool is not running, or runs another
+   *     release
    */
   public static Pool connect(Path poolDir) {
     Pool pool = open(poolDir);
@@ -122,6 +126,7 @@ public final class Pool implements Closeable {
         throw new UnavailableException(
             "the pool in " + poolDir + " is not running: start it with `carpool up`", null);
       }
+      pool.format.requireCurrent();
       pool.specStore.fresh();
       return pool;
     } catch (RuntimeException e) {
@@ -191,6 +196,10 @@ public final class Pool implements Closeable {
 
   public Witnesses witnesses() {
     return witnesses;
+  }
+
+  public CatalogFormat format() {
+    return format;
   }
 
   public CatalogIdentity identity() {

@@ -1,9 +1,11 @@
 package carpool.cli.host;
 
 import carpool.metadata.Pool;
+import carpool.metadata.common.OtherReleaseException;
 import carpool.metadata.common.UserError;
 import carpool.metadata.membership.DriverAddress;
 import carpool.metadata.membership.HealthReport;
+import carpool.node.store.Answers;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
@@ -24,15 +26,17 @@ public record Roll(
     Map<Integer, HealthReport.Ailment> ailments) {
   /** Empty if ZooKeeper does not answer in time, as when it has no quorum. */
   public static Optional<Roll> call(Path poolDir, Duration patience) {
-    return CompletableFuture.supplyAsync(
-            () -> call(poolDir), task -> new Thread(task, "roll-call").start())
-        .completeOnTimeout(Optional.empty(), patience.toMillis(), TimeUnit.MILLISECONDS)
-        .join();
+    return Answers.await(
+        CompletableFuture.supplyAsync(
+                () -> call(poolDir), task -> new Thread(task, "roll-call").start())
+            .completeOnTimeout(Optional.empty(), patience.toMillis(), TimeUnit.MILLISECONDS));
   }
 
   private static Optional<Roll> call(Path poolDir) {
     try (Pool pool = Pool.connect(poolDir)) {
       return Optional.of(of(pool));
+    } catch (OtherReleaseException e) {
+      throw e;
     } catch (UserError noAnswer) {
       return Optional.empty();
     }

@@ -5,7 +5,6 @@ import carpool.metadata.Pool;
 import carpool.metadata.common.DurableFiles;
 import carpool.metadata.common.UnavailableException;
 import carpool.metadata.common.UserError;
-import carpool.metadata.common.WrongCatalogException;
 import carpool.metadata.membership.DriverAddress;
 import carpool.metadata.spec.NodeFolder;
 import carpool.metadata.spec.NodeSpec;
@@ -82,7 +81,7 @@ public final class Startup {
   private Deadline forQuorum;
   private volatile boolean takesJobs;
   private volatile String awaited = QUORUM;
-  private volatile WrongCatalogException wrongCatalog;
+  private volatile UserError refusal;
   private volatile List<NodeSpec> absent = List.of();
 
   /** For a pool that has run before. It carries on without the nodes that cannot start. */
@@ -129,8 +128,8 @@ public final class Startup {
       watcher.start();
       var deadline = Deadline.after(patience);
       while (awaited != null) {
-        if (wrongCatalog != null) {
-          throw wrongCatalog;
+        if (refusal != null) {
+          throw refusal;
         }
         checkDaemons();
         startMore();
@@ -284,14 +283,18 @@ public final class Startup {
       while (awaited != null) {
         Thread.sleep(POLL_MILLIS);
         try {
-          awaited = missing(Roll.of(pool), stores).orElse(null);
+          Optional<String> lacking = missing(Roll.of(pool), stores);
+          if (!present.isEmpty()) {
+            pool.format().requireCurrent();
+          }
+          awaited = lacking.orElse(null);
         } catch (UnavailableException noQuorum) {
           takesJobs = false;
           awaited = QUORUM;
         }
       }
-    } catch (WrongCatalogException e) {
-      wrongCatalog = e;
+    } catch (UserError e) {
+      refusal = e;
     } catch (InterruptedException abandoned) {
       Thread.currentThread().interrupt();
     }

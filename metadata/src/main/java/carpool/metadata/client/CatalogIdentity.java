@@ -133,6 +133,7 @@ public final class CatalogIdentity {
   public static Session.Request<Void> check(Session session, String poolId, Path poolDir) {
     CatalogIdentity catalog = new CatalogIdentity(session, poolId);
     return zooKeeper -> {
+      new CatalogFormat(session).refuseLaterFormat(zooKeeper);
       Optional<String> expected = remembered(poolDir);
       if (catalog.problem(zooKeeper, expected).isPresent()) {
         try {
@@ -166,9 +167,17 @@ public final class CatalogIdentity {
 
   private Optional<Identity> identity(ZooKeeper zooKeeper)
       throws KeeperException, InterruptedException {
+    // The earlier place is read first, because an upgrade may move the record meanwhile.
+    Optional<byte[]> earlier =
+        read(zooKeeper, ZnodePaths.EARLIER_IDENTITY).filter(it -> !CatalogFormat.isNotice(it));
+    return (earlier.isPresent() ? earlier : read(zooKeeper, ZnodePaths.IDENTITY))
+        .map(json -> Json.fromBytes(json, Identity.class));
+  }
+
+  private Optional<byte[]> read(ZooKeeper zooKeeper, String path)
+      throws KeeperException, InterruptedException {
     try {
-      byte[] json = zooKeeper.getData(session.absolute(ZnodePaths.IDENTITY), false, null);
-      return Optional.of(Json.fromBytes(json, Identity.class));
+      return Optional.of(zooKeeper.getData(session.absolute(path), false, null));
     } catch (KeeperException.NoNodeException none) {
       return Optional.empty();
     }

@@ -117,7 +117,16 @@ public final class ZnodePaths {
   public static final String DATABASES = LAST + "/databases";
 
   /** The catalog's id and its pool's: see {@link CatalogIdentity}. */
-  public static final String IDENTITY = LAST + "/identity";
+  public static final String IDENTITY = LAST + "/catalog";
+
+  /** A number: see {@link carpool.metadata.client.CatalogFormat}. */
+  public static final String FORMAT = LAST + "/format";
+
+  /** Where releases 0.3.0 and 0.4.0 kept the {@link #IDENTITY}. It now holds a notice for them. */
+  public static final String EARLIER_IDENTITY = LAST + "/identity";
+
+  /** The nodes of releases 0.1.0 and 0.2.0 cannot parse this tag, and so do not start. */
+  public static final String NOTICE_TAG = TAGS + "/this-pool-has-been-upgraded";
 
   /** By node: see {@link CatalogIdentity}. */
   public static final String STAMPS = "/stamps";

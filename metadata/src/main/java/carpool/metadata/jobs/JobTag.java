@@ -30,6 +30,9 @@ public record JobTag(String job, boolean finished, BitSet holders) {
    * @throws MalformedException if that is not the path of a tag
    */
   public static JobTag parse(String path) {
+    if (path.equals(ZnodePaths.NOTICE_TAG)) {
+      return new JobTag("", true, new BitSet()); // It names no job, and holds nothing up.
+    }
     try {
       String[] fields = ZnodePaths.nameOf(path).split("\\" + SEPARATOR, 3);
       BitSet holders = BitSet.valueOf(Base64.getUrlDecoder().decode(fields[1]));

@@ -1,5 +1,6 @@
 package carpool.metadata.membership;
 
+import carpool.metadata.client.CatalogFormat;
 import carpool.metadata.client.Document;
 import carpool.metadata.client.Documents;
 import carpool.metadata.client.Session;
@@ -32,8 +33,6 @@ import java.util.stream.IntStream;
  */
 public final class PoolSpecStore {
   private static final String SPEC = "spec";
-  private static final String NOTICE =
-      "This pool has been upgraded. Install the release that its nodes run on this machine too.";
 
   private final Session session;
   private final Documents documents;
@@ -71,8 +70,8 @@ public final class PoolSpecStore {
   }
 
   /**
-   * From now on the commands of earlier builds fail before they change anything. They would drop
-   * the fields that they do not know from every record that they rewrite.
+   * From now on the commands of releases 0.1.0 and 0.2.0 fail before they change anything. See
+   * {@link CatalogFormat}.
    */
   public void refuseEarlierBuilds() {
     if (!hasNotice(read())) {
@@ -323,7 +322,7 @@ public final class PoolSpecStore {
   private static JsonNode withNotice(PoolSpec specOrNull) {
     return Json.MAPPER
         .createObjectNode()
-        .put("multicastPort", NOTICE)
+        .put("multicastPort", CatalogFormat.NOTICE)
         .set(SPEC, Json.MAPPER.valueToTree(specOrNull));
   }
 

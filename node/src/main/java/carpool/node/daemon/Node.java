@@ -6,6 +6,7 @@ import carpool.link.Threads;
 import carpool.metadata.Pool;
 import carpool.metadata.client.Witnesses;
 import carpool.metadata.common.DurableFiles;
+import carpool.metadata.common.OtherReleaseException;
 import carpool.metadata.common.UserError;
 import carpool.metadata.common.WrongCatalogException;
 import carpool.metadata.membership.Membership;
@@ -94,6 +95,7 @@ public final class Node implements AutoCloseable {
    * other nodes can see that this one is live.
    *
    * @throws WrongCatalogException if the catalog is empty, old or another pool's
+   * @throws OtherReleaseException if the catalog or a running node is another release's
    */
   public Pool join() throws InterruptedException {
     Pool pool = resources.add(Pool.open(poolDir));
@@ -102,6 +104,7 @@ public final class Node implements AutoCloseable {
     services.addForCalls(ZooKeeperGossip.SERVICE, gossip);
     resources.add(
         new PeriodicTask("keepers", ZooKeeperGossip.PERIOD_MILLIS, () -> gossip(gossip, pool)));
+    upgradeCatalog(new ReleaseCheck(pool, calls));
     StoreMaintenance.awaitZooKeeper(
         () -> {
           guard.join(pool);
@@ -110,11 +113,6 @@ public final class Node implements AutoCloseable {
     for (DataServices tried = data; tried == null || !tried.catchUp(pool); tried = data) {
       Thread.sleep(DiskMonitor.TICK_MILLIS);
     }
-    StoreMaintenance.awaitZooKeeper(
-        () -> {
-          pool.specStore().refuseEarlierBuilds();
-          return null;
-        });
     services.addForCalls(
         Witnesses.SERVICE, new WitnessService(() -> stamp(pool), resources.threads("witness", 1)));
     candidacy = new PodElection(pool.membership(), spec, self, preference(pool));
@@ -127,6 +125,23 @@ public final class Node implements AutoCloseable {
     }
     resources.add(StoreMaintenance.awaitZooKeeper(() -> pool.membership().join(self)));
     return pool;
+  }
+
+  /** Keepers of different releases form no quorum, so they are compared during the wait for one. */
+  private void upgradeCatalog(ReleaseCheck releases) throws InterruptedException {
+    PeriodicTask.Step compareKeepers =
+        () -> {
+          try {
+            if (seat.isWaiting()) {
+              releases.compareWith(spec.keepers());
+            }
+          } catch (OtherReleaseException e) {
+            refusal.complete(e);
+          }
+        };
+    try (var check = new PeriodicTask("releases", ZooKeeperGossip.PERIOD_MILLIS, compareKeepers)) {
+      releases.upgradeCatalog();
+    }
   }
 
   /** Returns whether a new stamp is on the node's disk. */
@@ -229,6 +244,7 @@ public final class Node implements AutoCloseable {
         resources.add(
             TcpCalls.forDaemon(
                 secret, self.socketAddress().getAddress(), node -> spec.addressOf(node)));
+    services.addForCalls(ReleaseCheck.SERVICE, ReleaseCheck.ANSWER);
     DiskMonitor disks =
         new DiskMonitor(
             () -> spec.node(self.id()).dataFolders(),

@@ -1,0 +1,119 @@
+package carpool.metadata.client;
+
+import carpool.metadata.common.Json;
+import carpool.metadata.common.OtherReleaseException;
+import carpool.metadata.common.ZnodePaths;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.apache.zookeeper.KeeperException;
+import org.apache.zookeeper.Op;
+import org.apache.zookeeper.ZooKeeper;
+import org.apache.zookeeper.data.Stat;
+
+/**
+ * Keeps apart the releases that cannot work together. One that rewrites a later release's record
+ * drops the fields that it does not know, and one that misreads the catalog deletes files.
+ *
+ * <p>The catalog holds the number of its format, which the first node of a later release raises.
+ * Releases up to 0.4.0 do not look at that number. They are stopped by a notice that takes the
+ * place of a record which they must read first, and cannot parse.
+ */
+public final class CatalogFormat {
+  /** Raise it in each release whose records or messages the one before would misread. */
+  public static final int CURRENT = 5;
+
+  public static final String NOTICE =
+      "This pool has been upgraded. Install the release that its nodes run on this machine too.";
+
+  private static final byte[] NOTICE_RECORD = Json.toBytes(NOTICE);
+
+  private final Session session;
+
+  public CatalogFormat(Session session) {
+    this.session = session;
+  }
+
+  /**
+   * Whether a node of this release has taken the catalog over.
+   *
+   * @throws OtherReleaseException if one of a later release has
+   */
+  public boolean isCurrent() {
+    if (session.retrying(this::read) == CURRENT) {
+      return true;
+    }
+    session.barrier(); // This server may only be lagging.
+    return session.retrying(this::read) == CURRENT;
+  }
+
+  /**
+   * A catalog that no node has ever joined belongs to no release, and passes.
+   *
+   * @throws OtherReleaseException if the pool's nodes last ran another release
+   */
+  public void requireCurrent() {
+    // A node upgrades the catalog before it joins, so the number is read again last.
+    if (!isCurrent() && session.stat(ZnodePaths.LIVE).getCversion() > 0 && !isCurrent()) {
+      throw new OtherReleaseException(
+          "the pool's nodes run an earlier release than this machine has, or have yet to start"
+              + " under this one");
+    }
+  }
+
+  /** In one step, locks out every earlier release. Their nodes should have stopped. */
+  public void upgrade() {
+    session.retrying(
+        zooKeeper -> {
+          for (int found = read(zooKeeper); found != CURRENT; found = read(zooKeeper)) {
+            try {
+              zooKeeper.multi(stepsOfUpgrade(zooKeeper));
+            } catch (KeeperException.NodeExistsException
+                | KeeperException.BadVersionException changed) {
+              // Another node was first, which the next reading shows.
+            }
+          }
+          return null;
+        });
+  }
+
+  /** What each session checks before it reads or writes anything. */
+  void refuseLaterFormat(ZooKeeper zooKeeper) throws KeeperException, InterruptedException {
+    read(zooKeeper);
+  }
+
+  static boolean isNotice(byte[] record) {
+    return Arrays.equals(record, NOTICE_RECORD);
+  }
+
+  private List<Op> stepsOfUpgrade(ZooKeeper zooKeeper)
+      throws KeeperException, InterruptedException {
+    List<Op> ops = new ArrayList<>();
+    ops.add(session.create(ZnodePaths.FORMAT, Json.toBytes(CURRENT)));
+    ops.add(session.create(ZnodePaths.NOTICE_TAG, Session.EMPTY));
+    try {
+      Stat stat = new Stat();
+      byte[] id = zooKeeper.getData(session.absolute(ZnodePaths.EARLIER_IDENTITY), false, stat);
+      ops.add(session.create(ZnodePaths.IDENTITY, id));
+      ops.add(session.set(ZnodePaths.EARLIER_IDENTITY, NOTICE_RECORD, stat.getVersion()));
+    } catch (KeeperException.NoNodeException none) {
+      ops.add(session.create(ZnodePaths.EARLIER_IDENTITY, NOTICE_RECORD));
+    }
+    return ops;
+  }
+
+  /** It is 0 in the catalogs of releases up to 0.4.0. */
+  private int read(ZooKeeper zooKeeper) throws KeeperException, InterruptedException {
+    try {
+      byte[] json = zooKeeper.getData(session.absolute(ZnodePaths.FORMAT), false, null);
+      int format = Json.fromBytes(json, Integer.class);
+      if (format > CURRENT) {
+        throw new OtherReleaseException(
+            "the pool has been upgraded to a later release than this machine has");
+      }
+      return format;
+    } catch (KeeperException.NoNodeException none) {
+      return 0;
+    }
+  }
+}
