@@ -48,12 +48,17 @@ public record Digest(long high, long low) implements Serializable {
    * @throws MalformedException unless given exactly 32 hex digits
    */
   public static Digest parse(String hex) {
-    if (hex.length() != 2 * BYTES || !hex.chars().allMatch(HexFormat::isHexDigit)) {
+    if (!isHex(hex)) {
       throw new MalformedException("a digest is 32 hex digits");
     }
     return new Digest(
         HexFormat.fromHexDigitsToLong(hex, 0, BYTES),
         HexFormat.fromHexDigitsToLong(hex, BYTES, 2 * BYTES));
+  }
+
+  /** Whether {@link #parse} accepts the text. */
+  public static boolean isHex(String text) {
+    return text.length() == 2 * BYTES && text.chars().allMatch(HexFormat::isHexDigit);
   }
 
   public static Hasher hasher() {

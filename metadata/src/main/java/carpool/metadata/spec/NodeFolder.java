@@ -9,6 +9,7 @@ import carpool.metadata.common.UserError;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
@@ -114,14 +115,23 @@ public final class NodeFolder {
    */
   public void requireUnused(PoolSpec pool) {
     requireOwn(pool);
-    if (label().isEmpty()
-        && pool.changes().retired().stream().noneMatch(old -> old.dir().equals(node.dir()))) {
+    if (label().isEmpty() && pool.changes().retired().stream().noneMatch(this::wasOwnFolderOf)) {
+      if (Files.exists(labelFile(), LinkOption.NOFOLLOW_LINKS)) {
+        throw refusal("has a file named identity that is damaged, or is not Carpool's");
+      }
       for (Path folder : dataFolders()) {
         if (hasFiles(folder)) {
           throw refusal("has files in " + folder.getFileName() + "/ that may be another pool's");
         }
       }
     }
+  }
+
+  /** The first releases wrote no labels, and had no other data folders. */
+  private boolean wasOwnFolderOf(NodeSpec retired) {
+    boolean isSameMachine =
+        retired.address().equals(node.address()) || retired.isOnLoopback() && node.isOnLoopback();
+    return isSameMachine && dir.equals(Path.of(retired.dir()));
   }
 
   public boolean hasBlobs() {
@@ -132,7 +142,11 @@ public final class NodeFolder {
   public List<Path> dataFolders() {
     DataFolder data = new DataFolder(dir);
     return List.of(
-        data.blobs(), dir.resolve(node.zooKeeper().getFileName()), data.stages(), data.scratch());
+        data.blobs(),
+        dir.resolve(node.zooKeeper().getFileName()),
+        data.stages(),
+        data.scratch(),
+        data.receipts());
   }
 
   public Path labelFile() {

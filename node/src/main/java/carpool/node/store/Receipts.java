@@ -62,7 +62,10 @@ final class Receipts {
     long oldestMillis = Instant.now().minus(KEPT_FOR).toEpochMilli();
     try (Stream<Path> lists = Files.list(folder)) {
       for (Path old : lists.filter(it -> it.toFile().lastModified() < oldestMillis).toList()) {
-        Files.deleteIfExists(old);
+        // The folder may have been there before the node, with a user's files.
+        if (Digest.isHex(old.getFileName().toString())) {
+          Files.deleteIfExists(old);
+        }
       }
     }
   }

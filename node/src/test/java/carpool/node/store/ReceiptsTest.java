@@ -95,6 +95,17 @@ class ReceiptsTest {
     assertThat(fileOf(LIST)).doesNotExist();
   }
 
+  @Test
+  void anOldFileThatIsNoListStays() throws IOException {
+    keep(1);
+    Path users = Files.createFile(fileOf(LIST).resolveSibling("taxi.pdf"));
+    Files.setLastModifiedTime(users, FileTime.from(Instant.now().minus(Duration.ofDays(3))));
+
+    receipts.add(OTHER_LIST, new Receipt(Optional.empty(), new byte[] {2}));
+
+    assertThat(users).exists();
+  }
+
   private Digest keep(int number) throws IOException {
     byte[] bytes = {(byte) number};
     Files.write(node.scratch.resolve("part"), bytes);
