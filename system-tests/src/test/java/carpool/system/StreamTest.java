@@ -159,6 +159,12 @@ class StreamTest {
   }
 
   @Test
+  void aCommandThatFailsWithinAPipelineFailsItsJob() {
+    stream("piped", "awk '{print} NR == 2 {exit 3}' | cut -f1")
+        .failsSaying("`awk '{print} NR == 2 {exit 3}'` ended with status 3");
+  }
+
+  @Test
   void aMapperThatFailsTwiceForEachChunkSucceedsHoweverManyNodesMapIt() throws IOException {
     Path lines = pool.folder().write("few/lines", "a line\n".repeat(200_000)).getParent();
     pool.carpool("load", "--coding", 2, "--format", "text", "few", lines).succeeds();

@@ -34,9 +34,10 @@ final case class Script(
     val counters = new Counters
     val all = Script.standardEnvironment(folder.toString, task.partitionId()) ++ environment
     val path = "PATH" -> s"$folder:${all("PATH")}"
+    val watched = new WatchedCommand(Script.within(folder, command), scratch.resolve("failures"))
     try
-      Using.resource(new ProcessTree(Script.within(folder, command), folder, all + path)) { tree =>
-        new ScriptRun(this, tree, task).complete(rows, spool, counters)
+      Using.resource(new ProcessTree(watched.text, folder, all + path)) { tree =>
+        new ScriptRun(this, watched, tree, task).complete(rows, spool, counters)
       }
     finally unpacked.verify() // If the script failed, a damaged file may be why.
     val in = new CheckedInput(Files.newInputStream(spool))

@@ -18,7 +18,12 @@ import org.apache.spark.sql.catalyst.InternalRow
  * One run of a script. The task's thread feeds it while two others drain its stdout, to a file, and
  * its stderr. So no order of reading and writing can hang it, and Spark's rows stay on one thread.
  */
-private[spark] final class ScriptRun(script: Script, tree: ProcessTree, task: TaskContext) {
+private[spark] final class ScriptRun(
+    script: Script,
+    watched: WatchedCommand,
+    tree: ProcessTree,
+    task: TaskContext
+) {
   import ScriptRun._
 
   private val process = tree.root
@@ -53,10 +58,12 @@ private[spark] final class ScriptRun(script: Script, tree: ProcessTree, task: Ta
     val tail = script.redact(stderr.tail)
     val said = if (tail.isEmpty) "" else s" Its stderr ended:\n$tail"
     offence.foreach(what => throw new UserError(s"$script $what.$said"))
-    if (process.exitValue != 0) {
-      val hint = if (process.exitValue == NotFound) " Is it shipped, with --files?" else ""
-      throw new UserError(s"$script ended with status ${process.exitValue}.$hint$said")
+    def fail(what: String, status: Int) = {
+      val hint = if (status == NotFound) " Is it shipped, with --files?" else ""
+      throw new UserError(s"$what ended with status $status.$hint$said")
     }
+    for ((part, status) <- watched.failure) fail(s"in $script, `${script.redact(part)}`", status)
+    if (process.exitValue != 0) fail(s"$script", process.exitValue)
     tail.linesIterator.foreach(line => TaskNotes.print(s"${script.role}: $line"))
   }
 

@@ -1,0 +1,82 @@
+package carpool.spark.stream
+
+import java.nio.file.{Files, Path}
+
+import scala.jdk.CollectionConverters._
+
+import carpool.spark.stream.ShellParts.Part
+
+/**
+ * Notices the failures that a shell's status hides: that of a command within a pipeline, and a
+ * command in a list that a signal has killed. Either would lose lines.
+ *
+ * `pipefail` would not do. Not every /bin/sh has it, and it also fails a `grep` that matches nothing
+ * and a command whose reader, such as `head`, needs no more.
+ *
+ * @param log a file that does not exist yet
+ */
+private[spark] final class WatchedCommand(command: String, log: Path) {
+  import WatchedCommand._
+
+  private val parts = ShellParts.of(command).toIndexedSeq
+
+  /** What the shell should run in place of the command. */
+  val text: String = {
+    val insertions = parts.zipWithIndex.flatMap { case (part, number) =>
+      wrapperOf(part, number).toSeq.flatMap { case (before, after) =>
+        Seq((part.start, -number, before), (part.end, number, after))
+      }
+    }
+    if (insertions.isEmpty) command
+    else
+      functions + insertions.sorted.foldRight(command) { case ((at, _, inserted), text) =>
+        text.patch(at, inserted, 0)
+      }
+  }
+
+  /** Once [[text]] has ended: the first of its commands that failed, with its status. */
+  def failure: Option[(String, Int)] = Option.when(Files.exists(log)) {
+    Files.readAllLines(log).asScala.headOption match {
+      case Some(s"$status $number") =>
+        val part = parts(number.toInt)
+        command.substring(part.start, part.end) -> status.toInt
+      case _ => command -> 1
+    }
+  }
+
+  /**
+   * Each takes a status and a part's number. A command has not failed if its reader had gone, which
+   * only a write can tell. If that write succeeds the run is void, so the extra byte does no harm.
+   */
+  private def functions: String =
+    s"""carpool_failed() { echo "$$1 $$2" >>'${s"$log".replace(
+        "'",
+        "'\\''"
+      )}' || kill -s KILL $$$$; }
+       |carpool_piped() { [ "$$1" -le "$$3" ] || ! (echo) 2>/dev/null || carpool_failed "$$@"; }
+       |carpool_listed() {
+       |  [ "$$1" -le 128 ] || [ "$$1" -gt 192 ] || [ "$$1" -eq $BrokenPipe ] || carpool_failed "$$@"
+       |  return "$$1"
+       |}
+       |""".stripMargin
+}
+
+private object WatchedCommand {
+  private val BrokenPipe = 141
+
+  /** For these, status 1 is an answer and no failure. */
+  private val AnswersWithOne =
+    """(z|bz|xz|zstd)?[ef]?grep|rg|diff|cmp|expr|test|\[|read|false|\[\[(?s).*""".r
+
+  /** The text to put before and after a part. The part sees the same `$?` and `set -e` as without. */
+  private def wrapperOf(part: Part, number: Int): Option[(String, String)] = part.follower.collect {
+    case "|" | "|&" =>
+      val lastGood = if (part.programs.exists(AnswersWithOne.matches)) 1 else 0
+      val trap = s"""trap 'carpool_piped "$$?" $number $lastGood' EXIT"""
+      s"""( carpool_status=$$?; $trap; (exit "$$carpool_status") && :; ( """ -> " ) )"
+    // `wait` only repeats the status of a process that the command itself may have ended.
+    case ";" | ";;" | "\n" | "&&" | "||"
+        if part.opener.forall(_ == "(") && !part.programs.contains("wait") =>
+      "{ " -> s"""; carpool_listed "$$?" $number; }"""
+  }
+}
