@@ -62,6 +62,23 @@ class LocalMetastoreTest {
   }
 
   @Test
+  void aScanOfASerDeTableReadsItsOwnColumnsAndNotThoseOfAnEarlierJob() {
+    try (var pool = new TestPool("metastore-serde")) {
+      pool.up("--nodes", "0,2,0", "--metastore", "local");
+      String table =
+          """
+          CREATE TABLE fees (id BIGINT, cents BIGINT) STORED AS RCFILE;
+          INSERT INTO fees SELECT id, 5 FROM range(0, 600, 1, 12)""";
+      pool.carpool("sql", "-e", table).succeeds();
+
+      for (String column : List.of("id", "cents")) {
+        String query = "SELECT count(%s) FROM fees".formatted(column);
+        assertThat(pool.carpool("sql", "-e", query).succeeds().out()).isEqualTo("600\n");
+      }
+    }
+  }
+
+  @Test
   void itsTableIsNeverReadInPlaceOfANeededOutput() {
     try (var pool = new TestPool("metastore-needs")) {
       pool.up("--nodes", "0,3,0", "--metastore", "local");

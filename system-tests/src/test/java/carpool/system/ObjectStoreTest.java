@@ -17,6 +17,18 @@ class ObjectStoreTest {
   private static final Path PROGRAM =
       Path.of("src/test/resources/programs/object_store.py").toAbsolutePath();
 
+  /** Its own process has opened the store before the credentials change, so only tasks see them. */
+  private static final String READER =
+      """
+      import sys
+      from pyspark.sql import SparkSession
+      spark, path = SparkSession.builder.getOrCreate(), sys.argv[1]
+      spark._jvm.org.apache.hadoop.fs.Path(path).getFileSystem(spark._jsc.hadoopConfiguration())
+      lines = spark.read.option("fs.s3a.aws.credentials.provider", "no.such.Credentials").text(path)
+      # With _metadata, the tasks read the files themselves.
+      lines.select("value", "_metadata.file_name").collect()
+      """;
+
   private TestPool pool;
   private LocalS3 s3;
   private Path rates;
@@ -43,6 +55,15 @@ class ObjectStoreTest {
     Outcome run = pool.carpool("run", PROGRAM, "--", "tasks", s3.root() + "/lines");
 
     assertThat(run.succeeds().out()).isEqualTo("4950 6\n");
+  }
+
+  @Test
+  void aJobsTasksUseItsOwnCredentials() {
+    String lines = s3.root() + "/own-settings";
+    pool.carpool("run", PROGRAM, "--", "tasks", lines).succeeds();
+    Path reader = pool.folder().write("reader.py", READER);
+
+    pool.carpool("run", reader, "--", lines).failsSaying("no.such.Credentials");
   }
 
   @Test

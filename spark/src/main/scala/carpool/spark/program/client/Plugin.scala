@@ -63,6 +63,8 @@ private object Plugin {
   private val Fixed: Map[String, String] = Settings.Engine ++ ProgramSecurity.Fixed ++ Map(
     // For what runs in this process: see Locally.
     "spark.master" -> "local[4]",
+    // Otherwise an executor keeps a scan's Hadoop settings under its RDD's id, which programs share.
+    "spark.hadoop.cloneConf" -> "true",
     "spark.plugins" -> classOf[Plugin].getName,
     "spark.sql.catalog.carpool" -> classOf[PoolCatalog].getName,
     StagedCommitProtocol.Key -> classOf[StagedCommitProtocol].getName

@@ -188,6 +188,10 @@ object BytecodePatch {
       "A broadcast that the pool's driver wrote would be read with a program's serializer."
     )
 
+  val FileSystemCache: BytecodePatch = patch("org.apache.hadoop.fs.FileSystem$Cache", "get")(
+    "A task would reach a file system with the address and the credentials of an earlier program."
+  )
+
   val HdfsSync: BytecodePatch = patch("org.apache.hadoop.hdfs.DFSOutputStream", Constructor)(
     "A file could be lost in a power cut after its save was confirmed."
   )

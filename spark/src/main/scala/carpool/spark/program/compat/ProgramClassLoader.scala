@@ -16,6 +16,8 @@ final class ProgramClassLoader(
 
   val environment = new ProgramEnvironment(taskSettings, this)
 
+  val fileSystems = new OwnFileSystems
+
   /**
    * None until it loads such a class, and then the settings that were taken out of the registry when
    * its last turn ended. Guarded by [[SettingsTurns]].

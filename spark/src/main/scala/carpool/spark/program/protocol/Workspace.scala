@@ -9,7 +9,7 @@ import scala.util.Using
 
 import carpool.metadata.jobs.Redactor
 import carpool.shuffle.worker.storage.Folders
-import carpool.spark.program.compat.ProgramClassLoader
+import carpool.spark.program.compat.{OwnFileSystems, ProgramClassLoader}
 import carpool.spark.scratch.{DamagedFileException, UnpackedFiles}
 import carpool.spark.stream.ShippedFiles
 import carpool.spark.task.BlockSource
@@ -86,6 +86,7 @@ final class Workspace(
       settings
     )
     Workspace.cleaner.register(this, CodegenCache.evictionOf(loader))
+    Workspace.closeAfter(this, loader.fileSystems)
     loader
   }
 
@@ -124,6 +125,9 @@ object Workspace {
       bytesSinceCollection.set(0)
       System.gc()
     }
+
+  private def closeAfter(owner: AnyRef, fileSystems: OwnFileSystems): Unit =
+    cleaner.register(owner, () => fileSystems.close())
 
   private def deleteAfter(owner: AnyRef, folder: Path): Unit =
     cleaner.register(owner, () => Folders.delete(folder))

@@ -1,0 +1,34 @@
+# A scan of a Hive table used an earlier job's Hadoop settings
+
+**Found by** the testing of SQL scripts on a lake.
+
+**How it showed.** After `SELECT count(id)` on an RCFile table, the next job's `SELECT count(cents)` read that column as NULL.
+
+**Cause.** `HadoopRDD` keeps its `JobConf` in the executor under the RDD's id. Programs share executors, and each counts its RDDs from 0.
+Hadoop's cache of file systems had the same flaw: a task got the address and the credentials of the first job that had opened that bucket.
+
+**Fix.** Every program has Spark's own `spark.hadoop.cloneConf`, with which `HadoopRDD` keeps nothing. `OwnFileSystems` adds the program to the key of Hadoop's cache, and closes its file systems with its workspace.
+
+**Tests.** `LocalMetastoreTest.aScanOfASerDeTableReadsItsOwnColumnsAndNotThoseOfAnEarlierJob` and `ObjectStoreTest.aJobsTasksUseItsOwnCredentials`.
+
+**Cost.** Each task of a `HadoopRDD` copies its settings. Each program opens its own file systems in each executor, as it would in Spark.
+
+## What else an executor or a reused process keeps
+
+This list comes from reading Carpool's code and from what is known of these libraries. It has not been checked against all of their source.
+
+| State | Its key | What keeps it from another job |
+|---|---|---|
+| `SparkEnv.hadoopJobMetadata` | The RDD's id | `cloneConf` leaves it empty |
+| Hadoop's `FileSystem` cache | Scheme, authority and user | `OwnFileSystems`. A script's reused process closes them all between jobs |
+| `SparkEnv.conf` and `serializer` | The JVM | `ProgramEnvironment` |
+| Broadcast values | The broadcast's id | They travel by digest (`AttachedBroadcast`) |
+| Cached blocks | The RDD's id | A program's caches are stages, and never blocks |
+| Python workers | Interpreter and environment | The environment has the workspace's folder |
+| Generated code | Class loader and text | Each program has its own loader |
+| The registry of SQL settings | The setting's name | `SettingsTurns` |
+| The current input file | The thread | `EnterFile.reset` before each input |
+| Added files | The file's name | `AddedFiles.lookIn` the program's folder |
+| Hive's object inspectors | The type | They hold nothing of a job |
+| Spark's registry of JDBC drivers | The class's name | **Nothing.** A job may get an earlier job's version of the same driver, though with its own address and credentials |
+| Hadoop's Kerberos login | The JVM | **Nothing.** All jobs of a pool are one user |

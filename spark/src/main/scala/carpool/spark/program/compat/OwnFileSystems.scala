@@ -1,0 +1,52 @@
+package carpool.spark.program.compat
+
+import java.util.concurrent.ConcurrentHashMap
+import java.util.concurrent.atomic.AtomicLong
+
+import scala.util.Try
+
+import org.apache.hadoop.conf.Configuration
+import org.apache.hadoop.fs.FileSystem
+
+/** The file systems that one program's tasks have opened in this process. Thread-safe. */
+final class OwnFileSystems {
+
+  /** Hadoop's own numbers, for file systems that it does not share, are positive. */
+  private val number = OwnFileSystems.numbers.decrementAndGet()
+  private val opened = ConcurrentHashMap.newKeySet[FileSystem]()
+
+  def close(): Unit = opened.forEach(fs => Try(fs.close()))
+}
+
+/**
+ * Hadoop keeps one file system for each scheme and authority in a JVM, with the address and the
+ * credentials of whoever asked first. This adds the program to that key. A program is known by the
+ * class loader of its Hadoop settings, which holds on any thread.
+ */
+object OwnFileSystems {
+  private val Self = getClass.getName.stripSuffix("$")
+  private val numbers = new AtomicLong
+
+  /** For a process that runs tasks. The JVM must have the agent of [[Interception]]. */
+  lazy val inTasks: Unit = Interception.change(BytecodePatch.FileSystemCache) {
+    val key = s"new ${BytecodePatch.FileSystemCache.className}$$Key($$1, $$2, number)"
+    _.insertBefore(
+      s"{ long number = $Self.numberOf($$2); " +
+        s"if (number != 0L) return $Self.noted($$2, getInternal($$1, $$2, $key)); }"
+    )
+  }
+
+  /** For the intercepted method. It is 0 for the pool's own settings. */
+  def numberOf(settings: Configuration): Long = of(settings).fold(0L)(_.number)
+
+  /** For the intercepted method. */
+  def noted(settings: Configuration, fs: FileSystem): FileSystem = {
+    of(settings).foreach(_.opened.add(fs))
+    fs
+  }
+
+  private def of(settings: Configuration): Option[OwnFileSystems] =
+    Option(settings.getClassLoader).collect { case loader: ProgramClassLoader =>
+      loader.fileSystems
+    }
+}
