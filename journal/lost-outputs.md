@@ -32,9 +32,8 @@ So the first two options above have now been built as well, and all four users s
 | All that the journal lists | No. A pod that is away for a minute would put months of old jobs in front of tonight's. |
 | **Those of open nights, those that a job needs, and plain SQL of the last night** | Chosen. A night that has succeeded is never marked, since the next command without an id would then pass for its retry. |
 
-**Programs.** Nearly every output of a program is also a write to a table or a path, so allowing only those without writes would have allowed none. A restartable program may repeat its writes, but its user
-meant a restart before its end, when nothing has read them. So it is not run again once a program that needs it has started, whose rows it could overwrite, nor after an append that Carpool can tell from other writes.
-A save to a new path and an append to a path are recorded alike, so there `restartable` is taken at its word. What the program printed may differ, so only its parts are compared.
+**Programs.** Nearly every output of a program is also a write to a table or a path, so allowing only those without writes would have allowed none. So a restartable program is replayed as its
+reference is, with its writes left out ([why](bugs/remade-program-overwrites-rows-added-since.md)). What the program printed may differ, so only its parts are compared.
 
 ## Which outputs are made again
 
@@ -44,6 +43,6 @@ The job stays `complete` all the while, and also if that run fails or you cancel
 A new output replaces the lost one only if it has the same bytes. So these are not run again, and a job that needs their output fails and says why:
 
 - A job that is not deterministic, or whose tables have changed.
-- A program that is not `restartable`. One that is repeats its writes, so it is not run again if it has appended to a table, or if it has written and a program that needs it has started.
+- A program that is not `restartable`. Nor is one that has run a `foreach`, or a script or a job on a lake that has written, because their writes cannot be left out.
 
 A night does not succeed while one of its outputs is missing, even if it is detached. `history` shows it as `running` meanwhile. If the output cannot be made again, the pool waits a minute for a node to return, and then the night fails.

@@ -20,15 +20,14 @@ import org.junit.jupiter.api.Test;
 /**
  * Plays random histories of submissions, writes, completions, failures and cancels. The jobs are a
  * query, the program `p`, which needs it, and the program `q`, which needs `p`. Submissions edit
- * jobs, leave some out, change parameters, detach, and come from several folders. These rules must
- * hold:
+ * jobs, leave some out, change parameters, detach, and come from several folders. Between nights, a
+ * person may add rows to the programs' table. These rules must hold:
  *
  * <ol>
  *   <li>No program writes twice under one run id, unless it is restartable.
  *   <li>A new run id is never refused, and starts every job.
- *   <li>`p`, which overwrites, does not write again under an id under which `q` has completed,
- *       unless it is restartable and was submitted without `q`. After that, `q` is not reported
- *       complete under that id until it has written again.
+ *   <li>`p`, which overwrites, does not write again under an id under which `q` has completed, nor
+ *       after a person has changed the table that its complete run wrote.
  *   <li>Without ids, no program writes twice between two nights that succeed, unless it is
  *       restartable. After a success every program starts.
  * </ol>
@@ -51,6 +50,7 @@ class RetryHistoriesTest extends OneKeeper {
   private final class Play {
     private final int seed;
     private final Random random;
+    private final Random person;
     private final SimulatedNights nights;
     private final boolean hasIds;
     private final boolean pIsRestartable;
@@ -61,11 +61,10 @@ class RetryHistoriesTest extends OneKeeper {
 
     private final Set<List<Object>> completed = new HashSet<>();
 
-    /** The runs in which `p` has overwritten what `q` wrote. */
-    private final Set<Integer> undone = new HashSet<>();
+    /** The runs whose complete `p` has had its table changed by a person. */
+    private final Set<Integer> corrected = new HashSet<>();
 
     private List<Job> jobs = List.of();
-    private boolean pWasQueuedWithoutQ;
     private int runs;
     private int currentRun;
 
@@ -73,6 +72,7 @@ class RetryHistoriesTest extends OneKeeper {
       this.seed = seed;
       this.nights = nights;
       random = new Random(seed * 7919L);
+      person = new Random(seed);
       hasIds = seed % 3 > 0;
       pIsRestartable = seed % 2 == 1;
     }
@@ -82,13 +82,23 @@ class RetryHistoriesTest extends OneKeeper {
         if (random.nextInt(6) == 0 || !advance()) {
           submit();
         }
-        boolean hasQ = jobs.size() == 3;
-        check(
-            !hasQ
-                || !undone.contains(currentRun)
-                || nights.record(jobs.get(2)).state() != State.COMPLETE);
+        if (person.nextInt(6) == 0) {
+          correct();
+        }
       }
       return written.size();
+    }
+
+    /** While a night runs, its snapshot guards the table instead. */
+    private void correct() {
+      if (!jobs.isEmpty()
+          && jobs.stream().allMatch(job -> nights.record(job).state().finished())
+          && nights.record(jobs.get(1)).hasCompleted()) {
+        story.add("a person adds rows");
+        var segment = Samples.segment("by hand %d %d".formatted(seed, story.size()), 1);
+        pool.catalog().append("ledger", Samples.SCHEMA, segment);
+        corrected.add(currentRun);
+      }
     }
 
     private void submit() {
@@ -107,7 +117,6 @@ class RetryHistoriesTest extends OneKeeper {
               .map(job -> random.nextInt(8) == 0 ? edited(job) : job)
               .toList();
       story.add("seed %d: submit run %d with %d jobs".formatted(seed, run, count));
-      boolean joinsP = jobs.contains(next.get(1)) && !nights.record(next.get(1)).state().finished();
       var command =
           nights
               .run(hasIds ? "run " + run : null)
@@ -125,7 +134,6 @@ class RetryHistoriesTest extends OneKeeper {
         check(!isNew);
         return;
       }
-      pWasQueuedWithoutQ = count == 2 || joinsP && pWasQueuedWithoutQ;
       jobs = next;
       currentRun = run;
       if (isNew) {
@@ -167,11 +175,9 @@ class RetryHistoriesTest extends OneKeeper {
       story.add(program.name() + " writes");
       boolean isP = program.name().equals("p" + seed);
       check(written.add(List.of(program.name(), currentRun)) || isP && pIsRestartable);
-      if (!isP) {
-        undone.remove(currentRun);
-      } else if (completed.contains(List.<Object>of("q" + seed, currentRun))) {
-        check(pIsRestartable && pWasQueuedWithoutQ);
-        undone.add(currentRun);
+      if (isP) {
+        check(!completed.contains(List.<Object>of("q" + seed, currentRun)));
+        check(!corrected.contains(currentRun));
       }
       nights.write(program);
     }

@@ -12,7 +12,7 @@ import scala.util.Using
 import carpool.link.Digest
 import carpool.metadata.catalog.Table
 import carpool.metadata.common.{Json, UserError}
-import carpool.metadata.jobs.{ApplicationSpec, JobRecord, ProgramReads}
+import carpool.metadata.jobs.{ApplicationSpec, JobRecord}
 import carpool.metadata.spec.StoredFile
 import carpool.shuffle.worker.storage.Folders
 import carpool.spark.output.ParquetPart
@@ -24,7 +24,6 @@ import carpool.spark.program.protocol.{
   Host,
   Launch,
   ProgramService,
-  ReplayInputs,
   Request
 }
 import carpool.spark.task.{BlockSource, PartFormat}
@@ -39,28 +38,16 @@ private[spark] final class ApplicationReference(
     reference: Reference,
     scratch: Path
 ) extends Host {
-  private val replay = ReplayInputs(
-    Json.toBytes(Option(record.decisions.programReads).getOrElse(ProgramReads.NONE)),
-    s"$scratch"
-  )
+  if (record.state != JobRecord.State.COMPLETE) {
+    throw new UserError(s"job '${record.job.name}' is a program, so it must complete first")
+  }
+
+  private val launch =
+    Launch(Json.toBytes(record.job), record.decisions.partitions, "", null, None, None)
+      .asReplayOf(record, Some(scratch))
 
   def write(session: SparkSession, poolDir: Path, folder: Path): Unit = {
     val (job, decisions) = (record.job, record.decisions)
-    if (record.state != JobRecord.State.COMPLETE) {
-      throw new UserError(s"job '${job.name}' is a program, so it must complete first")
-    }
-    val pins = decisions.tableSegments.asScala.view.mapValues(_.asScala.toList).toMap
-    val run = record.output.fingerprint
-    val launch =
-      Launch(
-        Json.toBytes(job),
-        decisions.partitions,
-        run,
-        null,
-        Some(pins),
-        None,
-        Some(replay)
-      )
     ProgramEnvironment.install()
     val programService = new ProgramService(session, this, job, launch, decisions.salt)
     Using.resource(programService.transcript) { transcript =>
@@ -72,7 +59,7 @@ private[spark] final class ApplicationReference(
     programService.output.files.forEach { file =>
       val target = folder.resolve(file.name)
       Files.createDirectories(target.getParent)
-      Files.copy(replay.writtenFile(file.digest), target)
+      Files.copy(writtenFile(file.digest), target)
     }
   }
 
@@ -119,10 +106,12 @@ private[spark] final class ApplicationReference(
         Using.resource(ParquetFileReader.open(new LocalInputFile(part)))(_.getRecordCount),
         java.util.List.of()
       )
-      Files.move(part, replay.writtenFile(file.digest), REPLACE_EXISTING)
+      Files.move(part, writtenFile(file.digest), REPLACE_EXISTING)
       file
     }
   }
+
+  private def writtenFile(digest: Digest): Path = launch.replay.flatMap(_.writtenFile(digest)).get
 
   private def blocksOf(stage: Stage) = synchronized(reference.partition(stage, 0)).open()
 }

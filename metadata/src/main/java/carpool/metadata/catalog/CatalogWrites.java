@@ -26,13 +26,14 @@ public final class CatalogWrites {
     return savedTables(log).anyMatch(table::equalsIgnoreCase);
   }
 
-  /** Whether a program has added to a table or a path, so that another run would add again. */
-  public static boolean hasAppended(WriteLog log) {
-    return log.entries().stream().anyMatch(it -> it.write().operation().startsWith("append"));
-  }
-
   public static Stream<String> savedTables(WriteLog log) {
     return targets(log, CREATE, APPEND, OVERWRITE);
+  }
+
+  /** The tables that a program has written, dropped or renamed, under all their names. */
+  public static Stream<String> changedTables(WriteLog log) {
+    Stream<String> renamed = targets(log, RENAME).flatMap(names -> Stream.of(names.split(" to ")));
+    return Stream.concat(targets(log, CREATE, APPEND, OVERWRITE, DROP), renamed).distinct();
   }
 
   /** Whether a program has overwritten, dropped or renamed that table. */

@@ -125,7 +125,7 @@ public record JobRecord(
       missingOutput = null;
     }
     if (identity == null) {
-      identity = RunIdentity.ofNights(firstNight, night);
+      identity = RunIdentity.ofNights(firstNight, night).ofAnEarlierRelease();
     }
     if (program == null) {
       boolean mayHaveWritten = job.isProgram() && state == State.RUNNING;
@@ -154,7 +154,7 @@ public record JobRecord(
         Map.of(),
         Recomputation.NONE,
         ProgramState.NONE,
-        null,
+        RunIdentity.ofNights(night, night),
         0,
         false,
         null,
@@ -177,6 +177,10 @@ public record JobRecord(
   @JsonIgnore
   public boolean isRunningProgram() {
     return hasStartedAsProgram() && !state.finished() && !hasCompleted();
+  }
+
+  boolean remakesItsOutput() {
+    return recomputation.isUnderWay();
   }
 
   /**

@@ -4,6 +4,7 @@ import carpool.metadata.client.Documents;
 import carpool.metadata.client.FencedException;
 import carpool.metadata.client.Session;
 import carpool.metadata.client.Transaction;
+import carpool.metadata.common.UserError;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.UnaryOperator;
@@ -105,6 +106,9 @@ public final class ProgramTry {
       throw new DeposedException(mandate.job());
     }
     ProgramState next = change.apply(record.program());
+    if (record.remakesItsOutput() && !next.writes().equals(record.program().writes())) {
+      throw new UserError("a program that runs again only for its lost output may not write");
+    }
     if (ApplicationSpec.isServer(record.job())) {
       // A Spark Connect server that starts again repeats none of its sessions' statements.
       next = next.withWrites(log -> WriteLog.EMPTY).withBegun(false);

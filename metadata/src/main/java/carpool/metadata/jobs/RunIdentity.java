@@ -14,14 +14,20 @@ import java.util.stream.Stream;
  * @param parameters see {@link RestartOptions#parameters}. Empty if an earlier release ran the job.
  * @param submitter the person who owns the output. Null if an earlier release ran the job.
  * @param neededOutputs for a program, the {@link NeededRun#versionsFor versions} of the jobs that
- *     it needs, as they were when it was given to a pod
+ *     it needs, as they were when it was given to a pod. Empty if release 0.3.0 or an earlier one
+ *     ran it.
+ * @param generation {@link #GENERATION} as it was when the run began, or 0 before release 0.5.0
  */
 public record RunIdentity(
     List<String> runIds,
     List<String> nights,
     String parameters,
     String submitter,
-    Map<String, String> neededOutputs) {
+    Map<String, String> neededOutputs,
+    int generation) {
+  /** Raise it in a release whose jobs may give the same rows in other bytes. */
+  private static final int GENERATION = 1;
+
   /** The record is sent with every progress update, so its lists must stay short. */
   private static final int MAX_IDS = 20;
 
@@ -38,13 +44,18 @@ public record RunIdentity(
         List.of(night.id()),
         parameters,
         night.submitter(),
-        Map.of());
+        Map.of(),
+        GENERATION);
   }
 
   /** For a record that has no identity. Its nights had no run ids, so their own ids serve. */
   public static RunIdentity ofNights(String firstNight, String lastNight) {
     List<String> ids = Stream.of(firstNight, lastNight).distinct().toList();
-    return new RunIdentity(ids, ids, "", null, Map.of());
+    return new RunIdentity(ids, ids, "", null, Map.of(), GENERATION);
+  }
+
+  RunIdentity ofAnEarlierRelease() {
+    return new RunIdentity(runIds, nights, parameters, submitter, neededOutputs, 0);
   }
 
   /** The id of the night that began the run, if this night is a retry of it, or else its own. */
@@ -58,15 +69,22 @@ public record RunIdentity(
         plus(nights, night.id()),
         parameters,
         submitter,
-        neededOutputs);
+        neededOutputs,
+        generation);
   }
 
+  /** For a new run under the same ids. */
   public RunIdentity withRequest(String parameters, String submitter) {
-    return new RunIdentity(runIds, nights, parameters, submitter, neededOutputs);
+    return new RunIdentity(runIds, nights, parameters, submitter, neededOutputs, GENERATION);
   }
 
   public RunIdentity withNeededOutputs(Map<String, String> versions) {
-    return new RunIdentity(runIds, nights, parameters, submitter, versions);
+    return new RunIdentity(runIds, nights, parameters, submitter, versions, generation);
+  }
+
+  /** If so, an output that it needed may now differ only because of the upgrade. */
+  public boolean ranInAnEarlierRelease() {
+    return generation < GENERATION;
   }
 
   /** The latest of its run ids, quoted if a shell needs that. */

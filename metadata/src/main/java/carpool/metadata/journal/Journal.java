@@ -120,7 +120,7 @@ public final class Journal {
   }
 
   private JobRecord withNeededOutputs(JobRecord record) {
-    if (!record.job().isProgram()) {
+    if (!record.job().isProgram() || record.recomputation().isUnderWay()) {
       return record;
     }
     var versions = NeededRun.versionsFor(record.job(), name -> store.read(name).record());

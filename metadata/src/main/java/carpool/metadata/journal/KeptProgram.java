@@ -5,6 +5,7 @@ import carpool.metadata.jobs.JobRecord.State;
 import carpool.metadata.jobs.NeededRun;
 import carpool.metadata.jobs.ProgramState;
 import carpool.metadata.jobs.ProgramState.PendingKeep;
+import carpool.metadata.jobs.RunIdentity;
 import carpool.metadata.jobs.WriteLog;
 import carpool.metadata.metrics.CostMetrics;
 import java.util.List;
@@ -51,10 +52,11 @@ public final class KeptProgram {
       return pending
           .withState(State.FAILED)
           .withProgram(state.withRefused(true))
-          .withError(RetryMessages.inputChangedAfterWriting(pending.job().name(), state.writes()));
+          .withError(RetryMessages.inputChangedAfterWriting(pending));
     }
+    RunIdentity identity = pending.identity();
     return JobRecord.queued(pending.job(), pending.night())
-        .withIdentity(pending.identity())
+        .withIdentity(identity.withRequest(identity.parameters(), identity.submitter()))
         .withDecisions(pending.decisions())
         .withOutput(pending.output())
         .withProgram(state.forNewRun(state.restartable(), WriteLog.EMPTY, pending.night()));

@@ -17,13 +17,16 @@ import carpool.metadata.jobs.JobStore;
 import carpool.metadata.jobs.NeededRun;
 import carpool.metadata.jobs.Night;
 import carpool.metadata.jobs.RestartOptions;
+import carpool.metadata.jobs.RunIdentity;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -157,20 +160,29 @@ final class NightSubmitter {
       if (earlier == null) {
         jobs.add(
             new SubmittedJob(
-                null, JobRecord.queued(job, night.id()), false, false, List.of(), List.of()));
+                null,
+                JobRecord.queued(job, night.id()),
+                false,
+                false,
+                List.of(),
+                List.of(),
+                List.of()));
         continue;
       }
+      earlier = withNeededOutputsOfItsNight(earlier);
       boolean joins = joins(earlier, night, upset);
       JobRecord next =
           joins ? joined(earlier.withNight(night.id())) : queuedAfter(earlier, job, night);
       List<EarlierRun> runs = runsUpTo(earlier, logs.get(logPath(job.name())));
       boolean isRetry = isRetried.test(earlier);
+      boolean isCompleteProgram = earlier.job().isProgram() && earlier.hasCompleted();
       List<String> replaced =
-          isRetry && earlier.job().isProgram() && earlier.hasCompleted()
+          isRetry && isCompleteProgram
               ? SavedTables.replacedByOthers(
                   documents, earlier, laterInRun(earlier, before, isRetried))
               : List.of();
-      jobs.add(new SubmittedJob(earlier, next, joins, isRetry, runs, replaced));
+      List<String> later = isCompleteProgram ? laterWrites(earlier, before, names) : List.of();
+      jobs.add(new SubmittedJob(earlier, next, joins, isRetry, runs, replaced, later));
     }
 
     RetryRules.Outcome outcome = RetryRules.apply(night, restarts, jobs);
@@ -217,6 +229,50 @@ final class NightSubmitter {
         .filter(isRetried)
         .filter(it -> !notLater.contains(it.job().name()))
         .toList();
+  }
+
+  /**
+   * See {@link SubmittedJob#laterWrites}. The writes of the submitted jobs that need the program
+   * are left out, because {@link RetryRules} run those again after it, or refuse.
+   */
+  private List<String> laterWrites(JobRecord program, List<JobRecord> all, List<String> submitted) {
+    String name = program.job().name();
+    Map<Boolean, List<JobRecord>> dependents =
+        all.stream()
+            .filter(it -> !it.program().writes().isEmpty() && !it.job().name().equals(name))
+            .filter(
+                it -> !Collections.disjoint(it.identity().nights(), program.identity().nights()))
+            .filter(it -> Writers.withNeeds(it.job().name(), store).contains(name))
+            .collect(Collectors.partitioningBy(it -> submitted.contains(it.job().name())));
+    return Stream.concat(
+            SavedTables.changedByOthers(documents, program, dependents.get(true)).stream()
+                .map(table -> "later changes to " + table),
+            dependents.get(false).stream().map(it -> "the writes of " + it.job().name()))
+        .toList();
+  }
+
+  /**
+   * Releases up to 0.3.0 did not record which outputs a program had. They are still known if the
+   * jobs that it needs are complete in its own night.
+   */
+  private JobRecord withNeededOutputsOfItsNight(JobRecord record) {
+    RunIdentity identity = record.identity();
+    boolean isUnknown = identity.ranInAnEarlierRelease() && identity.neededOutputs().isEmpty();
+    if (!isUnknown || !record.job().isProgram()) {
+      return record;
+    }
+    Function<String, JobRecord> jobs = name -> store.read(name).record();
+    boolean isAsItsNightLeftIt =
+        Writers.withNeeds(record.job().name(), store).stream()
+            .map(jobs)
+            .allMatch(
+                it ->
+                    it != null
+                        && it.state() == JobRecord.State.COMPLETE
+                        && it.night().equals(record.night()));
+    return isAsItsNightLeftIt
+        ? record.withIdentity(identity.withNeededOutputs(NeededRun.versionsFor(record.job(), jobs)))
+        : record;
   }
 
   /** See {@link SubmittedJob#runs}. */

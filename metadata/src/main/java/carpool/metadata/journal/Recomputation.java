@@ -1,19 +1,17 @@
 package carpool.metadata.journal;
 
 import carpool.metadata.Pool;
-import carpool.metadata.catalog.CatalogWrites;
 import carpool.metadata.catalog.Table;
 import carpool.metadata.jobs.ApplicationSpec;
 import carpool.metadata.jobs.JobRecord;
+import carpool.metadata.jobs.Output;
+import carpool.metadata.jobs.WriteLog;
 import carpool.metadata.metrics.CostMetrics;
 import carpool.metadata.spec.PoolSpec;
 import carpool.metadata.spec.StoredFile;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 
@@ -41,7 +39,7 @@ public enum Recomputation {
   /** Blocks. Says why a complete job's output cannot be made again, if it cannot. */
   public static Optional<String> obstacle(Pool pool, JobRecord complete) {
     if (complete.job().isProgram()) {
-      Optional<String> obstacle = obstacleOfProgram(pool, complete);
+      Optional<String> obstacle = obstacleOfProgram(complete);
       if (obstacle.isPresent()) {
         return obstacle;
       }
@@ -57,7 +55,8 @@ public enum Recomputation {
         List<Table> loaded = pool.snapshots().read().tablesFor(complete);
         yield pool.journal()
                 .inputs()
-                .areUnchanged(complete.job(), complete.decisions(), loaded, table -> true)
+                .areUnchanged(
+                    complete.job(), complete.decisions().ofUnchangedTables(), loaded, table -> true)
             ? Optional.empty()
             : Optional.of("its input has changed since");
       }
@@ -65,31 +64,27 @@ public enum Recomputation {
   }
 
   /**
-   * Another run repeats the program's writes, which could undo those of a program that needs it.
+   * Whether this program is running again for its output, and must leave out the writes that it has
+   * made. One that made none runs as usual, and is refused any that it tries.
    */
-  private static Optional<String> obstacleOfProgram(Pool pool, JobRecord program) {
+  public static boolean replaysProgram(JobRecord record) {
+    return record.recomputation().isUnderWay() && !record.program().writes().isEmpty();
+  }
+
+  /**
+   * A replay runs the program's code, and only its user knows that its unseen writes may repeat.
+   */
+  private static Optional<String> obstacleOfProgram(JobRecord program) {
+    WriteLog writes = program.program().writes();
     if (!program.program().restartable() || ApplicationSpec.isServer(program.job())) {
       return Optional.of("a program is not run twice unasked");
     } else if (!program.neededRuns().isEmpty()) {
       return Optional.of("the jobs that it needs have been run again since it started");
-    } else if (program.program().writes().isEmpty()) {
-      return Optional.empty();
-    } else if (CatalogWrites.hasAppended(program.program().writes())) {
-      return Optional.of("another run would append its rows a second time");
     }
-    List<JobRecord> all = pool.journal().jobs();
-    Set<String> affected = new HashSet<>(Set.of(program.job().name()));
-    for (int known = 0; known < affected.size(); ) {
-      known = affected.size();
-      all.stream()
-          .filter(it -> !Collections.disjoint(it.job().needs().values(), affected))
-          .forEach(it -> affected.add(it.job().name()));
-    }
-    affected.remove(program.job().name());
-    return all.stream()
-        .filter(it -> affected.contains(it.job().name()) && it.hasStartedAsProgram())
-        .findFirst()
-        .map(it -> "repeating its writes could undo those of " + it.job().name());
+    boolean isScript = ApplicationSpec.of(program.job()).form() == ApplicationSpec.Form.SQL;
+    return writes.mayHaveRunAForeach() || isScript && !writes.isEmpty()
+        ? Optional.of("another run could repeat its writes")
+        : Optional.empty();
   }
 
   public static String describeLoss(PoolSpec spec, StoredFile file) {
@@ -133,11 +128,18 @@ public enum Recomputation {
       case COMPLETE ->
           run.output().idOfParts().equals(record.output().idOfParts())
               ? ended(
-                  next.withOutput(run.output()).withMissingOutput(null),
+                  next.withOutput(remade(record, run)).withMissingOutput(null),
                   NONE,
                   "its output was made again")
               : ended(next, DIFFERED, "another run gave other bytes, so the first output stands");
     };
+  }
+
+  /** A program keeps the id of the try that completed, by which its writes are known. */
+  private static Output remade(JobRecord complete, JobRecord run) {
+    return complete.job().isProgram()
+        ? complete.output().withFiles(run.output().files())
+        : run.output();
   }
 
   private static JobRecord ended(JobRecord record, Recomputation outcome, String note) {

@@ -50,15 +50,19 @@ final class RetryMessages {
             + "  carpool run --run-id %s ...".formatted(night.id()));
   }
 
-  static UserError changedAfterWriting(String name, EarlierRun run, Night night) {
+  static UserError changedAfterWriting(SubmittedJob job, EarlierRun run, Night night) {
     String cause =
         night.again()
             ? "--again would run it again"
             : "its code, arguments, settings or files have changed since";
     String remedy = night.again() ? "leave out --again" : "submit it as it was";
+    String risk =
+        job.laterWrites().isEmpty()
+            ? ""
+            : "Another run could undo %s. ".formatted(String.join(" and ", job.laterWrites()));
     return new UserError(
-        "nothing was submitted, because %s has completed under this run id, and %s. %sTo keep that run, %s. %s"
-            .formatted(name, cause, describe(run.writes()), remedy, HOW_TO_REPEAT));
+        "nothing was submitted, because %s has completed under this run id, and %s. %s%sTo keep that run, %s. %s"
+            .formatted(job.name(), cause, risk, describe(run.writes()), remedy, HOW_TO_REPEAT));
   }
 
   static String replacedAfterWriting(WriteLog writes) {
@@ -67,9 +71,14 @@ final class RetryMessages {
         + HOW_TO_REPEAT;
   }
 
-  static String inputChangedAfterWriting(String name, WriteLog writes) {
-    return "it was not started, because it has completed under this run id, and a job that it needs now has another result. %sTo finish the night with what it did, give --keep %s. %s"
-        .formatted(describe(writes), name, HOW_TO_REPEAT);
+  static String inputChangedAfterWriting(JobRecord program) {
+    String result =
+        program.identity().ranInAnEarlierRelease()
+            ? "may have another result since the upgrade"
+            : "now has another result";
+    return "it was not started, because it has completed under this run id, and a job that it needs %s. %sTo finish the night with what it did, give --keep %s. %s"
+        .formatted(
+            result, describe(program.program().writes()), program.job().name(), HOW_TO_REPEAT);
   }
 
   static UserError savedRowsWereReplaced(String name, List<String> tables, EarlierRun run) {

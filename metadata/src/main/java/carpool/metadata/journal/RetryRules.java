@@ -96,13 +96,16 @@ public final class RetryRules {
     EarlierRun repeated = job.repeatedRun(night).orElse(null);
     if (hasCompleted && job.isRetry() && earlier.job().equals(job.job()) && !night.again()) {
       EarlierRun run = job.lastRun().orElseThrow();
-      boolean mayRunAnew = run.writes().isEmpty() || mayRepeat(job, run);
       if (!job.replacedTables().isEmpty() && isNeededByAJobThatStarts(job)) {
-        if (!mayRunAnew) {
+        if (!forgetsCompleteRuns()) {
           throw RetryMessages.savedRowsWereReplaced(job.name(), job.replacedTables(), run);
         }
         return started(job, run, WriteLog.EMPTY);
       }
+      boolean mayRunAnew =
+          earlier.identity().ranInAnEarlierRelease()
+              ? forgetsCompleteRuns()
+              : run.writes().isEmpty() || mayRepeat(job, run);
       return KeptProgram.keptOrPending(shared(earlier), records::get, mayRunAnew);
     }
     if (repeated == null) {
@@ -181,27 +184,36 @@ public final class RetryRules {
 
   /** For a program that completed under this run id, but has changed or has been replaced. */
   private JobRecord retriedButNotKept(SubmittedJob job, EarlierRun run) {
-    if (run.writes().isEmpty() || mayRepeat(job, run)) {
+    boolean isLatest = job.isRetry() && job.earlier().hasCompleted();
+    if (run.writes().isEmpty() || (isLatest ? mayRepeat(job, run) : forgetsCompleteRuns())) {
       return started(job, run, WriteLog.EMPTY);
     }
-    if (job.isRetry() && job.earlier().hasCompleted()) {
-      throw RetryMessages.changedAfterWriting(job.name(), run, night);
+    if (isLatest) {
+      throw RetryMessages.changedAfterWriting(job, run, night);
     }
     remembered.put(job.name(), job.runs());
     JobRecord unstarted = queued(job, RunIdentity.of(night, options.parameters()), WriteLog.EMPTY);
     return refused(job, unstarted, RetryMessages.replacedAfterWriting(run.writes()));
   }
 
+  /** A restartable program is safe to repeat over its own writes, but not over those of others. */
+  private boolean mayRepeat(SubmittedJob job, EarlierRun complete) {
+    return forgetsCompleteRuns()
+        || isRestartable(job)
+            && job.laterWrites().isEmpty()
+            && (complete.restartable() || optionsApplyToCompleteRuns());
+  }
+
+  private boolean forgetsCompleteRuns() {
+    return options.forgetWrites() && optionsApplyToCompleteRuns();
+  }
+
   /**
    * The error of a program that stopped halfway tells its user to give an option, and options hold
    * for the whole night. So they repeat a complete program only if no program has stopped halfway.
    */
-  private boolean mayRepeat(SubmittedJob job, EarlierRun complete) {
-    if (isRestartable(job) && complete.restartable()) {
-      return true;
-    }
-    return (isRestartable(job) || options.forgetWrites())
-        && jobs.stream().noneMatch(this::stoppedHalfway);
+  private boolean optionsApplyToCompleteRuns() {
+    return jobs.stream().noneMatch(this::stoppedHalfway);
   }
 
   private boolean stoppedHalfway(SubmittedJob job) {

@@ -5,11 +5,17 @@ import carpool.metadata.catalog.Segment;
 import carpool.metadata.catalog.Table;
 import carpool.metadata.client.Documents;
 import carpool.metadata.common.ZnodePaths;
+import carpool.metadata.jobs.Decisions;
 import carpool.metadata.jobs.JobRecord;
+import carpool.metadata.jobs.ProgramReads;
 import carpool.metadata.jobs.WriteLog;
 import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
 
-/** Tells whether the rows that a complete program saved to the pool's tables are still there. */
+/**
+ * Tells whether the rows that a complete program saved to the pool's tables are as it left them.
+ */
 final class SavedTables {
   private SavedTables() {}
 
@@ -27,15 +33,70 @@ final class SavedTables {
         .filter(table -> !CatalogWrites.hasDroppedOrRenamed(own, table))
         .filter(
             table -> ofItsRun.stream().noneMatch(log -> CatalogWrites.hasRemovedRowsOf(log, table)))
-        .filter(table -> !hasSegmentsOf(documents, table, program.output().fingerprint() + "-"))
+        .filter(table -> !hasSegmentsOf(documents, table, segmentPrefixOf(program)))
         .toList();
   }
 
-  /** Even a save of no rows leaves a segment. Its id begins with that of the program's try. */
+  /**
+   * The tables that the program changed, and that cannot be shown to be as it left them.
+   *
+   * @param dependents the jobs whose later changes to those tables do not count
+   */
+  static List<String> changedByOthers(
+      Documents documents, JobRecord program, List<JobRecord> dependents) {
+    ProgramReads reads =
+        Optional.ofNullable(program.decisions())
+            .map(Decisions::programReads)
+            .orElse(ProgramReads.NONE)
+            .expanded();
+    WriteLog own = program.program().writes();
+    return Stream.concat(CatalogWrites.changedTables(own), reads.tables().keySet().stream())
+        .distinct()
+        .filter(table -> !isAsLeft(segmentsOf(documents, table), table, reads, program, dependents))
+        .toList();
+  }
+
+  private static boolean isAsLeft(
+      List<Segment> now,
+      String table,
+      ProgramReads reads,
+      JobRecord program,
+      List<JobRecord> dependents) {
+    List<ProgramReads.Version> versions = reads.tables().getOrDefault(table, List.of());
+    List<String> left =
+        versions.isEmpty() ? List.of() : versions.get(versions.size() - 1).segmentIds();
+    List<String> ids = now.stream().map(Segment::id).toList();
+    List<String> prefixes =
+        Stream.concat(Stream.of(program), dependents.stream().filter(JobRecord::hasCompleted))
+            .map(SavedTables::segmentPrefixOf)
+            .toList();
+    boolean othersAddedNothing =
+        ids.stream()
+            .allMatch(id -> left.contains(id) || prefixes.stream().anyMatch(id::startsWith));
+    boolean othersRemovedNothing =
+        ids.containsAll(left)
+            || dependents.stream()
+                .anyMatch(it -> CatalogWrites.hasRemovedRowsOf(it.program().writes(), table));
+    return othersAddedNothing && othersRemovedNothing;
+  }
+
+  /** The id of each segment that a program saves begins with that of its try. */
+  private static String segmentPrefixOf(JobRecord program) {
+    return program.output().fingerprint() + "-";
+  }
+
+  private static List<Segment> segmentsOf(Documents documents, String table) {
+    return documents
+        .read(ZnodePaths.of(ZnodePaths.TABLES, table), Table.class)
+        .optional()
+        .map(Table::segments)
+        .orElse(List.of());
+  }
+
+  /** Even a save of no rows leaves a segment. */
   private static boolean hasSegmentsOf(Documents documents, String table, String prefix) {
     List<Segment> saved =
-        documents.read(ZnodePaths.of(ZnodePaths.TABLES, table), Table.class).optional().stream()
-            .flatMap(found -> found.segments().stream())
+        segmentsOf(documents, table).stream()
             .filter(
                 segment -> segment.id().startsWith(prefix) || segment.originId().startsWith(prefix))
             .toList();

@@ -19,6 +19,8 @@ import java.util.Optional;
  *     run is the last, if it is a program that has completed or written.
  * @param replacedTables for a retry, the tables in which others have replaced the rows that the
  *     earlier run saved
+ * @param laterWrites if the earlier record is a complete program's, a phrase for each write of
+ *     others that another run could undo
  */
 public record SubmittedJob(
     JobRecord earlier,
@@ -26,7 +28,8 @@ public record SubmittedJob(
     boolean joins,
     boolean isRetry,
     List<EarlierRun> runs,
-    List<String> replacedTables) {
+    List<String> replacedTables,
+    List<String> laterWrites) {
 
   public Job job() {
     return next.job();

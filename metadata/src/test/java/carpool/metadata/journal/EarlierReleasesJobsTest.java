@@ -73,6 +73,34 @@ class EarlierReleasesJobsTest extends OneKeeper {
     assertRemembersMonday(retryNightWith(FIELDS_OF_0_3));
   }
 
+  @Test
+  void anOldProgramIsKeptWhileTheOutputThatItNeedsIsUnchanged() {
+    assertThat(afterRetryWhoseQueryGives("rows")).isEqualTo(COMPLETE);
+  }
+
+  /**
+   * This release may give the same rows in other bytes, and the program may have written unseen.
+   */
+  @Test
+  void anOldProgramIsNotRunAgainUnaskedIfTheOutputThatItNeedsDiffers() {
+    assertThat(afterRetryWhoseQueryGives("other bytes")).isEqualTo(FAILED);
+  }
+
+  private JobRecord.State afterRetryWhoseQueryGives(String rows) {
+    var nights = new SimulatedNights(pool);
+    Job sender = SimulatedNights.needing(billing, query);
+    pool.journal().submit(Samples.night("old", query, sender));
+    nights.complete(query, "rows");
+    byte[] json = ("{" + FIELDS_OF_0_1.formatted("old") + "}").getBytes(UTF_8);
+    JobRecord old = Json.fromBytes(json, JobRecord.class);
+    nights.update(
+        sender, now -> old.withJob(sender).withOutput(new Output("f", Samples.files("out", 1))));
+
+    nights.run("old").submit(query, sender);
+    nights.complete(query, rows);
+    return nights.resolve(sender);
+  }
+
   private SimulatedNights retryNightWith(String fields) {
     var nights = new SimulatedNights(pool);
     pool.journal().submit(Samples.night("old", billing, query));

@@ -17,6 +17,7 @@ import carpool.metadata.jobs.Job;
 import carpool.metadata.jobs.JobRecord;
 import carpool.metadata.jobs.StreamSpec;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -141,8 +142,59 @@ class RunIdTest extends OneKeeper {
     assertThatThrownBy(() -> nights.run("monday").submit(billing, after))
         .hasMessageContainingAll("saved to ledger", "--keep billing");
     assertThat(nights.run("monday").submit(billing)).containsExactly(COMPLETE);
-    assertThat(nights.run("monday").restartable("billing").submit(billing, after))
+    assertThatThrownBy(() -> nights.run("monday").restartable("billing").submit(billing, after))
+        .hasMessageContainingAll("saved to ledger", "--keep billing");
+    assertThat(nights.run("monday").forgetWrites().submit(billing, after)).containsOnly(QUEUED);
+  }
+
+  @Test
+  void aChangedRestartableProgramRunsAgainOverItsOwnWritesOnly() {
+    nights.run("monday").restartable("billing").submit(billing, query);
+    nights.writeAndComplete(billing);
+    nights.fail(query);
+    pool.catalog().append("ledger", Samples.SCHEMA, Samples.segment("correction", 1));
+
+    assertThatThrownBy(
+            () -> nights.run("monday").restartable("billing").submit(edited(billing), query))
+        .hasMessageContainingAll("could undo", "ledger");
+    assertThatThrownBy(() -> nights.run().restartable("billing").submit(billing, query))
+        .hasMessageContaining("--run-id monday");
+
+    pool.catalog().expireSegments("ledger", Set.of("correction"));
+    assertThat(nights.run("monday").restartable("billing").submit(edited(billing), query))
         .containsOnly(QUEUED);
+  }
+
+  @Test
+  void aRestartableProgramWhoseInputHasChangedDoesNotRunOverACorrection() {
+    Job writer = needing(billing, query);
+    nights.run("monday").restartable("billing").submit(query, writer);
+    nights.complete(query);
+    nights.writeAndComplete(writer);
+
+    nights.run("monday").restartable("billing").submit(query, writer);
+    nights.complete(query, "other rows");
+    assertThat(nights.resolve(writer)).isEqualTo(QUEUED);
+    pool.catalog().drop("ledger");
+    nights.writeAndComplete(writer);
+
+    pool.catalog().commit(Samples.table("ledger", 1));
+    nights.run("monday").restartable("billing").submit(query, writer);
+    nights.complete(query, "third rows");
+    assertThat(nights.resolve(writer)).isEqualTo(FAILED);
+    assertThat(nights.record(writer).error()).contains("--keep billing");
+  }
+
+  @Test
+  void aRetryOfAnOlderRunDoesNotRepeatARestartableProgramOverALaterRun() {
+    for (String day : List.of("monday", "tuesday")) {
+      nights.run(day).restartable("billing").submit(billing);
+      nights.writeAndComplete(billing);
+    }
+
+    assertThat(nights.run("monday").restartable("billing").submit(billing)).containsExactly(FAILED);
+    assertThat(nights.record(billing).error()).contains("a later run has replaced");
+    assertThat(nights.run("monday").forgetWrites().submit(billing)).containsExactly(QUEUED);
   }
 
   @Test
@@ -195,8 +247,8 @@ class RunIdTest extends OneKeeper {
     nights.run("tuesday").restartable("billing").submit(billing, after);
     nights.writeAndComplete(billing);
     nights.writeAndComplete(after);
-    assertThatThrownBy(() -> nights.run("monday").restartable("billing").submit(billing, after))
-        .hasMessageContaining("may undo the writes of after");
+    assertThat(nights.run("monday").restartable("billing").submit(billing, after))
+        .containsOnly(FAILED);
   }
 
   @Test

@@ -7,12 +7,14 @@ import carpool.metadata.Pool;
 import carpool.metadata.Samples;
 import carpool.metadata.catalog.Catalog;
 import carpool.metadata.jobs.ApplicationSpec;
+import carpool.metadata.jobs.Decisions;
 import carpool.metadata.jobs.Job;
 import carpool.metadata.jobs.JobAssignment;
 import carpool.metadata.jobs.JobRecord;
 import carpool.metadata.jobs.JobRecord.State;
 import carpool.metadata.jobs.Night;
 import carpool.metadata.jobs.Output;
+import carpool.metadata.jobs.ProgramReads;
 import carpool.metadata.jobs.RestartOptions;
 import carpool.metadata.jobs.ScriptProgress;
 import carpool.metadata.jobs.WriteLog.Write;
@@ -169,6 +171,10 @@ public final class SimulatedNights {
     var output = new Output(UUID.randomUUID().toString(), files(rows, 1), Samples.SCHEMA, Map.of());
     if (!record(job).program().writes().isEmpty()) {
       catalog.append("ledger", Samples.SCHEMA, Samples.segment(output.fingerprint() + "-1", 1));
+      var ids = List.copyOf(catalog.table("ledger").orElseThrow().segmentIds());
+      var versions = Map.of("ledger", List.of(new ProgramReads.Version(null, ids)));
+      var reads = new ProgramReads(versions, List.of(), Map.of());
+      update(job, now -> now.withDecisions(new Decisions(1, "", Map.of(), null, reads)));
     }
     update(job, now -> completed(now, output));
   }

@@ -9,6 +9,7 @@ import scala.util.{Try, Using}
 
 import carpool.metadata.common.{Json, UserError}
 import carpool.metadata.jobs.{ApplicationSpec, Decisions, JobRecord, Output, ProgramState}
+import carpool.metadata.journal.Recomputation
 import carpool.metadata.membership.DriverAddress
 import carpool.metadata.spec.{NodeSpec, StoredFile}
 import carpool.node.client.Uploader
@@ -70,7 +71,11 @@ private[spark] final class ApplicationRun(
   /** With its files where they are when its process starts. From then on a drain waits for it. */
   private lazy val job =
     record.job.withFiles(record.job.files.asScala.map(new ReplicaLocator(podContext).of).asJava)
-  private lazy val launch = Launch(
+  private lazy val launch =
+    if (Recomputation.replaysProgram(record)) ofThisTry.asReplayOf(record, folder = None)
+    else ofThisTry
+
+  private def ofThisTry = Launch(
     Json.toBytes(job),
     decided.partitions,
     tryId,

@@ -82,7 +82,8 @@ final class CatalogChoice(ofPool: LocalMetastore, isReference: Boolean) {
   private def open(metastore: Metastore, settings: Configuration): Option[String] = {
     if (isReference) {
       throw new UserError(
-        "a job that uses a Hive metastore has no reference, because its tables may have changed since"
+        "a job that uses a Hive metastore has no reference, and cannot be replayed without its " +
+          "writes, because its tables may have changed since"
       )
     }
     if (EmbeddedDerby.matches(metastore.address)) {

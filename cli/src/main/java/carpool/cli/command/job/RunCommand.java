@@ -62,7 +62,7 @@ public final class RunCommand extends PoolCommand {
       description =
           "The programs are safe to start again from their first line, whatever they have written."
               + " The pool then does so if their node fails, and this command does so wherever"
-              + " it cannot keep an earlier run.")
+              + " it cannot keep an earlier run, unless that could undo the later writes of others.")
   private boolean restartable;
 
   /**

@@ -113,10 +113,11 @@ private final class Application(inherited: Option[(Job, Workspace)]) {
   }
 
   /** Copies one of the part files that it has published. */
-  def downloadPart(file: StoredFile, copy: Path): Unit = launch.replay match {
-    case Some(replay) => Files.copy(replay.writtenFile(file.digest), copy)
-    case None => store.downloadForJob(file, copy, () => pool.membership.live)
-  }
+  def downloadPart(file: StoredFile, copy: Path): Unit =
+    launch.replay.flatMap(_.writtenFile(file.digest)) match {
+      case Some(written) => Files.copy(written, copy)
+      case None => store.downloadForJob(file, copy, () => pool.membership.live)
+    }
 
   /** In its log at once, and in its report when it is complete. */
   def tell(note: String): Unit = {

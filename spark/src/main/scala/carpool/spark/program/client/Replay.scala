@@ -20,10 +20,11 @@ import carpool.spark.plan.Snapshot
  * Shows the reference each table that the job changed, as the job saw it after as many changes. Rows
  * that the job saved, read and removed again are made anew from the reference's own writes. Thread-safe.
  *
- * @param folder where the host looks for a chunk, under its digest, before it asks the pool
+ * @param folder where the host looks for a chunk, under its digest, before it asks the pool.
+ *   Without one, such rows stay gone.
  * @param stored gives the tables that the pool has now
  */
-private final class Replay(reads: ProgramReads, folder: Path, stored: () => Seq[Table]) {
+private final class Replay(reads: ProgramReads, folder: Option[Path], stored: () => Seq[Table]) {
   private val recorded = reads.segments.asScala.map(segment => segment.id -> segment).toMap
   private val remade = mutable.Map.from(recorded.filter(_._2.chunks.isEmpty))
   private val changes = mutable.Map.empty[String, Int].withDefaultValue(0)
@@ -43,7 +44,7 @@ private final class Replay(reads: ProgramReads, folder: Path, stored: () => Seq[
 
   /** Whether the table's next change spares rows that must be made anew, and those can be read. */
   def needsSparedRows(name: String): Boolean = synchronized {
-    covers(name) && {
+    folder.nonEmpty && covers(name) && {
       val known = segmentsIn(stored())
       missingAfterChange(name).exists(it => it.id != versionOf(name, 1).segmentIds.asScala.last) &&
       versionOf(name, 0).segmentIds.asScala.forall(known.contains)
@@ -53,8 +54,10 @@ private final class Replay(reads: ProgramReads, folder: Path, stored: () => Seq[
   /** @param sources the rows of the segments that the change adds. Called only if any is missing. */
   def change(name: String, sources: => Seq[Source], workers: Workers): Unit = synchronized {
     lazy val surveyed = sources.map(source => source -> Survey.of(source, workers))
-    for (segment <- missingAfterChange(name))
-      if (surveyed.exists { case (source, survey) => remake(segment, source, survey, workers) })
+    for (into <- folder; segment <- missingAfterChange(name))
+      if (
+        surveyed.exists { case (source, survey) => remake(segment, source, survey, workers, into) }
+      )
         remade(segment.id) = segment
     changes(name) += 1
   }
@@ -85,7 +88,13 @@ private final class Replay(reads: ProgramReads, folder: Path, stored: () => Seq[
   }
 
   /** False unless the rows give the very chunks that the job had. */
-  private def remake(segment: Segment, source: Source, survey: Survey, workers: Workers) = {
+  private def remake(
+      segment: Segment,
+      source: Source,
+      survey: Survey,
+      workers: Workers,
+      folder: Path
+  ) = {
     val chunks = segment.chunks.asScala.toSeq
     val starts = chunks.scanLeft(0L)(_ + _.rows)
     survey.rows == starts.last && chunks.map(_.digest) ==

@@ -51,7 +51,7 @@ private final class Tables(
 
   val replay: Option[Replay] = launch.replay.map { inputs =>
     val reads = Json.fromBytes(inputs.reads, classOf[ProgramReads]).expanded
-    new Replay(reads, Path.of(inputs.folder), () => stored)
+    new Replay(reads, inputs.folder.map(Path.of(_)), () => stored)
   }
 
   /** Where this thread's writes wait, within [[together]]. */

@@ -3,8 +3,11 @@ package carpool.spark.program.protocol
 import java.net.InetSocketAddress
 import java.nio.file.Path
 
+import scala.jdk.CollectionConverters._
+
 import carpool.link.Digest
-import carpool.metadata.jobs.FencingToken
+import carpool.metadata.common.Json
+import carpool.metadata.jobs.{FencingToken, JobRecord, ProgramReads}
 import carpool.metadata.spec.StoredFile
 import carpool.shuffle.tasks.Reruns
 import carpool.spark.plan.portable.{ForeseenScan, PortableStage}
@@ -99,11 +102,11 @@ final case class Update(ids: IndexedSeq[Long], values: Array[Byte])
 
 /**
  * @param job as JSON
- * @param run the id of this try, or for the reference that of the try that completed
+ * @param run the id of this try, or for a replay that of the try that completed
  * @param connectAddress where it should listen, if it is a Spark Connect server
- * @param pins for the reference alone: the segments of each table that the job read
- * @param mandate for all but the reference
- * @param replay for the reference alone
+ * @param pins for a replay alone: the segments of each table that the job read
+ * @param mandate for all but a replay
+ * @param replay for a replay alone
  * @param functionSalt is the same only for the tries that resume each other's work
  * @param neededOutputs changes when a job that it needs has another result
  * @param hasPeers whether it may ask about its [[Peers]], and hand over plans
@@ -129,16 +132,31 @@ final case class Launch(
   /** Did this very try save that segment? */
   def owns(segmentId: String): Boolean = segmentId.startsWith(segmentPrefix)
 
-  /** The reference changes no table and no file. */
+  /**
+   * Whether it replays a complete run, and so changes no table and no file. The reference does, and
+   * so does the run that makes a lost output again, which its process cannot tell from the reference.
+   */
   def isReference: Boolean = pins.nonEmpty
+
+  /** @param folder see [[ReplayInputs]] */
+  def asReplayOf(complete: JobRecord, folder: Option[Path]): Launch = {
+    val reads = Option(complete.decisions.programReads).getOrElse(ProgramReads.NONE)
+    copy(
+      run = complete.output.fingerprint,
+      pins = Some(complete.decisions.tableSegments.asScala.view.mapValues(_.asScala.toList).toMap),
+      mandate = None,
+      replay = Some(ReplayInputs(Json.toBytes(reads), folder.map(_.toString)))
+    )
+  }
 }
 
 /**
  * @param reads the job's `ProgramReads`, as JSON
- * @param folder where the host keeps chunks, and the part files that it has written
+ * @param folder where the reference's host keeps chunks, and the part files that it has written. A
+ *   pod keeps them on its nodes instead.
  */
-final case class ReplayInputs(reads: Array[Byte], folder: String) {
-  def writtenFile(digest: Digest): Path = Path.of(folder, s"written-$digest")
+final case class ReplayInputs(reads: Array[Byte], folder: Option[String]) {
+  def writtenFile(digest: Digest): Option[Path] = folder.map(Path.of(_, s"written-$digest"))
 }
 
 /**
