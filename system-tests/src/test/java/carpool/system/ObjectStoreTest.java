@@ -61,6 +61,7 @@ class ObjectStoreTest {
   void aJobsTasksUseItsOwnCredentials() {
     String lines = s3.root() + "/own-settings";
     pool.carpool("run", PROGRAM, "--", "tasks", lines).succeeds();
+    pool.carpool("run", PROGRAM, "--", "tasks", lines + "-again").succeeds();
     Path reader = pool.folder().write("reader.py", READER);
 
     pool.carpool("run", reader, "--", lines).failsSaying("no.such.Credentials");

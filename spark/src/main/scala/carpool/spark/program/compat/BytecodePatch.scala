@@ -192,6 +192,16 @@ object BytecodePatch {
     "A task would reach a file system with the address and the credentials of an earlier program."
   )
 
+  val StorageStatistics: BytecodePatch =
+    patch("org.apache.hadoop.fs.GlobalStorageStatistics", "put")(
+      "A program's S3 file system would get the counters of another's classes, and fail to cast them."
+    )
+
+  val JdbcDrivers: BytecodePatch =
+    patch(s"$Sql.execution.datasources.jdbc.DriverRegistry$$", "get")(
+      "A task would connect with an earlier program's version of its JDBC driver."
+    )
+
   val HdfsSync: BytecodePatch = patch("org.apache.hadoop.hdfs.DFSOutputStream", Constructor)(
     "A file could be lost in a power cut after its save was confirmed."
   )

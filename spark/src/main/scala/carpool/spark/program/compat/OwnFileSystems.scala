@@ -28,12 +28,20 @@ object OwnFileSystems {
   private val numbers = new AtomicLong
 
   /** For a process that runs tasks. The JVM must have the agent of [[Interception]]. */
-  lazy val inTasks: Unit = Interception.change(BytecodePatch.FileSystemCache) {
-    val key = s"new ${BytecodePatch.FileSystemCache.className}$$Key($$1, $$2, number)"
-    _.insertBefore(
-      s"{ long number = $Self.numberOf($$2); " +
-        s"if (number != 0L) return $Self.noted($$2, getInternal($$1, $$2, $key)); }"
-    )
+  lazy val inTasks: Unit = {
+    Interception.change(BytecodePatch.FileSystemCache) {
+      val key = s"new ${BytecodePatch.FileSystemCache.className}$$Key($$1, $$2, number)"
+      _.insertBefore(
+        s"{ long number = $Self.numberOf($$2); " +
+          s"if (number != 0L) return $Self.noted($$2, getInternal($$1, $$2, $key)); }"
+      )
+    }
+    Interception.change(BytecodePatch.StorageStatistics) {
+      val ofAProgram = classOf[ProgramClassLoader].getName
+      _.insertBefore(
+        s"if ($$2.getClass().getClassLoader() instanceof $ofAProgram) return $$2.provide();"
+      )
+    }
   }
 
   /** For the intercepted method. It is 0 for the pool's own settings. */

@@ -7,7 +7,13 @@ import carpool.shuffle.health.StageFailure.FailureKind
 import carpool.shuffle.worker.MissingPieceException
 import carpool.spark.columnar.ColumnRouter
 import carpool.spark.common.Failures
-import carpool.spark.program.compat.{LocalProperties, OwnFileSystems, SettingsTurns, SyncOnClose}
+import carpool.spark.program.compat.{
+  LocalProperties,
+  OwnFileSystems,
+  OwnJdbcDrivers,
+  SettingsTurns,
+  SyncOnClose
+}
 import carpool.spark.scratch.DamagedFileException
 import carpool.spark.task.{OutOfHeap, ReadsBlocks, Router, RowSource, RowsWithMemo, TaskNotes}
 import org.apache.spark.{Partition, SparkContext, TaskContext, TaskKilledException}
@@ -77,6 +83,7 @@ private final class ShippedRDD(
     CheckedRowQueues.install()
     SyncOnClose.inTasks
     OwnFileSystems.inTasks
+    OwnJdbcDrivers.inTasks
     cargo.current.nodeJars.locate()
     val unpack = cargo.unpacker(input.sources)
     val (thread, before) = (Thread.currentThread, Thread.currentThread.getContextClassLoader)

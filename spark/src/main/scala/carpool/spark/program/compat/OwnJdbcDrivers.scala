@@ -1,0 +1,16 @@
+package carpool.spark.program.compat
+
+/**
+ * Spark keeps one JDBC driver for each class name in a JVM. This gives a task the driver of its own
+ * program's jars instead.
+ */
+object OwnJdbcDrivers {
+
+  /** For a process that runs tasks. The JVM must have the agent of [[Interception]]. */
+  lazy val inTasks: Unit = Interception.around(BytecodePatch.JdbcDrivers) { call =>
+    Option(Thread.currentThread.getContextClassLoader)
+      .map(_.loadClass(call.arguments.head.toString))
+      .filter(_.getClassLoader.isInstanceOf[ProgramClassLoader])
+      .fold(call.proceed())(_.getConstructor().newInstance().asInstanceOf[AnyRef])
+  }
+}
