@@ -22,12 +22,12 @@ import org.apache.spark.sql.catalyst.CatalystTypeConverters
 import org.apache.spark.sql.catalyst.expressions.UnsafeProjection
 
 /** Runs SQL jobs as the reference does, and on stock Spark, over the same small tables. */
-private[spark] final class LocalJobs(folder: Path) extends AutoCloseable {
+private[spark] final class LocalJobs(folder: Path, more: (String, String)*) extends AutoCloseable {
   import LocalJobs._
 
   /** Generated code that does not compile would otherwise only make a job slow. */
   private val spark = new LocalSpark(
-    Settings.Sql.toSeq :+ ("spark.sql.codegen.fallback" -> "false"): _*
+    Settings.Sql.toSeq :+ ("spark.sql.codegen.fallback" -> "false") :++ more: _*
   )
   private val tables = mutable.Map.empty[String, Table]
   private val blobs = mutable.Map.empty[Digest, Array[Byte]]

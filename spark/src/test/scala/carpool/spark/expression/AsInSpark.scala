@@ -30,5 +30,5 @@ private[spark] object AsInSpark {
     assertEquals("", problems.mkString("\n"))
   }
 
-  private def firstLine(error: Throwable) = error.toString.linesIterator.next().take(200)
+  def firstLine(error: Throwable): String = error.toString.linesIterator.next().take(200)
 }

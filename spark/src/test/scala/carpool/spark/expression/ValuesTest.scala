@@ -4,13 +4,10 @@ import java.nio.file.Path
 
 import carpool.spark.adaptive.LocalJobs
 import carpool.spark.plan.rules.{PagedRows, Repeatable, SortInputs}
-import org.apache.spark.sql.catalyst.expressions.objects.StaticInvoke
-import org.apache.spark.sql.catalyst.util.MapData
 import org.apache.spark.sql.execution.{
   ApplyColumnarRulesAndInsertTransitions,
   CollapseCodegenStages
 }
-import org.apache.spark.sql.types.IntegerType
 import org.junit.jupiter.api.{AfterAll, BeforeAll, Test, TestInstance}
 import org.junit.jupiter.api.Assertions.assertEquals
 import org.junit.jupiter.api.io.TempDir
@@ -21,7 +18,7 @@ class ValuesTest {
   private var jobs: LocalJobs = _
 
   @BeforeAll def load(@TempDir folder: Path): Unit = {
-    jobs = new LocalJobs(folder)
+    jobs = new LocalJobs(folder, "spark.sql.extensions" -> classOf[NullCounter].getName)
     val nested =
       """SELECT id, array(1, n, 3) a, map(2, n, 1, 7) m, named_struct('n', n, 'a', array(n)) s,
         |  array(array(n), NULL) aa, array(named_struct('n', n), NULL) pairs, map('k', string(n)) ms
@@ -83,18 +80,13 @@ class ValuesTest {
 
   @Test def soDoesCodeThatReadsAMapAsHivesFunctionsDo(@TempDir folder: Path): Unit = {
     val session = jobs.session
-    session.sessionState.functionRegistry.createOrReplaceTempFunction(
-      "count_nulls",
-      StaticInvoke(NullCounter.getClass, IntegerType, "inValues", _),
-      "scala_udf"
-    )
     val files = folder.resolve("t").toString
     session.table("t").write.parquet(files)
     session.read.parquet(files).createTempView("lake")
     for (
       sql <- Seq(
-        "SELECT id, count_nulls(m) FROM lake",
-        "SELECT id, count_nulls(m) FROM lake SORT BY id"
+        "SELECT id, nulls_in_map(m) FROM lake",
+        "SELECT id, nulls_in_map(m) FROM lake SORT BY id"
       )
     ) {
       val sparks = session.sql(sql).queryExecution.sparkPlan
@@ -115,13 +107,4 @@ class ValuesTest {
     "SELECT id, CAST(nearly AS INT) FROM d",
     "SELECT id, sum(CAST(CAST(zero * zero AS DECIMAL(38, 20)) AS BIGINT)) FROM d GROUP BY id"
   )
-}
-
-/** It is public because generated code calls it. */
-object NullCounter {
-  def inValues(map: MapData): Int = {
-    var count = 0
-    map.foreach(IntegerType, IntegerType, (_, value) => if (value == null) count += 1)
-    count
-  }
 }
