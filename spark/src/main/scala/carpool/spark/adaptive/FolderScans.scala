@@ -2,6 +2,7 @@ package carpool.spark.adaptive
 
 import carpool.spark.expression.Total
 import carpool.spark.plan.{ChunkScan, Draft}
+import org.apache.spark.sql.catalyst.catalog.HiveTableRelation
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.plans.physical.HashPartitioning
 import org.apache.spark.sql.execution._
@@ -29,10 +30,10 @@ private object FolderScans extends AliasHelper {
     def needsFilter: Boolean = sparkPrunes && mayThrow
   }
 
-  def reachedIn(plan: SparkPlan, above: Key, draft: Draft): Seq[Key] = {
-    val found = Seq.newBuilder[Key]
+  def reachedIn(plan: SparkPlan, above: Key, draft: Draft): Seq[(SparkPlan, Key)] = {
+    val found = Seq.newBuilder[(SparkPlan, Key)]
     changed(plan, above, draft) { (scan, key) =>
-      found += key
+      found += scan -> key
       scan
     }
     found.result()
@@ -43,7 +44,7 @@ private object FolderScans extends AliasHelper {
    * the key changes only the plan's rows with that value.
    */
   def changed(plan: SparkPlan, above: Key, draft: Draft)(
-      change: (ChunkScan, Key) => SparkPlan
+      change: (SparkPlan, Key) => SparkPlan
   ): SparkPlan = {
     val (key, columns) = (above.value, above.value.references)
     def beneath(child: SparkPlan, value: Expression = key, isDirect: Boolean = true) = {
@@ -61,7 +62,7 @@ private object FolderScans extends AliasHelper {
     plan match {
       case _ if columns.isEmpty || !columns.subsetOf(plan.outputSet) || draft.isFixed(plan) => plan
       case _ if !plan.expressions.forall(_.deterministic) => plan
-      case scan: ChunkScan =>
+      case scan @ (_: LeafExecNode | _: ColumnarToRowExec) =>
         if (columns.subsetOf(folderColumns(scan))) change(scan, above) else scan
       case ProjectExec(list, _) => through(list)
       case _: FilterExec | _: SortExec | _: ShuffleExchangeExec => plan.mapChildren(beneath(_))
@@ -97,10 +98,22 @@ private object FolderScans extends AliasHelper {
     }
   }
 
-  def folderColumns(scan: ChunkScan): AttributeSet = {
-    val names = if (scan.snapshot.hasFolders) scan.snapshot.folderColumns else Set.empty[String]
-    AttributeSet(scan.output.zip(scan.columns).collect {
-      case (column, place) if names(scan.snapshot.schema(place).name) => column
+  def folderColumns(operator: SparkPlan): AttributeSet = {
+    def named(names: Seq[String]) = operator.output.filter(column => names.contains(column.name))
+    AttributeSet(operator match {
+      case scan: ChunkScan if scan.snapshot.hasFolders =>
+        val names = scan.snapshot.folderColumns
+        scan.output.zip(scan.columns).collect {
+          case (column, place) if names(scan.snapshot.schema(place).name) => column
+        }
+      case ColumnarToRowExec(scan) => folderColumns(scan).toSeq
+      case scan: FileSourceScanExec => named(scan.relation.partitionSchema.names.toSeq)
+      // The class of a Hive table's scan is private to Spark.
+      case other =>
+        other.productIterator.toSeq.flatMap {
+          case table: HiveTableRelation => named(table.partitionCols.map(_.name))
+          case _ => Nil
+        }
     })
   }
 

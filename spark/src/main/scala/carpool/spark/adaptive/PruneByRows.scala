@@ -41,7 +41,7 @@ private object PruneByRows extends PredicateHelper {
     else
       Decision.all(plan.children.map(apply(_, context))).map(plan.withNewChildren).flatMap {
         case filter @ FilterExec(_, scan: ChunkScan) => ofFilter(filter, scan, context)
-        case other => ofJoin(other, context)
+        case other => ofJoin(other, context).map(PruningJoin.withSemiJoins(_, context.draft))
       }
 
   private def ofFilter(filter: FilterExec, scan: ChunkScan, context: AdaptiveContext) = {
@@ -77,13 +77,13 @@ private object PruneByRows extends PredicateHelper {
       val valueOf = BindReferences.bindReference(smallKey, join.small.output)
       // If the key throws, it is for the job to say so.
       Try(rows.iterator.map(valueOf.eval).filter(_ != null).toSet).toOption.fold(plan) { values =>
-        FolderScans.changed(plan, largeKey, context.draft) { (scan, key) =>
-          val test = InSet(key.value, values)
-          if (key.needsFilter) {
+        FolderScans.changed(plan, largeKey, context.draft) {
+          case (scan: ChunkScan, key) if key.needsFilter || key.isDirect =>
+            val test = InSet(key.value, values)
             val left: SparkPlan = pruned(scan, test, context)
-            PruneFolders.rowsToKeep(test, scan).fold(left)(FilterExec(_, left))
-          } else if (key.isDirect) pruned(scan, test, context)
-          else scan
+            if (key.needsFilter) PruneFolders.rowsToKeep(test, scan).fold(left)(FilterExec(_, left))
+            else left
+          case (scan, _) => scan
         }
       }
     }
@@ -100,6 +100,6 @@ private object PruneByRows extends PredicateHelper {
 
   private def hasFolders(operator: SparkPlan) = operator match {
     case scan: ChunkScan => scan.snapshot.hasFolders
-    case _ => false
+    case other => FolderScans.folderColumns(other).nonEmpty
   }
 }

@@ -2,15 +2,15 @@ package carpool.spark.adaptive
 
 import carpool.spark.adaptive.FolderScans.Key
 import carpool.spark.expression.Total
-import carpool.spark.plan.{Draft, PruneFolders}
+import carpool.spark.plan.{ChunkScan, Draft, PruneFolders}
 import carpool.spark.plan.rules.{HiddenRandomness, UserFunctions}
 import org.apache.spark.sql.catalyst.expressions._
-import org.apache.spark.sql.catalyst.optimizer.BuildLeft
+import org.apache.spark.sql.catalyst.optimizer.{BuildLeft, BuildRight}
 import org.apache.spark.sql.catalyst.plans.{Inner, LeftSemi}
 import org.apache.spark.sql.catalyst.plans.logical.Join
 import org.apache.spark.sql.catalyst.trees.TreeNodeTag
 import org.apache.spark.sql.catalyst.util.UnsafeRowUtils
-import org.apache.spark.sql.execution.{FilterExec, SparkPlan}
+import org.apache.spark.sql.execution.{FilterExec, LeafExecNode, SparkPlan}
 import org.apache.spark.sql.execution.exchange.Exchange
 import org.apache.spark.sql.execution.joins.{BaseJoinExec, BroadcastHashJoinExec}
 import org.apache.spark.sql.types._
@@ -32,8 +32,7 @@ private final class PruningJoin(
 
   def withLarge(pruned: SparkPlan): SparkPlan = {
     val changed = join.withNewChildren(join.children.updated(1 - smallSide, pruned))
-    if (changed ne join) changed.setTagValue(PruningJoin.SmallSide, smallSide)
-    changed
+    if (changed eq join) join else PruningJoin.markedAsPrunedBy(smallSide, changed)
   }
 }
 
@@ -42,10 +41,10 @@ private object PruningJoin extends PredicateHelper {
   /** Spark broadcasts a side of up to this size, and prunes by it. Carpool's threshold is lower. */
   private val SparksThresholdBytes = 10L << 20
 
-  private val SmallSide = TreeNodeTag[Int]("carpool.prunedBy")
+  private val PrunedBy = TreeNodeTag[Set[Int]]("carpool.prunedBy")
 
   def of(operator: SparkPlan, draft: Draft): Option[PruningJoin] = operator match {
-    case join: BaseJoinExec if join.joinType == Inner || join.joinType == LeftSemi =>
+    case join: BaseJoinExec if mayPrune(join) =>
       (broadcastSide(join) ++ smallForSpark(join)).iterator.flatMap(by(_, join, draft)).nextOption()
     case _ => None
   }
@@ -55,22 +54,57 @@ private object PruningJoin extends PredicateHelper {
    * a limit, a tie or `rand()` could give other keys, whose folders are gone.
    */
   def wasPrunedBy(child: SparkPlan, parent: SparkPlan, draft: Draft): Boolean =
-    draft.revision > 3 && parent.getTagValue(SmallSide).exists(parent.children(_) eq child)
+    draft.revision > 3 && parent.getTagValue(PrunedBy).exists(_.exists(parent.children(_) eq child))
+
+  private def markedAsPrunedBy(side: Int, join: SparkPlan): SparkPlan = {
+    join.setTagValue(PrunedBy, join.getTagValue(PrunedBy).getOrElse(Set.empty) + side)
+    join
+  }
+
+  /**
+   * The planner cannot tell the rejected folders of files that are read in place, nor those of a small
+   * side that reads such files or runs users' code. There a semi-join with the join's own broadcast drops
+   * their rows.
+   */
+  def withSemiJoins(operator: SparkPlan, draft: Draft): SparkPlan = operator match {
+    case join: BroadcastHashJoinExec if mayPrune(join) && join.leftKeys.size == 1 =>
+      val side = broadcastSide(join).get
+      val (keysOf, broadcast) = (Seq(join.leftKeys, join.rightKeys), join.children(side))
+      val other = keysOf(1 - side).head
+      val key = Key(other, sparkPrunesBy(broadcast, draft), !Total(other), isDirect = false)
+      val large = FolderScans.changed(join.children(1 - side), key, draft) { (scan, atScan) =>
+        def isKnown = scan.isInstanceOf[ChunkScan] && !mayDiffer(broadcast, draft)
+        if (!atScan.needsFilter || isKnown || !PruneFolders.canBeTestedNow(atScan.value)) scan
+        else {
+          val (own, its) = (Seq(atScan.value), keysOf(side))
+          val semi = BroadcastHashJoinExec(own, its, LeftSemi, BuildRight, None, scan, broadcast)
+          markedAsPrunedBy(1, semi)
+        }
+      }
+      new PruningJoin(join, side, Nil, mayDropRows = true).withLarge(large)
+    case _ => operator
+  }
+
+  private def mayPrune(join: BaseJoinExec) = join.joinType == Inner || join.joinType == LeftSemi
+
+  private def mayDiffer(rows: SparkPlan, draft: Draft) =
+    UserFunctions.areIn(rows) || draft.revision > 3 && HiddenRandomness.isIn(rows)
 
   private def by(side: Int, join: BaseJoinExec, draft: Draft): Option[PruningJoin] = {
     val rows = beforeExchange(join.children(side))
     val keysOf = Seq(join.leftKeys, join.rightKeys)
     val isBroadcast = broadcastSide(join).contains(side)
-    val sparkPrunes = draft.revision > 3 && hasAFilter(rows)
+    val sparkPrunes = sparkPrunesBy(rows, draft)
     val keysMayThrow = !keysOf(1 - side).forall(Total(_))
     val usable = for {
       (own, other) <- keysOf(side).zip(keysOf(1 - side)) if canBeLookedUp(own)
       key = Key(other, sparkPrunes, keysMayThrow, isBroadcast && isPlain(own) && isPlain(other))
-      atScans = FolderScans.reachedIn(join.children(1 - side), key, draft)
+      atScans = FolderScans.reachedIn(join.children(1 - side), key, draft).collect {
+        case (_: ChunkScan, atScan) => atScan
+      }
       if atScans.exists(it => it.isDirect || it.needsFilter)
     } yield (own -> key, atScans.exists(_.needsFilter))
-    def mayDiffer = UserFunctions.areIn(rows) || draft.revision > 3 && HiddenRandomness.isIn(rows)
-    Option.when(usable.nonEmpty && !mayDiffer) {
+    Option.when(usable.nonEmpty && !mayDiffer(rows, draft)) {
       new PruningJoin(join, side, usable.map(_._1), usable.exists(_._2))
     }
   }
@@ -91,10 +125,14 @@ private object PruningJoin extends PredicateHelper {
     case rows => rows
   }
 
-  /** Spark prunes only by a side that has one. */
-  private def hasAFilter(rows: SparkPlan) = rows.exists {
-    case FilterExec(test, _) => !splitConjunctivePredicates(test).forall(_.isInstanceOf[IsNotNull])
-    case _ => false
+  /** Spark prunes only by a side that has a filter. */
+  private def sparkPrunesBy(rows: SparkPlan, draft: Draft) = {
+    val tests = rows.flatMap {
+      case FilterExec(test, _) => splitConjunctivePredicates(test)
+      case scan: LeafExecNode => scan.expressions.filter(_.isInstanceOf[Predicate])
+      case _ => Nil
+    }
+    draft.revision > 3 && !tests.forall(_.isInstanceOf[IsNotNull])
   }
 
   /** Whether the driver may compute the key, and its equal values are equal objects. */

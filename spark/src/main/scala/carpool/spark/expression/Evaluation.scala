@@ -20,10 +20,21 @@ object Evaluation extends PredicateHelper {
    * parts are computed first, so whatever Spark would evaluate apart must be [[Unshared]].
    */
   def sharingParts(ctx: CodegenContext, all: Seq[Expression]): (String, Seq[ExprCode]) = {
+    // With a row and no variables, Spark moves long code to methods that cannot see the common parts.
+    if (ctx.currentVars == null && commonParts(all).nonEmpty) {
+      val ordinals = all.flatMap(_.collect { case column: BoundReference => column.ordinal })
+      ctx.currentVars = Vector.fill(ordinals.maxOption.fold(0)(_ + 1))(null)
+    }
     val common = ctx.subexpressionEliminationForWholeStageCodegen(all)
     val first = ctx.evaluateSubExprEliminationState(common.states.values)
     val values = ctx.withSubExprEliminationExprs(common.states)(all.map(_.genCode(ctx)).toVector)
     (first +: values.map(_.code)).mkString("\n") -> values.map(it => ExprCode(it.isNull, it.value))
+  }
+
+  private[expression] def commonParts(all: Seq[Expression]): Seq[Expression] = {
+    val parts = new EquivalentExpressions
+    all.foreach(parts.addExprTree(_))
+    parts.getCommonSubexpressions
   }
 
   /**

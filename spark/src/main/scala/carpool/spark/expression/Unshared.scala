@@ -33,17 +33,14 @@ final case class Unshared(child: Expression, number: Int)
 object Unshared {
 
   /** For values that Spark evaluates apart, and one projection is to evaluate. Most stay as they are. */
-  def values(all: Seq[Expression]): Seq[Expression] = {
-    val parts = new EquivalentExpressions
-    all.foreach(parts.addExprTree(_))
-    if (parts.getCommonSubexpressions.forall(Total(_))) all
+  def values(all: Seq[Expression]): Seq[Expression] =
+    if (Evaluation.commonParts(all).forall(Total(_))) all
     else
       all.zipWithIndex.map {
         case (value, _) if Total(value) => value
         case (alias: Alias, number) => alias.withNewChildren(Seq(Unshared(alias.child, number)))
         case (value, number) => Unshared(value, number)
       }
-  }
 
   /** The same for a projection's columns. */
   def columns(all: Seq[NamedExpression]): Seq[NamedExpression] =

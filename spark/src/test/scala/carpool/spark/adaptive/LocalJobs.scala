@@ -106,7 +106,7 @@ private[spark] final class LocalJobs(folder: Path, more: (String, String)*) exte
     Files.createTempDirectory(folder, "run")
   )
 
-  private def run(planned: Stage): Result = {
+  def run(planned: Stage): Result = {
     val reference = newReference()
     val probes = mutable.Buffer.empty[Stage]
     val last = AdaptivePlanner(planned).await { stage =>

@@ -3,7 +3,7 @@ package carpool.spark.adaptive
 import java.nio.file.Path
 
 import carpool.spark.expression.AsInSpark
-import carpool.spark.plan.JobSettings
+import carpool.spark.plan.{JobPlan, JobSettings}
 import org.junit.jupiter.api.{AfterAll, BeforeAll, Test, TestInstance}
 import org.junit.jupiter.api.Assertions.assertEquals
 import org.junit.jupiter.api.io.TempDir
@@ -12,9 +12,11 @@ import org.junit.jupiter.api.io.TempDir
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 class RejectedFoldersTest {
   private var jobs: LocalJobs = _
+  private var root: Path = _
 
   @BeforeAll def load(@TempDir folder: Path): Unit = {
     jobs = new LocalJobs(folder)
+    root = folder
     val events =
       """SELECT id, if(id < 200, 'n/a', string(id % 100)) code, array(id) a,
         |  date_add(DATE '2026-01-01', int(id DIV 200)) day FROM range(0, 1000, 1, 1)""".stripMargin
@@ -103,6 +105,22 @@ class RejectedFoldersTest {
     val other = "SELECT id, day, code, rank() OVER (PARTITION BY id ORDER BY code) FROM events"
     val plans = Seq(sql, other, other).map(jobs.plan(_, Map(JobSettings.MinRowsToSplitKey -> "0")))
     assertEquals(jobs.onStockSpark(sql), jobs.runWith(plans).sorted)
+  }
+
+  /** As a program or a script on a lake plans it. */
+  @Test def soDoesOneOfFilesThatAreReadInPlace(): Unit = for (
+    sql <- Seq(
+      "SELECT id FROM events JOIN calendar USING (day) WHERE era = 'new' AND int(code) > 50",
+      """SELECT day, sum(int(code)) FROM events GROUP BY day
+        |HAVING day IN (SELECT day FROM calendar WHERE era = 'new')""".stripMargin
+    )
+  ) {
+    val expected = jobs.onStockSpark(sql)
+    val program = jobs.session.newSession()
+    for (name <- Seq("events", "calendar"))
+      program.read.parquet(root.resolve(name).toString).createTempView(name)
+    val query = program.sql(sql).queryExecution.executedPlan
+    assertEquals(expected, program.withActive(jobs.run(JobPlan.stagesOf(query, ""))).sorted, sql)
   }
 
   /** Whichever day the limit picks, it has 200 rows. */

@@ -58,6 +58,14 @@ class GuardsTest {
        |  max(size(filter(tags, x -> x > 3))) FROM t GROUP BY shop""".stripMargin
   )
 
+  @Test def longArgumentsWithCommonPartsCompileOutsideWholeStageCode(): Unit = {
+    val quotient = "CAST(CAST(price AS DECIMAL(38, 20)) / qty AS BIGINT)"
+    check(
+      s"""SELECT shop, avg(int(qty = 0 OR $quotient < 1 OR $quotient > 11)),
+         |  max(size(filter(tags, x -> x > 3))) FROM t WHERE qty > 0 GROUP BY shop""".stripMargin
+    )
+  }
+
   @Test def theResultsOfAnAggregate(): Unit = check(
     Seq("shop", "tags", "place", "window(at, '1 hour')").flatMap { key =>
       Seq(
@@ -79,14 +87,12 @@ class GuardsTest {
   }
 
   @Test def projectionsAroundAWindowWithAReply(): Unit = {
+    val (low, high) = (over(1), over(5))
     val sql =
       s"""SELECT * FROM (
-         |  SELECT id, low, ${over(
-          5
-        )} AS high, n, rank() OVER (PARTITION BY shop ORDER BY n, id) r FROM (
-         |    SELECT id, shop, price, qty, n, ${over(
-          1
-        )} AS low, count(*) OVER (PARTITION BY shop ORDER BY n) m FROM (
+         |  SELECT id, low, $high AS high, n, rank() OVER (PARTITION BY shop ORDER BY n, id) r FROM (
+         |    SELECT id, shop, price, qty, n, $low AS low,
+         |      count(*) OVER (PARTITION BY shop ORDER BY n) m FROM (
          |      SELECT *, sum(id) OVER (PARTITION BY shop ORDER BY id) n FROM t)
          |  ) WHERE m > 1)
          |WHERE r < 99""".stripMargin

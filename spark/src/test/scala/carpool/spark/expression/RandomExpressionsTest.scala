@@ -42,8 +42,7 @@ class RandomExpressionsTest {
     val sound = LazyList
       .fill(20 * count)(shape.query(new RandomExpressions(random)))
       .flatMap(sql => Try(sql -> jobs.onStockSpark(sql)).toOption)
-      .take(count)
-    val outcomes = sound.map { case (sql, expected) =>
+    val drawn = sound.map { case (sql, expected) =>
       sql -> Try {
         val result = jobs.run(sql, shape.settings)
         val wrong = (expected.diff(result.sorted).take(2), result.sorted.diff(expected).take(2))
@@ -56,6 +55,9 @@ class RandomExpressionsTest {
         shape.hasItsRule(result)
       }
     }
+    // A rule may leave a query alone, as replies do one with a UDF. Only those that it takes count.
+    val taken = drawn.scanLeft(0)((sum, it) => if (it._2.getOrElse(true)) sum + 1 else sum)
+    val outcomes = drawn.take(taken.takeWhile(_ < count).size)
     val errors = outcomes.flatMap { case (sql, outcome) =>
       outcome.failed.toOption.map(error => s"$sql: ${AsInSpark.firstLine(error)}")
     }
