@@ -42,6 +42,8 @@ Two of our own test jobs showed bugs in Spark 4.1.3. We give SQL's answer, and `
 - A subquery in the key of a broadcast join's build side fails with "has not finished".
 - In a full join's condition, `500 NOT IN (a list with a null)` is taken for true if the left side cannot be null.
 
+A tester found a third: [`GROUP BY` a map takes its null values for zero](bugs/group-by-a-map-takes-null-values-for-zero.md).
+
 ## Spark's own tests
 
 `tools/spark-sql-tests` replays each file of `sql-tests` in stock Spark. Every query becomes a job whose script repeats the settings, variables and functions

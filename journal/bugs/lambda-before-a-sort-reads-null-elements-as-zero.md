@@ -8,7 +8,7 @@
 
 **Fix.** `expression.Total` is now the one list of expressions that may leave their operator: they cannot throw, are deterministic and have generated code. A sort reads batches only if its filter, its columns and its keys are all on that list. `ScanUse`, `LaterFilter`, `LateColumns`, `EarlyLookups` and `SmallerJoinsFirst` ask the same list. `SkewedJoins` asks the part of it that 0.3.0 had, because a longer list would sample other rows, and recorded plans would no longer replay.
 
-**Siblings.** A lambda in a sort's key gave a wrong order, and is fixed too. Generated code was also given `ColumnarArray`s after a shuffle, where Spark gives unsafe ones. Twenty-two built-in functions were right on those, but `MapData.foreach`, through which a Hive function reads a map, gives 0 for a null. `BatchRowsExec` now copies nested values to their unsafe form if an unlisted expression of the stage takes one. `GROUP BY` a map with null values gives what stock Spark gives after a shuffle, before and after this change.
+**Siblings.** A lambda in a sort's key gave a wrong order, and is fixed too. Generated code was also given `ColumnarArray`s after a shuffle, where Spark gives unsafe ones. Twenty-two built-in functions were right on those, but `MapData.foreach`, through which a Hive function reads a map, gives 0 for a null. `BatchRowsExec` now copies nested values to their unsafe form if an unlisted expression of the stage takes one. `GROUP BY` a map with null values was wrong for [another reason](group-by-a-map-takes-null-values-for-zero.md).
 
 **Not taken.** A patch to `ColumnarArray.get` would cost nothing, but would mend only the one difference that is known.
 

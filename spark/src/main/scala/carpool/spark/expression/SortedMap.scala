@@ -19,7 +19,7 @@ final case class SortedMap(child: Expression) extends UnaryExpression {
 
   /** It is public because generated code calls it. */
   def sorted(map: MapData): MapData = {
-    val (keys, values) = (map.keyArray.toObjectArray(dataType.keyType), map.valueArray)
+    val (keys, values) = (map.keyArray().toObjectArray(dataType.keyType), map.valueArray())
     val places = Array.range(0, keys.length).sortBy[Any](keys(_))(byKey)
     ArrayBasedMapData(
       places.map(keys(_)),

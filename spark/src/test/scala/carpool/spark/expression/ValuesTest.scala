@@ -97,10 +97,19 @@ class ValuesTest {
     }
   }
 
-  @Test def mapsAreGroupedAsInSpark(): Unit = check(
-    "SELECT m, count(*) FROM t GROUP BY m",
-    "SELECT ms, count(*) FROM t GROUP BY ms"
-  )
+  /** Stock Spark is wrong here: it puts the maps that have a null with those that have a 0. */
+  @Test def aMapByWhichRowsAreGroupedKeepsItsNulls(): Unit = {
+    val reordered = "SELECT if(id % 3 = 0, map(1, 7, 2, s.n), m) m FROM t"
+    val groups = Seq("0", "2", "3", "null").map(value => s"$value|75")
+    for (
+      sql <- Seq(
+        s"SELECT m[2], n FROM (SELECT m, count(*) n FROM ($reordered) GROUP BY m)",
+        s"SELECT k.m[2], n FROM (SELECT struct(m) k, count(*) n FROM ($reordered) GROUP BY k)",
+        s"SELECT k[0][2], n FROM (SELECT array(m) k, count(*) n FROM ($reordered) GROUP BY k)"
+      )
+    ) assertEquals(groups, jobs.run(sql).sorted, sql)
+    check("SELECT ms, count(*) FROM t GROUP BY ms")
+  }
 
   @Test def wideDecimalsAreCastAsInSpark(): Unit = check(
     "SELECT id, CAST(fee AS BIGINT), CAST(fee AS INT) FROM d",
