@@ -12,6 +12,7 @@ import carpool.node.checkup.DiskStatus.State;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
@@ -26,7 +27,8 @@ public record DiskChange(Pool pool, Path poolDir, Progress progress) {
    * Returns when the node uses the added folders, or at once if it is down.
    *
    * @param diskBytes the most that the node may store in all its folders
-   * @throws UserError if the node cannot use an added folder. The change is then undone.
+   * @throws UserError if the node cannot use an added folder. The change is then undone, except for
+   *     the added folders that work, which may have confirmed copies by now.
    */
   public void apply(NodeSpec node, List<String> added, List<String> removed, long diskBytes)
       throws IOException, InterruptedException {
@@ -37,12 +39,19 @@ public record DiskChange(Pool pool, Path poolDir, Progress progress) {
       progress.print(node.name() + " does not answer. It will test its folders when it starts.");
       return;
     }
-    Optional<String> problem = awaitUse(node, added);
-    if (problem.isPresent()) {
-      List<String> wereNew = added.stream().filter(dir -> !dirsOf(node).contains(dir)).toList();
-      change(node, removed, wereNew, node.diskBytes());
+    List<DiskStatus> unusable = awaitUse(node, added);
+    if (!unusable.isEmpty()) {
+      List<String> kept = new ArrayList<>(added);
+      kept.removeAll(dirsOf(node));
+      List<String> undone = unusable.stream().map(DiskStatus::path).filter(kept::contains).toList();
+      kept.removeAll(undone);
+      change(node, removed, undone, node.diskBytes());
+      String outcome =
+          kept.isEmpty()
+              ? "nothing was changed"
+              : "the only change was to add " + String.join(", ", kept);
       throw new UserError(
-          "nothing was changed, because on %s %s".formatted(node.name(), problem.get()));
+          "%s, because on %s %s".formatted(outcome, node.name(), unusable.get(0).describe()));
     }
   }
 
@@ -79,23 +88,28 @@ public record DiskChange(Pool pool, Path poolDir, Progress progress) {
     }
   }
 
-  /** Returns why the node does not use one of the folders, or nothing once it uses them all. */
-  private Optional<String> awaitUse(NodeSpec node, List<String> dirs)
+  private static boolean isUnusable(DiskStatus disk) {
+    return !disk.inUse() && disk.state() != State.WAITING;
+  }
+
+  /** Returns those of the folders that have failed or hang, or none once the node uses them all. */
+  private List<DiskStatus> awaitUse(NodeSpec node, List<String> dirs)
       throws IOException, InterruptedException {
     var deadline = Deadline.after(TIMEOUT);
     while (true) {
       List<DiskStatus> found =
           disksOf(node).orElse(List.of()).stream().filter(it -> dirs.contains(it.path())).toList();
-      List<DiskStatus> unused = found.stream().filter(disk -> !disk.inUse()).toList();
-      if (found.size() == Set.copyOf(dirs).size() && unused.isEmpty()) {
-        return Optional.empty();
+      if (found.size() == Set.copyOf(dirs).size() && found.stream().allMatch(DiskStatus::inUse)) {
+        return List.of();
       }
-      Optional<DiskStatus> failed =
-          unused.stream()
-              .filter(it -> it.state() == State.FAILED || deadline.hasPassed())
-              .findFirst();
-      if (failed.isPresent() || deadline.hasPassed()) {
-        return Optional.of(failed.map(DiskStatus::describe).orElse("the daemon does not answer."));
+      List<DiskStatus> unusable = found.stream().filter(DiskChange::isUnusable).toList();
+      boolean isLate = deadline.hasPassed();
+      if (unusable.stream().anyMatch(it -> it.state() == State.FAILED || isLate)) {
+        return unusable;
+      } else if (isLate) {
+        throw new UserError(
+            "the folders were added, but %s has not said that it uses them. See `carpool disks`."
+                .formatted(node.name()));
       }
       progress.update("waiting for " + node.name() + " to test its folders");
       Thread.sleep(POLL_MILLIS);
