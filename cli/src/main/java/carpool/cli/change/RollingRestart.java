@@ -28,6 +28,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -37,7 +38,9 @@ import java.util.stream.Collectors;
  * moves once, to a node that is done. See journal/rolling-restart.md.
  */
 public final class RollingRestart implements AutoCloseable {
+  private static final String CLAIM = "restart-of-a-node";
   private static final long POLL_MILLIS = 250;
+  private static final long MAX_CLAIM_PAUSE_MILLIS = 5_000;
   private static final long ANSWER_TIMEOUT_SECONDS = 10;
   private static final Duration SAFETY_TIMEOUT = Duration.ofSeconds(30);
   private static final Duration RETURN_TIMEOUT = Duration.ofMinutes(20);
@@ -79,7 +82,7 @@ public final class RollingRestart implements AutoCloseable {
               left,
               Comparator.comparing((NodeSpec it) -> withDrivers.contains(it.id()))
                   .thenComparing(it -> -it.pod()));
-      try {
+      try (Subscription turn = awaitTurn()) {
         restart(node);
       } catch (UserError e) {
         String names = left.stream().map(NodeSpec::name).collect(Collectors.joining(" "));
@@ -93,6 +96,18 @@ public final class RollingRestart implements AutoCloseable {
   public void close() {
     drivers.close();
     calls.close();
+  }
+
+  /** Two commands would each count on the node that the other is about to stop. */
+  private Subscription awaitTurn() throws InterruptedException {
+    Optional<Subscription> claim = pool.journal().claimAlone(CLAIM);
+    while (claim.isEmpty()) {
+      progress.update("waiting, because another command is restarting a node");
+      // Two that try at the same moment both fail.
+      Thread.sleep(ThreadLocalRandom.current().nextLong(POLL_MILLIS, MAX_CLAIM_PAUSE_MILLIS));
+      claim = pool.journal().claimAlone(CLAIM);
+    }
+    return claim.get();
   }
 
   private void restart(NodeSpec node) throws IOException, InterruptedException {

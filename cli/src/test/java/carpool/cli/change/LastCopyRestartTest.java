@@ -1,6 +1,8 @@
 package carpool.cli.change;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import carpool.cli.text.Progress;
 import carpool.coding.Layout;
@@ -18,6 +20,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -48,6 +53,43 @@ class LastCopyRestartTest {
       assertThatThrownBy(() -> restart.run(List.of(failed)))
           .hasMessageContaining("n1 was taken down");
     }
+  }
+
+  @Test
+  void aSecondCommandWaitsUntilTheFirstHasDoneWithItsNode(@TempDir Path dir) throws Exception {
+    CompletableFuture<Void> began = new CompletableFuture<>();
+    CompletableFuture<Void> mayEnd = new CompletableFuture<>();
+    RollingRestart.Restarter slow =
+        node -> {
+          began.complete(null);
+          mayEnd.join();
+          REPORTER.restart(node);
+        };
+    try (var nodes = new TwoNodes(dir)) {
+      var first = restartInBackground(nodes.pool, 0, slow);
+      began.get(90, TimeUnit.SECONDS);
+      var second = restartInBackground(nodes.pool, 1, REPORTER);
+
+      assertThatThrownBy(() -> second.get(5, TimeUnit.SECONDS))
+          .isInstanceOf(TimeoutException.class);
+      mayEnd.complete(null);
+
+      assertThat(first.get(90, TimeUnit.SECONDS)).hasMessageContaining("n0 was taken down");
+      assertThat(second.get(90, TimeUnit.SECONDS)).hasMessageContaining("n1 was taken down");
+    } finally {
+      mayEnd.complete(null);
+    }
+  }
+
+  private static CompletableFuture<Throwable> restartInBackground(
+      Pool pool, int node, RollingRestart.Restarter restarter) {
+    return CompletableFuture.supplyAsync(
+        () -> {
+          try (var restart = new RollingRestart(pool, restarter, Duration.ZERO, new Progress())) {
+            return catchThrowable(() -> restart.run(List.of(pool.spec().node(node))));
+          }
+        },
+        work -> new Thread(work).start());
   }
 
   private static StoredFile load(Pool pool) {
