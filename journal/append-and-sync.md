@@ -35,7 +35,7 @@ has had from the other. The price is a refusal when a folder has copies of only 
 | Keep hashes of each file's first, middle and last row | Built first. It misses one in eight restatements that change half of the rows |
 | **Keep hashes of 17 evenly spaced rows** | Chosen. The cutter passes those rows anyway. It misses one in 130,000 such restatements, and no unchanged stretch of a sixteenth of the file. A load of over 256 files keeps three for each, since every daemon holds the catalog |
 
-A file in which all the sampled rows have changed cannot be told from a new delivery. For the same reason a plain folder that has lost files and gained others is refused even if no sampled row recurs.
+A file in which all the sampled rows have changed cannot be told from a new delivery. So samples no longer clear a file: since [an export with a time column was doubled](bugs/append-doubles-an-export-that-has-its-time.md), any plain file that has changed or gone makes the append ask. They still name the repeated rows, and guard files whose loss was confirmed.
 
 Two first guesses were wrong. Looking for lost files only in the partitions that gain files missed a day's folder that was renamed, so a new file is also tried against the stamps of listed files of its size.
 And passing over a plain file by its name and content lost a day whose export equalled the day before's. That is now refused while the original is still there.
@@ -105,17 +105,17 @@ If the new files may hold rows that the table already has, the append changes no
 | In the source | `--append` |
 |---|---|
 | A partition has lost files that the table has had, and gained others, as after an overwrite, a compaction or a rename | Is refused |
-| The same in a folder without partition folders | Is refused, unless you name only the new files |
+| The same in a folder without partition folders | Is refused, however you name the new files |
 | A file in a partition has other content than before, or has moved to another partition | Is refused |
 | A file outside partition folders equals one of the same name that is still in another folder | Is refused, because it may be a copy or the next day's export |
-| A file outside partition folders has other content, such as each night's `export.csv` | Adds it, unless it repeats one of 17 evenly spaced rows of an earlier version (3, if that came in a load of over 256 files). If every row was corrected, use `--sync` |
+| A file outside partition folders has other content, such as each night's `export.csv` | Is refused |
 | Files were only deleted | Keeps their rows |
 
 After a refusal, use [`--sync`](../docs/tables.md#syncing) if the files were rewritten. If old files were merely cleared away and the new ones hold only new rows, add `--confirm-new`.
 `--append --again` adds files even though the table has had them.
 
-Files from an unrelated folder count as new rows, so that several depots can each append their part of a day. An append cannot tell that such files, or a file in which all three of those rows
-have changed, restate older rows. No rows are remembered of a load of over 50,000 files. Nor does the table know which files a program read for the rows that it saved. Use `--sync` for corrections.
+Files from an unrelated folder count as new rows, so that several depots can each append their part of a day. An append cannot tell that such files restate older rows.
+Nor does the table know which files a program read for the rows that it saved. Use `--sync` for corrections.
 
 A table goes on remembering files whose rows were dropped by age or replaced by `INSERT OVERWRITE`, so an append does not bring those rows back.
 `drop --segment`, `TRUNCATE`, replacing the table and loading it without `--append` make it forget them.

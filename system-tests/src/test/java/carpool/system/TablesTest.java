@@ -137,6 +137,8 @@ class TablesTest {
   @Test
   void aFileThatIsStillOpenInHdfsIsRefused() throws IOException {
     var file = new org.apache.hadoop.fs.Path("/open/lines.txt");
+    hdfs.files().create(new org.apache.hadoop.fs.Path("/open/empty.txt")).close();
+    String web = "webhdfs://" + hdfs.webAddress() + "/open";
     try (var out = hdfs.files().create(file)) {
       for (int line = 0; line < 1000; line++) {
         out.writeBytes(line + "\n");
@@ -145,7 +147,9 @@ class TablesTest {
         }
       }
       pool.carpool("load", "lines", "hdfs://lake/open").failsSaying("lines.txt is still open");
+      pool.carpool("load", "lines", web).failsSaying("lines.txt is still open");
     }
+    assertThat(pool.carpool("load", "lines", web).succeeds().out()).contains("1,000 rows");
     assertThat(pool.carpool("load", "lines", "hdfs://lake/open").succeeds().out())
         .contains("1,000 rows");
   }

@@ -27,6 +27,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.function.Predicate;
 
 /** A user who types one command after another. What it learns from each is recorded. */
@@ -125,7 +126,9 @@ public final class Client {
   /** Writes the rows, and returns the command. */
   private List<String> prepareLoad(String table, Ledger rows, boolean append, String coding)
       throws IOException {
-    Path source = folder.resolve("rows");
+    // An append refuses a path that the table has had with other rows, so each load has its own.
+    Folders.delete(folder.resolve("rows"));
+    Path source = folder.resolve("rows").resolve(UUID.randomUUID().toString());
     rows.write(source);
     List<String> command = new ArrayList<>(List.of("load", "--format", "json"));
     command.addAll(List.of(coding.equals(Workload.MIRRORED) ? "--code" : "--coding", coding));

@@ -232,9 +232,10 @@ public final class Catalog {
         guard);
   }
 
-  int append(Transaction transaction, Table addition, ReplacedSegments replaced) {
+  int append(Transaction transaction, Table addition, AppendCondition condition) {
     Document<Table> current = read(addition.name());
-    return write(transaction, current, appended(current, addition, replaced));
+    condition.require(current.optional());
+    return write(transaction, current, appended(current, addition, ReplacedSegments.NONE));
   }
 
   private static TableChange appended(
@@ -284,7 +285,7 @@ public final class Catalog {
       List<SeenFile> files =
           root.files().stream().filter(file -> inPartitions.contains(file.stamp())).toList();
       if (!files.isEmpty()) {
-        Map<Long, List<SeenFile>> known = table.history().filesIn(root.names());
+        Map<Long, List<SeenFile>> known = table.history().filesIn(root);
         overlaps |= files.stream().anyMatch(file -> known.containsKey(file.path()));
       }
     }
@@ -321,11 +322,23 @@ public final class Catalog {
     change(
         name,
         table -> {
+          requireSegments(table.segments(), ids);
           List<Segment> expired = table.segmentsIn(ids);
           return table
               .withoutSegments(ids)
               .withHistory(table.history().withFilesOf(expired).withLoadsOf(expired));
         });
+  }
+
+  /**
+   * Refuses a drop of segments if one has gone since they were chosen. Its rows may now be in
+   * another, which a sync, a drop of partitions or an overwrite has made of it.
+   */
+  public static void requireSegments(List<Segment> all, Set<String> ids) {
+    if (!all.stream().map(Segment::id).toList().containsAll(ids)) {
+      throw new UserError(
+          "another command has just changed those rows, so nothing was dropped: run this again");
+    }
   }
 
   /** Notes where the table's files have been seen, so that they need not be read again. */

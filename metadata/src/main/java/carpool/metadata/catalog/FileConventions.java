@@ -1,8 +1,11 @@
 package carpool.metadata.catalog;
 
 import carpool.metadata.common.UserError;
+import com.fasterxml.jackson.annotation.JsonInclude;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
  * How a table's files are written, where its columns do not say. All its files must agree on this,
@@ -10,13 +13,30 @@ import java.util.TreeMap;
  *
  * @param headings for each heading of a CSV file, the column that its values went to
  * @param durationUnits for the path of each Parquet value that is a duration, its unit
+ * @param decimals for each column of numbers in CSV files, how their fractions are written
  */
-public record FileConventions(Map<String, String> headings, Map<String, String> durationUnits) {
+public record FileConventions(
+    Map<String, String> headings,
+    Map<String, String> durationUnits,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, List<Decimals>> decimals) {
   public static final FileConventions NONE = new FileConventions(Map.of(), Map.of());
 
   public FileConventions {
     headings = Map.copyOf(headings);
     durationUnits = Map.copyOf(durationUnits);
+    decimals = decimals == null ? Map.of() : Map.copyOf(decimals);
+  }
+
+  public FileConventions(Map<String, String> headings, Map<String, String> durationUnits) {
+    this(headings, durationUnits, Map.of());
+  }
+
+  /** The 1.50 of a price has two decimals, of which one is significant. */
+  public record Decimals(int significant, int written) {
+    /** Whether a number that is written in this way could equal one that is written in that. */
+    public boolean clashesWith(Decimals other) {
+      return significant == other.significant && written != other.written;
+    }
   }
 
   /**
@@ -51,6 +71,24 @@ public record FileConventions(Map<String, String> headings, Map<String, String> 
                         .formatted(files, path, unit, earlier, earlier));
               }
             });
-    return new FileConventions(allHeadings, allUnits);
+    var allDecimals = new TreeMap<>(decimals);
+    new TreeMap<>(next.decimals)
+        .forEach(
+            (column, ways) ->
+                allDecimals.merge(
+                    column, ways, (earlier, own) -> joined(earlier, own, column, files)));
+    return new FileConventions(allHeadings, allUnits, allDecimals);
+  }
+
+  private static List<Decimals> joined(
+      List<Decimals> earlier, List<Decimals> next, String column, String files) {
+    if (next.stream().anyMatch(it -> earlier.stream().anyMatch(it::clashesWith))) {
+      throw new UserError(
+          ("%s and earlier files differ in the trailing zeros of the column %s, so values such as"
+                  + " 1.1 and 1.10 could become one. If they are the same number, state the types"
+                  + " with --schema; if not, load the table anew with that column as a STRING")
+              .formatted(files, column));
+    }
+    return Stream.concat(earlier.stream(), next.stream()).distinct().toList();
   }
 }

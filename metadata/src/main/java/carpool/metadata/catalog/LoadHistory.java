@@ -42,11 +42,38 @@ public record LoadHistory(
    *
    * @param names hashes of the ways to name it. Two roots that share one are the same folder.
    * @param path as Hadoop writes it, or null if 0.3.0 recorded the root
+   * @param host the machine that read a local folder. It is null for any other folder, and in what
+   *     releases up to 0.4.0 recorded.
+   * @param isOneOfSeveral whether another shard of a load has found other files at this same path,
+   *     which shows that each machine has a folder of its own there
    */
-  public record Root(List<Long> names, List<SeenFile> files, String path) {
+  public record Root(
+      List<Long> names,
+      List<SeenFile> files,
+      String path,
+      @JsonInclude(Include.NON_NULL) String host,
+      @JsonInclude(Include.NON_DEFAULT) boolean isOneOfSeveral) {
     public Root {
       names = List.copyOf(names);
       files = List.copyOf(files);
+    }
+
+    public Root withFiles(List<SeenFile> newFiles) {
+      return new Root(names, newFiles, path, host, isOneOfSeveral);
+    }
+
+    Root asOneOfSeveral() {
+      return new Root(names, files, path, host, true);
+    }
+
+    /** Adds what a later record with the same names says about the folder itself. */
+    private Root describedAlsoBy(Root later) {
+      return new Root(
+          names,
+          files,
+          path == null ? later.path : path,
+          host == null ? later.host : host,
+          isOneOfSeveral || later.isOneOfSeveral);
     }
   }
 
@@ -194,10 +221,11 @@ public record LoadHistory(
         roots, expiredFolders, finishedLoads, all, droppedPartitions, isComplete);
   }
 
-  /** By path, the files that have been seen in the root that has these names. */
-  public Map<Long, List<SeenFile>> filesIn(List<Long> names) {
+  /** By path, the files that this same machine has seen in a root. */
+  public Map<Long, List<SeenFile>> filesIn(Root wanted) {
     return roots.stream()
-        .filter(root -> !Collections.disjoint(root.names, names))
+        .filter(root -> !Collections.disjoint(root.names, wanted.names))
+        .filter(root -> root.host == null || root.host.equals(wanted.host))
         .flatMap(root -> root.files.stream())
         .collect(Collectors.groupingBy(SeenFile::path));
   }
@@ -205,9 +233,9 @@ public record LoadHistory(
   /** Adds files that a load has seen, and forgets all whose stamps the table does not have. */
   public LoadHistory withSeen(List<Root> seen, Set<Long> loadedStamps) {
     Map<List<Long>, Map<List<Long>, SeenFile>> byRoot = new LinkedHashMap<>();
-    Map<List<Long>, String> paths = new HashMap<>();
+    Map<List<Long>, Root> described = new HashMap<>();
     for (Root root : concat(roots, seen)) {
-      paths.putIfAbsent(root.names, root.path);
+      described.merge(root.names, root, Root::describedAlsoBy);
       for (SeenFile file : root.files) {
         if (loadedStamps.contains(file.stamp)) {
           byRoot
@@ -218,8 +246,7 @@ public record LoadHistory(
     }
     List<Root> merged = new ArrayList<>();
     byRoot.forEach(
-        (names, files) ->
-            merged.add(new Root(names, List.copyOf(files.values()), paths.get(names))));
+        (names, files) -> merged.add(described.get(names).withFiles(List.copyOf(files.values()))));
     return new LoadHistory(
         merged, expiredFolders, finishedLoads, conventions, droppedPartitions, isComplete);
   }

@@ -2,6 +2,7 @@ package carpool.metadata.catalog;
 
 import carpool.link.Digest;
 import carpool.metadata.catalog.LoadHistory.FinishedLoad;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -21,8 +22,10 @@ public record ShardFiles(String loadId, List<List<Long>> stamps, Map<Integer, Co
    *
    * @param given a hash of all of them
    * @param added a hash of each that has added rows; none once the load is complete
+   * @param basis null once the load is complete, and in what releases up to 0.4.0 stored
    */
-  public record Contents(long given, List<Long> added) {}
+  public record Contents(
+      long given, List<Long> added, @JsonInclude(JsonInclude.Include.NON_NULL) ShardBasis basis) {}
 
   public ShardFiles {
     stamps = stamps.stream().map(List::copyOf).toList();

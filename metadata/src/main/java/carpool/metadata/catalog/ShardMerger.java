@@ -4,11 +4,12 @@ import carpool.metadata.catalog.ShardFiles.Contents;
 import carpool.metadata.common.UserError;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Makes one segment of a load's shards, as if one loader had read them all in order. */
@@ -27,7 +28,7 @@ public final class ShardMerger {
     for (ShardFiles shard : files) {
       Contents own = shard.contents().get(0);
       if (own != null) {
-        contents.put(added.size(), new Contents(own.given(), List.of()));
+        contents.put(added.size(), new Contents(own.given(), List.of(), null));
       }
       added.add(own == null ? List.of() : own.added());
     }
@@ -55,43 +56,54 @@ public final class ShardMerger {
   }
 
   /**
-   * A stored shard may wait for days. If the table has meanwhile gained files from the same
-   * folders, they may be a newer version of the shard's files, and only the shard's machine can
-   * tell.
+   * Checks each shard's {@link ShardBasis} against the table that an append is about to change.
    *
    * @param shards all of them, by index, each with its history
    * @throws UserError that names the shards to run again
    */
-  public static void requireNoneOutdated(ShardedLoad load, List<Table> shards, Table table) {
+  static void requireNoneOutdated(ShardedLoad load, List<Table> shards, Optional<Table> latest) {
     List<Integer> outdated =
         IntStream.range(0, shards.size())
-            .filter(index -> isOutdated(shards.get(index), table))
+            .filter(index -> !ShardBasis.of(shards.get(index)).holdsFor(shards.get(index), latest))
             .boxed()
             .toList();
     if (!outdated.isEmpty()) {
       throw new UserError(
-          ("load %s cannot be completed, because %s has gained files from the same folders since"
-                  + " some shards were stored. Run these shards again: %s")
-              .formatted(load.id(), table.name(), outdated));
+          ("load %s cannot be completed, because %s has gained or lost files of the same folders"
+                  + " since some shards were stored. Run these shards again: %s")
+              .formatted(load.id(), load.table(), outdated));
     }
   }
 
-  private static boolean isOutdated(Table shard, Table table) {
-    Segment own = shard.segments().get(0);
-    Set<String> folders =
-        own.loadedFolders().stream().map(PartitionFolder::path).collect(Collectors.toSet());
-    Set<Long> gained =
-        table.segments().stream()
-            .filter(it -> it.loadedAtMillis() > own.loadedAtMillis() && !it.isWrittenByProgram())
-            .flatMap(segment -> segment.loadedFolders().stream())
-            .filter(folder -> folders.contains(folder.path()))
-            .flatMap(folder -> folder.fileStamps().stream())
-            .collect(Collectors.toSet());
-    return !gained.isEmpty()
-        && shard.history().roots().stream()
-            .flatMap(root -> table.history().filesIn(root.names()).values().stream())
-            .flatMap(List::stream)
-            .anyMatch(file -> gained.contains(file.stamp()));
+  /**
+   * What the shards have seen of their files. Two shards never have the same file, so if both were
+   * given all of the folder at one path, their machines have different folders there.
+   */
+  static LoadHistory historyOf(List<Table> shards) {
+    FileConventions conventions = FileConventions.NONE;
+    Set<List<String>> given = new HashSet<>();
+    Set<String> severalRoots = new HashSet<>();
+    for (int index = 0; index < shards.size(); index++) {
+      Table shard = shards.get(index);
+      conventions = conventions.with(shard.history().conventions(), "shard " + index);
+      for (var root : ShardBasis.of(shard).wholeFolders().entrySet()) {
+        for (String folder : root.getValue()) {
+          if (!given.add(List.of(root.getKey(), folder))) {
+            severalRoots.add(root.getKey());
+          }
+        }
+      }
+    }
+    List<LoadHistory.Root> roots =
+        shards.stream()
+            .flatMap(shard -> shard.history().roots().stream())
+            .map(
+                it ->
+                    it.host() != null && severalRoots.contains(it.path())
+                        ? it.asOneOfSeveral()
+                        : it)
+            .toList();
+    return LoadHistory.of(roots, conventions);
   }
 
   /** The refusal of two shards that would load the same rows twice. */

@@ -146,15 +146,15 @@ public final class ShardedLoads {
             return Optional.empty();
           }
           List<Segment> shards = stored.stream().map(it -> it.value().segments().get(0)).toList();
-          LoadHistory seen = merged(stored.stream().map(it -> it.value().history()).toList());
+          List<Table> parts = stored.stream().map(Document::value).toList();
+          LoadHistory seen = ShardMerger.historyOf(parts);
           Table table = tableOf(load, ShardMerger.merge(load, shards), seen);
           try {
             if (load.append()) {
-              catalog.append(transaction, table, ReplacedSegments.NONE);
-              List<Table> parts = stored.stream().map(Document::value).toList();
-              catalog
-                  .table(load.table())
-                  .ifPresent(latest -> ShardMerger.requireNoneOutdated(load, parts, latest));
+              catalog.append(
+                  transaction,
+                  table,
+                  latest -> ShardMerger.requireNoneOutdated(load, parts, latest));
             } else {
               catalog.replace(transaction, table);
             }
@@ -224,14 +224,6 @@ public final class ShardedLoads {
   private Document<OfTable> read(String table) {
     return documents.read(
         ZnodePaths.of(ZnodePaths.SHARDED_LOADS, Names.table(table)), OfTable.class);
-  }
-
-  private static LoadHistory merged(List<LoadHistory> shards) {
-    FileConventions conventions = FileConventions.NONE;
-    for (int shard = 0; shard < shards.size(); shard++) {
-      conventions = conventions.with(shards.get(shard).conventions(), "shard " + shard);
-    }
-    return LoadHistory.of(shards.stream().flatMap(it -> it.roots().stream()).toList(), conventions);
   }
 
   private static Table tableOf(ShardedLoad load, Segment segment, LoadHistory seen) {

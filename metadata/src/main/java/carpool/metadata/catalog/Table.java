@@ -7,6 +7,7 @@ import carpool.metadata.spec.StoredFile;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -64,6 +65,20 @@ public record Table(
   /** The stamps of those files. */
   public Set<Long> loadedStamps() {
     return loadedFolders().flatMap(it -> it.fileStamps().stream()).collect(Collectors.toSet());
+  }
+
+  /** Tells whether a partition was dropped by its value, and not loaded again on purpose. */
+  public Predicate<String> droppedPartitionTest() {
+    Set<String> dropped = Set.copyOf(history.droppedPartitions());
+    Set<String> live =
+        segments.stream()
+            .flatMap(segment -> segment.loadedFolders().stream())
+            .map(PartitionFolder::path)
+            .collect(Collectors.toSet());
+    return partition ->
+        !live.contains(partition)
+            && Stream.iterate(partition, it -> !it.isEmpty(), it -> it.replaceFirst("/?[^/]*$", ""))
+                .anyMatch(dropped::contains);
   }
 
   /**

@@ -21,7 +21,7 @@ import org.junit.jupiter.api.Test;
 
 /** What a table remembers of its loads when it loses their segments. */
 class LoadHistoryTest extends OneKeeper {
-  private static final List<Long> ROOT = List.of(100L);
+  private static final Root ROOT = new Root(List.of(100L), List.of(), "file:/scans", null, false);
 
   @Test
   void anExpiredLoadIsRememberedThroughOverwritesAndRenames() {
@@ -94,7 +94,7 @@ class LoadHistoryTest extends OneKeeper {
     var record = new LoadRecord(1, null, new ShardFiles(id, List.of(List.of(stamp)), Map.of()));
     var segment =
         new Segment(id, plain.layouts(), plain.chunks(), 0, List.of(folder), 1, record, List.of());
-    var root = new Root(ROOT, List.of(new SeenFile(path, 0, stamp)), "file:/scans");
+    var root = ROOT.withFiles(List.of(new SeenFile(path, 0, stamp)));
     return new Table("t", SCHEMA, List.of(segment)).withHistory(LoadHistory.of(List.of(root)));
   }
 

@@ -248,7 +248,7 @@ class ShardedLoadsTest extends OneKeeper {
   }
 
   private static Segment shardOf(long path, Long... digests) {
-    return shard(path, 1, Map.of(0, new ShardFiles.Contents(path, List.of(digests))));
+    return shard(path, 1, Map.of(0, new ShardFiles.Contents(path, List.of(digests), null)));
   }
 
   private static Segment shard(long file, int chunks, Map<Integer, ShardFiles.Contents> contents) {

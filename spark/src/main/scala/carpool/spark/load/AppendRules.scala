@@ -1,6 +1,7 @@
 package carpool.spark.load
 
 import scala.jdk.CollectionConverters._
+import scala.jdk.OptionConverters._
 
 import org.apache.hadoop.fs.Path
 
@@ -17,11 +18,13 @@ import carpool.spark.load.source.{FileIdentity, FilePlace, FileSelection, Loaded
  *
  * @param isConfirmed whether the user has said that the files which seem new have only new rows
  * @param addsAgain whether the user wants all the files added, even those that the table has had
+ * @param isShard whether the source is one shard, which cannot be given `--again`
  */
 private[load] final class AppendRules(
     val loaded: LoadedFiles,
     isConfirmed: Boolean = false,
-    addsAgain: Boolean = false
+    addsAgain: Boolean = false,
+    isShard: Boolean = false
 ) extends FileSelection {
   private def name = loaded.table.get.name
 
@@ -30,16 +33,18 @@ private[load] final class AppendRules(
       val all = loaded.identify(source, source.files, trustsTimes = false)
       source.identified(all.map(_.copy(isNew = true)))
     } else {
-      val namesOneFolder = !source.scope.isGlob && source.paths.headOption.exists { file =>
-        source.scope.namesBelow(FilePlace.of(file, source.folderColumns).root).nonEmpty
+      val namesOneFolder = !isShard && !source.scope.isGlob && source.paths.headOption.exists {
+        file =>
+          source.scope.namesBelow(FilePlace.of(file, source.folderColumns).root).nonEmpty
       }
       // The files of dropped partitions are passed over unread, unless the user asks for just those.
       val wanted =
         source.files.filter(file => namesOneFolder || !loaded.isDropped(source.folderOf(file)))
       val files = loaded.identify(source, wanted, trustsTimes = true)
-      refuseDropped(files.filter(it => it.isNew && loaded.isDropped(it.partition)), loaded.table)
+      val fresh = source.identified(files)
+      AppendRules.requireNoneDropped(fresh, loaded)
       refuseChanged(source, files.filter(it => it.isChanged && !it.place.isPlain))
-      source.identified(files)
+      fresh
     }
 
   /**
@@ -57,13 +62,15 @@ private[load] final class AppendRules(
         .flatMap(missing.in)
         .toSeq
       val replaced =
-        absent.filter(file => !file.seen.isRetired && mayBeReplaced(file, missing, fresh))
+        absent.filter(file => !file.seen.isRetired && mayBeReplaced(file))
       val moved = missing.movedTo(added)
       if (!isConfirmed) {
         requireCompleteHistory(fresh)
         loaded.earlier.requireNoneUnknown(fresh.identities.values.toSeq)
-        requireNoneUnstamped(fresh, added.filter(_.place.isPlain))
-        if (replaced.nonEmpty) throw restated(fresh, added, replaced, missing)
+        requireNoneUnstamped(fresh, added, missing)
+        val (changed, lost) =
+          replaced.partition(it => it.partition.isEmpty && it.state == Rewritten)
+        if (lost.nonEmpty) throw restated(fresh, added, lost, missing)
         refuseMoved(moved, missing)
         requireNoDoubtfulCopy(fresh, missing)
         requireNoSampledRow(
@@ -71,21 +78,22 @@ private[load] final class AppendRules(
           absent.filter(it => it.state == Deleted || it.state == Rewritten),
           missing
         )
+        val known = added.filter(_.isChanged).map(_.path)
+        if (known.nonEmpty) throw rewritten(fresh, Units.listedPaths(known))
+        if (changed.nonEmpty) throw rewritten(fresh, missing.describe(changed))
       }
       (replaced ++ moved.map(_._1)).groupMap(_.rootIndex)(_.seen.retired).toSeq.map {
-        case (index, files) =>
-          val root = loaded.history.roots.get(index)
-          new LoadHistory.Root(root.names, files.asJava, root.path)
+        case (index, files) => loaded.roots.all(index).withFiles(files.asJava)
       }
     }
 
   /** Applies the rules again at the commit, if the table has changed since it was read. */
   def requireStillNew(all: Source, fresh: Source, latest: Option[Table]): Unit = {
     val now = loaded.withTable(latest)
-    val added = fresh.paths.map(fresh.identities)
-    if (!addsAgain) refuseDropped(added.filter(file => now.isDropped(file.partition)), latest)
+    if (!addsAgain) AppendRules.requireNoneDropped(fresh, now)
+    for (seen <- loaded.table) loaded.passedOver(all, fresh).require(seen.name, latest.toJava)
     if (!addsAgain && !now.stamps.subsetOf(loaded.stamps)) {
-      val rules = new AppendRules(now, isConfirmed)
+      val rules = new AppendRules(now, isConfirmed, isShard = isShard)
       val stillNew = rules.newIn(all)
       if (!fresh.paths.toSet.subsetOf(stillNew.paths.toSet))
         throw AppendCondition.overtaken(latest.get.name)
@@ -93,15 +101,9 @@ private[load] final class AppendRules(
     }
   }
 
-  /**
-   * In a partition, any new file may have replaced one that is gone. Outside partitions, a name may
-   * bring new rows each day, and only the folder or glob that the user named is one data set.
-   */
-  private def mayBeReplaced(file: MissingFile, missing: MissingFiles, source: Source): Boolean =
-    if (file.partition.nonEmpty) Seq(Deleted, Rewritten, DeletedElsewhere).contains(file.state)
-    else
-      file.state == Deleted && !source.scope.isFile &&
-      missing.pathOf(file).forall(source.scope.covers)
+  /** Any new file may have replaced one that has gone or changed, however the user names it. */
+  private def mayBeReplaced(file: MissingFile): Boolean =
+    Seq(Deleted, Rewritten, DeletedElsewhere).contains(file.state)
 
   private def requireCompleteHistory(fresh: Source): Unit = if (!loaded.history.isComplete) {
     val adds = if (fresh.fileCount == 0) "no file" else Units.listedPaths(fresh.paths)
@@ -113,8 +115,13 @@ private[load] final class AppendRules(
     )
   }
 
-  /** Releases up to 0.3.0 kept only the paths and sizes of files outside partition folders. */
-  private def requireNoneUnstamped(fresh: Source, added: Seq[FileIdentity]): Unit = {
+  /** Releases up to 0.3.0 kept only the paths and sizes of some files. */
+  private def requireNoneUnstamped(
+      fresh: Source,
+      all: Seq[FileIdentity],
+      missing: MissingFiles
+  ): Unit = {
+    val added = all.filter(_.place.isPlain)
     val paths = added.map(_.path).toSet
     val looks = added.map(it => (it.path.getName, it.file.fileSize)).toSet
     val segments = loaded.table.get.segments.asScala.filter { it =>
@@ -129,13 +136,25 @@ private[load] final class AppendRules(
         paths(path) || fresh.scope.covers(path) || looks((path.getName, entry.bytes))
       })
     }
-    // A file that has changed since this release loaded it is not the one of that earlier load.
-    if (mayOverlap && !added.forall(_.isChanged))
+    val folders = all.map(_.path.getParent).toSet
+    val hasLostNeighbour = loaded.table.get.segments.asScala.exists { segment =>
+      val placed = segment.loadedFolders.asScala
+        .filter(_.fileStamps.asScala.forall(stamp => loaded.sightings.contains(stamp)))
+        .map(folder => if (segment.folders.isEmpty) "" else folder.path)
+        .toSet
+      MissingFiles.entriesIn(segment).exists { entry =>
+        !placed(entry.folder) && folders(new Path(entry.path).getParent) &&
+        missing.isGoneOrChanged(entry, segment.loadedAtMillis)
+      }
+    }
+    if (mayOverlap || hasLostNeighbour)
       throw new UserError(
         s"an earlier release loaded files into $name, and kept too little to tell whether it has " +
-          s"the rows of ${Units.listedPaths(added.map(_.path))}. Name only the new files, or run " +
-          s"${syncCommand(fresh.scope.path)} to make the table hold exactly these files. If all " +
-          "those rows are new, give --confirm-new"
+          s"the rows of ${Units.listedPaths(all.map(_.path))}. " +
+          s"${if (hasLostNeighbour) "Files beside them have gone or changed. Run"
+            else "Name only the new files, or run"} " +
+          s"${syncCommand(folderToSync(fresh, all.head))} to make the table hold only what is " +
+          "there now. If all those rows are new, give --confirm-new"
       )
   }
 
@@ -180,14 +199,11 @@ private[load] final class AppendRules(
       "to add only the other files"
   )
 
-  private def refuseDropped(files: Seq[FileIdentity], table: Option[Table]): Unit = if (
-    files.nonEmpty
+  private def rewritten(fresh: Source, files: String) = new UserError(
+    s"nothing was appended, because $name has had another version of $files, whose rows may come " +
+      s"again with other values. Run ${syncCommand(fresh.scope.path)} to make the table hold only " +
+      "what is there now. If the files hold only new rows, give --confirm-new"
   )
-    throw new UserError(
-      s"${Units.listed(files.map(_.partition).distinct)} was dropped from ${table.get.name}, so " +
-        s"${Units.listedPaths(files.map(_.path))} was not appended. Give --again to bring that " +
-        "partition back"
-    )
 
   private def refuseChanged(source: Source, files: Seq[FileIdentity]): Unit = if (files.nonEmpty)
     throw new UserError(
@@ -228,6 +244,23 @@ private[load] final class AppendRules(
 
 private[load] object AppendRules {
   private val BareUuid = "[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}"
+
+  /** Throws a `UserError` if any of the files to store is in a dropped partition. */
+  def requireNoneDropped(fresh: Source, loaded: LoadedFiles): Unit = {
+    val files = fresh.paths.map(fresh.identities).filter(it => loaded.isDropped(it.partition))
+    if (files.nonEmpty)
+      throw new UserError(
+        s"${Units.listed(files.map(_.partition).distinct)} was dropped from " +
+          s"${loaded.table.get.name}, so ${Units.listedPaths(files.map(_.path))} was not added. " +
+          "Give its folder to --append --again to bring that partition back"
+      )
+  }
+
+  /** The remark on the files of `all` that were passed over unread. */
+  def leftOut(all: Source, fresh: Source): Option[String] =
+    Some(all.fileCount - fresh.identities.size).filter(_ > 0).map { count =>
+      s"left out ${Units.counted(count, "file")} of dropped partitions"
+    }
 
   /** Only its id tells such a load of 0.3.0 from a program's write, whose id has a prefix. */
   private def isUnlistedLoad(segment: Segment): Boolean =

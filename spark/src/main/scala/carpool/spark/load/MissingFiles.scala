@@ -4,6 +4,7 @@ import java.io.FileNotFoundException
 
 import scala.collection.mutable
 import scala.jdk.CollectionConverters._
+import scala.util.Try
 
 import org.apache.hadoop.fs.{FileStatus, Path}
 
@@ -64,41 +65,108 @@ private[load] final class MissingFiles(loaded: LoadedFiles, source: Source) {
   private val unconfined = LoadedFiles.unconfined(fileSystem)
   private val listings = mutable.Map.empty[(Path, String), Map[Long, (String, FileStatus)]]
 
-  private val reachable: IndexedSeq[Option[Path]] =
-    loaded.history.roots.asScala.toIndexedSeq.map(SourceRoot.reachable(_, fileSystem, loaded.shard))
+  private val recorded = loaded.roots
+  private val opened = mutable.Map.empty[Path, Option[SourceRoot]]
+  private val reached = mutable.Map.empty[Int, Option[Path]]
+
+  /** The roots of the named files, and those whose files the path would name if they were left. */
+  private val sourceRoots: Seq[SourceRoot] = {
+    val withFiles = named.map(_.root).distinct
+    // A glob matches a file, and not always its root.
+    val matched = for {
+      segment <- loaded.table.toSeq.flatMap(_.segments.asScala) if source.scope.isGlob
+      path <- MissingFiles.listedIn(segment) if source.scope.covers(path)
+    } yield FilePlace.of(path, source.folderColumns).root
+    val covered = recorded.all.indices.flatMap(pathOfRoot).filter(source.scope.covers)
+    withFiles ++ (covered ++ matched).distinct.diff(withFiles.map(_.path)).map(rootAt)
+  }
 
   /**
    * The recorded roots that belong to this source, each with the folder that now stands for it. A
    * folder that has gained copies of another root's files is taken for a copy of that root.
    */
   private val ownRoots: Map[Int, Path] = {
-    val emptied = reachable.zipWithIndex.collect {
-      case (Some(path), index) if source.scope.covers(path) => index -> path
-    }
     val copied = for {
       file <- named if !file.isKnownHere
       (index, _) <- loaded.sightings.getOrElse(file.stamp, Nil)
     } yield index -> file.root.path
-    val same = named.map(_.root).distinct.flatMap(it => loaded.recordsOf(it).map(_ -> it.path))
-    (emptied ++ copied ++ same).toMap
+    val (same, emptied) = sourceRoots.partition(named.map(_.root).toSet)
+    def recordsOf(roots: Seq[SourceRoot]) =
+      roots.flatMap(it => recorded.presumed(it).map(_ -> it.path))
+    (recordsOf(emptied) ++ copied ++ recordsOf(same)).toMap
   }
 
   /** The roots that have had some of the same files, as the place that a source was moved from has. */
-  private lazy val formerRoots: Set[Int] =
-    loaded.sightings.values.map(_.map(_._1)).filter(_.exists(ownRoots.contains)).flatten.toSet
+  private lazy val formerRoots: Map[Int, Path] = (for {
+    indexes <- loaded.sightings.values.map(_.map(_._1))
+    now <- indexes.collectFirst(ownRoots).toSeq
+    index <- indexes
+  } yield index -> now).toMap
 
-  /** Whether the table has had any file from this source. */
-  def isKnownSource: Boolean = ownRoots.nonEmpty
+  /**
+   * The roots whose rows a sync may replace. Beside those that are certainly this source, they are
+   * those that have had one of its files, and either had the same path or have been vacated.
+   */
+  private lazy val replaceableRoots: Set[Int] = {
+    val certain = sourceRoots.flatMap(recorded.certain).toSet
+    val paths = sourceRoots.map(_.path).toSet
+    val sharing = loaded.sightings.toSeq.flatMap { case (stamp, places) =>
+      places.map(_._1).filter(_ => namedStamps(stamp) || places.exists(it => certain(it._1)))
+    }
+    val same = sharing.distinct.filterNot(certain).filter { index =>
+      pathOfRoot(index).exists(paths) || reachable(index).exists(visibleIn(_).isEmpty)
+    }
+    certain ++ same ++ same.flatMap(recorded.namesakesOf)
+  }
 
   /** Those of a folder of the table. Files that no release has recorded a place for are left out. */
   def in(folder: PartitionFolder): Seq[MissingFile] =
-    LoadedFiles.stampsIn(Seq(folder)).diff(namedStamps).toSeq.flatMap { stamp =>
-      val all = loaded.sightings.getOrElse(stamp, Nil).map { case (index, seen) =>
+    sightingsIn(folder).map(_.minBy(it => (it.state.rank, !it.seen.isRetired)))
+
+  /** Those of [[in]] that did not lie where the user's path points, or may not have. */
+  def foreignIn(folder: PartitionFolder): Seq[MissingFile] = {
+    def isReplaced(file: MissingFile) =
+      (file.state == Deleted || file.state == Rewritten) && replaceableRoots(file.rootIndex) &&
+        ownRoots.get(file.rootIndex).orElse(formerRoots.get(file.rootIndex)).exists { root =>
+          val below = listedNames.get(file.seen.path).fold(spellingsOf(file.partition))(Seq(_))
+          below.exists(it => source.scope.covers(new Path(s"$root/$it")))
+        }
+    sightingsIn(folder)
+      .filter(all => all.exists(_.state == Unnamed) || !all.exists(isReplaced))
+      .map(_.minBy(_.state.rank))
+      .map(file => if (file.state == Unnamed) file else file.copy(root = None))
+  }
+
+  /** For each file, one entry for each root in which it has been seen. */
+  private def sightingsIn(folder: PartitionFolder): Seq[Seq[MissingFile]] =
+    LoadedFiles.stampsIn(Seq(folder)).diff(namedStamps).toSeq.flatMap(loaded.sightings.get).map {
+      _.map { case (index, seen) =>
         val root = ownRoots.get(index).orElse(reachable(index))
         MissingFile(stateOf(folder.path, index, seen), folder.path, index, root, seen)
       }
-      all.minByOption(it => (it.state.rank, !it.seen.isRetired))
     }
+
+  /** Empty for a root in another file system, and for one that 0.3.0 recorded. */
+  private def pathOfRoot(index: Int): Option[Path] = Option(recorded.all(index).path)
+    .flatMap(path => Try(fileSystem.makeQualified(new Path(path))).toOption)
+
+  private def folderAt(path: Path) =
+    opened.getOrElseUpdate(path, SourceRoot.ifThere(path, fileSystem))
+
+  private def rootAt(path: Path) = folderAt(path).getOrElse(SourceRoot.unopened(path, fileSystem))
+
+  /** A folder that only another machine has had is not one that has lost its files. */
+  private def reachable(index: Int): Option[Path] = reached.getOrElseUpdate(
+    index,
+    pathOfRoot(index).filter { path =>
+      recorded.certain(SourceRoot.unopened(path, fileSystem)).contains(index) ||
+      folderAt(path).exists(recorded.presumed(_).contains(index))
+    }
+  )
+
+  /** The folder `month=03` is the partition `month=3`. */
+  private def spellingsOf(partition: String): Seq[String] =
+    (spellings.getOrElse(partition, Nil) :+ partition).distinct
 
   /** The files that are gone from their partitions, and whose very content one of these has. */
   def movedTo(added: Seq[FileIdentity]): Seq[(MissingFile, FileIdentity)] = {
@@ -143,15 +211,14 @@ private[load] final class MissingFiles(loaded: LoadedFiles, source: Source) {
   } yield hash(below) -> below).toMap
 
   private def stateOf(partition: String, rootIndex: Int, seen: SeenFile): State = {
-    // The folder `month=03` is the partition `month=3`.
-    def findIn(root: Path) = (spellings.getOrElse(partition, Nil) :+ partition).distinct
+    def findIn(root: Path) = spellingsOf(partition)
       .flatMap(folders => listingOf(root, folders).get(seen.path))
       .headOption
     ownRoots.get(rootIndex).map(findIn) match {
       case Some(Some((below, now))) => if (isUnchanged(seen, below, now)) Unnamed else Rewritten
       case Some(None) => Deleted
       case None if partition.nonEmpty && reachable(rootIndex).exists(findIn(_).isEmpty) =>
-        if (formerRoots(rootIndex)) Deleted else DeletedElsewhere
+        if (formerRoots.contains(rootIndex)) Deleted else DeletedElsewhere
       case None => Elsewhere
     }
   }
@@ -165,22 +232,30 @@ private[load] final class MissingFiles(loaded: LoadedFiles, source: Source) {
 
   /** The files of a partition, or those directly in the root, by the hashes of their paths. */
   private def listingOf(root: Path, folders: String): Map[Long, (String, FileStatus)] = {
-    def filesIn(folder: Path, prefix: String): Seq[(String, FileStatus)] = {
-      val entries = FileSystems.explaining("open", folder.toString) {
-        try unconfined.listStatus(folder).toSeq
-        catch { case _: FileNotFoundException => Nil }
-      }
-      entries.filterNot(it => Listing.isHidden(it.getPath.getName)).flatMap { entry =>
+    def filesIn(folder: Path, prefix: String): Seq[(String, FileStatus)] =
+      visibleIn(folder).flatMap { entry =>
         val below = prefix + entry.getPath.getName
         if (entry.isFile) Seq(below -> entry)
         else if (folders.isEmpty) Nil
         else filesIn(entry.getPath, s"$below/")
       }
-    }
     def all =
       if (folders.isEmpty) filesIn(root, "") else filesIn(new Path(s"$root/$folders"), s"$folders/")
     listings.getOrElseUpdate((root, folders), all.map(file => hash(file._1) -> file).toMap)
   }
+
+  private def visibleIn(folder: Path): Seq[FileStatus] =
+    FileSystems.explaining("open", folder.toString) {
+      try unconfined.listStatus(folder).toSeq.filterNot(it => Listing.isHidden(it.getPath.getName))
+      catch { case _: FileNotFoundException => Nil }
+    }
+
+  /** Whether a file that an earlier release listed, and kept no digest of, has gone or changed. */
+  def isGoneOrChanged(entry: SourceFiles.Entry, loadedAtMillis: Long): Boolean =
+    try {
+      val now = unconfined.getFileStatus(new Path(entry.path))
+      now.getLen != entry.bytes || loadedAtMillis > 0 && now.getModificationTime > loadedAtMillis
+    } catch { case _: FileNotFoundException => true }
 }
 
 private[load] object MissingFiles {
@@ -188,6 +263,6 @@ private[load] object MissingFiles {
   /** The files that a segment's rows were read from, if it lists them. */
   def listedIn(segment: Segment): Seq[Path] = entriesIn(segment).map(file => new Path(file.path))
 
-  private def entriesIn(segment: Segment): Seq[SourceFiles.Entry] =
+  def entriesIn(segment: Segment): Seq[SourceFiles.Entry] =
     Option(segment.load).flatMap(load => Option(load.source)).toSeq.flatMap(_.files.asScala)
 }

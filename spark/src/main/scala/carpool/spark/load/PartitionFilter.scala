@@ -1,9 +1,6 @@
 package carpool.spark.load
 
-import org.apache.spark.sql.catalyst.catalog.ExternalCatalogUtils.{
-  DEFAULT_PARTITION_NAME,
-  unescapePathName
-}
+import org.apache.spark.sql.catalyst.catalog.ExternalCatalogUtils.DEFAULT_PARTITION_NAME
 import org.apache.spark.sql.catalyst.expressions.{Cast, EvalMode, Literal}
 import org.apache.spark.sql.catalyst.types.DataTypeUtils
 import org.apache.spark.sql.catalyst.util.TypeUtils
@@ -11,7 +8,8 @@ import org.apache.spark.sql.types.{DateType, StringType, StructField}
 
 import carpool.metadata.catalog.Table
 import carpool.metadata.common.UserError
-import carpool.spark.load.format.Columns
+import carpool.spark.load.format.{Columns, ExactValues}
+import carpool.spark.load.source.FolderNames
 import carpool.spark.plan.FolderPaths
 
 /**
@@ -46,7 +44,9 @@ private[load] final class PartitionFilter(
     columns.map(_.name).forall(FolderPaths.columns(partition).contains) && {
       val values = FolderPaths.values(partition, columns.map(DataTypeUtils.toAttribute))
       val firstDifference =
-        columns.lazyZip(values).lazyZip(bounds).map(compare).find(!_.contains(0))
+        columns.indices.iterator
+          .map(i => compare(columns(i), values(i), bounds(i)))
+          .find(!_.contains(0))
       if (isUpperBound) firstDifference.flatten.exists(_ < 0) else firstDifference.isEmpty
     }
 
@@ -54,11 +54,9 @@ private[load] final class PartitionFilter(
   private def compare(column: StructField, value: Any, bound: Any): Option[Int] =
     if (value == null || bound == null) Option.when(value == bound)(0)
     else {
-      def digitRuns(it: Any) = "[0-9]+".r.findAllIn(it.toString).map(_.length).toSeq
-      val runs = digitRuns(bound)
-      // As text, 9 comes after 10, and 01-03-2026 before 28-02-2026.
-      def isUnordered = digitRuns(value) != runs || runs.exists(_ > runs.head)
-      if (isUpperBound && column.dataType.isInstanceOf[StringType] && isUnordered)
+      val isOrdered = !isUpperBound || !column.dataType.isInstanceOf[StringType] ||
+        value == bound || PartitionFilter.sortAsText(value.toString, bound.toString)
+      if (!isOrdered)
         throw new UserError(
           s"${column.name} is a STRING, and the order of '$value' and '$bound' as text may not be " +
             "the one that you mean. Name the partitions to drop with --partition"
@@ -67,7 +65,7 @@ private[load] final class PartitionFilter(
     }
 
   private def parse(level: String): (StructField, Any) =
-    level.split("=", 2).map(unescapePathName) match {
+    level.split("=", 2).map(FolderNames.decode) match {
       case Array(name, value) =>
         val column = Columns.named(partitionColumns, name).getOrElse {
           val known =
@@ -84,10 +82,25 @@ private[load] final class PartitionFilter(
     val parsed = Cast(Literal(value), column.dataType, Some("UTC"), EvalMode.TRY).eval()
     // Spark reads 2026-03 as its first day, and cuts a time of day off.
     val isWhole = column.dataType != DateType || value.matches("""\d{4}-\d\d?-\d\d?""")
-    if (parsed == null || !isWhole)
+    if (
+      parsed == null || !isWhole || new ExactValues(Map.empty, isChosen = true)
+        .changes(value, column.dataType)
+    )
       throw new UserError(
         s"'$value' is not a value of ${column.name}, which is a ${column.dataType.sql}"
       )
     parsed
   }
+}
+
+private object PartitionFilter {
+
+  /** After an optional word: a short padded number, or a year and then padded numbers. */
+  private val Sortable =
+    """(\p{L}+[-_ ]?)?(\d{1,3}|(\d{4}(?=\D)|(19|2\d)\d\d)([-_/.: TWQHM]{0,2}\d)*Z?)""".r
+
+  /** As text, 9 comes after 10, 01-03-2026 before 28-02-2026, and 2026-Apr before 2026-Mar. */
+  private def sortAsText(one: String, other: String): Boolean =
+    Seq(one, other).forall(Sortable.matches) &&
+      one.replaceAll("\\d", "0") == other.replaceAll("\\d", "0")
 }

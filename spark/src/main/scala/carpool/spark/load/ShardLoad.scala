@@ -6,11 +6,20 @@ import scala.jdk.CollectionConverters._
 import scala.jdk.OptionConverters._
 import scala.util.Using
 
+import org.apache.hadoop.fs.Path
 import org.apache.spark.sql.types.{DataType, StructType}
 
 import carpool.coding.{Cut, Layout, Reshaping, Shards}
 import carpool.metadata.Pool
-import carpool.metadata.catalog.{LoadRecord, Segment, Shard, ShardFiles, ShardMerger, ShardedLoad}
+import carpool.metadata.catalog.{
+  LoadRecord,
+  Segment,
+  Shard,
+  ShardBasis,
+  ShardFiles,
+  ShardMerger,
+  ShardedLoad
+}
 import carpool.metadata.catalog.ShardedLoad.Cutting
 import carpool.metadata.common.UserError
 import carpool.node.client.Uploader
@@ -50,26 +59,48 @@ final class ShardLoad(request: LoadRequest, shard: Shard, id: String, pool: Pool
             throw ShardMerger.sameFile(agreed, shard.index, cutting.proposer)
           val draft = upload(source, survey, cutting, uploader)
           val added = survey.slices.map(slice => contents(slice.file.toPath)).distinct
-          val own = Map(Int.box(0) -> new ShardFiles.Contents(stamp, added.asJava))
-          val files = new ShardFiles(id, java.util.List.of(stamps), own.asJava)
-          val record = new LoadRecord(draft.load.estimatedBytes, draft.load.source, files)
-            .withColumnBytes(draft.load.columnBytes)
+          val history = TableLoad.withRoots(draft.history, retired)
           val stored = uploader.commitWith { lease =>
-            val segment = load.segmentOf(draft.copy(load = record), uploader, lease)
             val latest = pool.catalog.table(request.table).toScala.filter(_ => request.append)
             // A rival run of this shard may have completed the load, with these very files.
             if (loads.completed(request.table, id).isEmpty)
               load.rules.requireStillNew(all, source, latest)
-            val history = TableLoad.withRoots(draft.history, retired)
+            val rows = load.segmentOf(draft, uploader, lease)
+            val basis = new ShardBasis(
+              load.loaded.passedOver(all, source),
+              ShardBasis.neighboursOf(rows, history, latest.toJava),
+              wholeFoldersOf(source)
+            )
+            val own = Map(Int.box(0) -> new ShardFiles.Contents(stamp, added.asJava, basis))
+            val files = new ShardFiles(id, java.util.List.of(stamps), own.asJava)
+            val segment = rows.withLoad(
+              new LoadRecord(draft.load.estimatedBytes, draft.load.source, files)
+                .withColumnBytes(draft.load.columnBytes)
+            )
             ParentCommand.haltIfGone()
             Option.when(loads.store(agreed, shard.index, segment, history, lease))(segment)
           }
           stored.fold(alreadyComplete) { segment =>
-            val summary = load.summary(draft, segment, uploader.wireBytes)
+            val summary = (load.summary(draft, segment, uploader.wireBytes) +:
+              AppendRules.leftOut(all, source).toSeq).mkString("; ")
             s"stored $name: $summary\n${complete(agreed, uploader)}"
           }
         }
       }
+  }
+
+  /** See [[ShardBasis]]. The root itself is the folder with an empty path. */
+  private def wholeFoldersOf(source: Source): java.util.Map[String, java.util.List[String]] = {
+    val isFiltered = request.options.keys.exists(ShardLoad.FileFilter.matches)
+    val whole = for {
+      place <- source.paths.map(source.identities(_).place) if !isFiltered
+      folder <- Seq("", place.folders)
+    } yield place.root.toString -> folder
+    whole.distinct
+      .filter { case (root, folder) => source.scope.covers(new Path(s"$root/$folder")) }
+      .groupMap(_._1)(_._2)
+      .map { case (root, folders) => root -> folders.asJava }
+      .asJava
   }
 
   private def withUploader(store: Uploader => String): String =
@@ -216,6 +247,8 @@ final class ShardLoad(request: LoadRequest, shard: Shard, id: String, pool: Pool
 }
 
 private[load] object ShardLoad {
+
+  private val FileFilter = "(?i)pathGlobFilter|modifiedBefore|modifiedAfter".r
 
   /** A shard fills its batches whatever its size, so unequal shards make unequal units. */
   private val MaxEvenExcess = 1.25

@@ -2,14 +2,12 @@ package carpool.spark.load
 
 import scala.util.Using
 
-import org.apache.hadoop.fs.Path
 import org.apache.spark.SparkThrowable
 import org.apache.spark.sql.catalyst.util.{CaseInsensitiveMap, CharVarcharUtils}
 import org.apache.spark.sql.classic.SparkSession
 import org.apache.spark.sql.execution.datasources.{
   DataSourceUtils,
   HadoopFsRelation,
-  LogicalRelation,
   PartitionDirectory
 }
 import org.apache.spark.sql.execution.datasources.parquet.ParquetFileFormat
@@ -29,7 +27,7 @@ import carpool.spark.load.format.{
   Wanted
 }
 import carpool.spark.load.format.Columns.{lower, named}
-import carpool.spark.load.source.{EmptyValueIndex, FileSelection, Listing, Source, Workers}
+import carpool.spark.load.source.{FileSelection, ListedFileIndex, Listing, Source, Workers}
 
 /**
  * Files to load, and what the user has said about them.
@@ -73,6 +71,7 @@ final class SourceFinder(spark: SparkSession, origin: Origin) {
       val loaded = selection.map(_.loaded)
       val conventions = loaded.fold(FileConventions.NONE)(_.conventions)
       val wanted = Wanted(schema, table, conventions, loaded.toSeq.flatMap(_.earlierLoads))
+      listing.requireSameAsStreamLog(spark)
       val (listed, found) = list(options, wanted)
       if (!Seq("recursivefilelookup", "basepath").exists(chosen.contains))
         listing.requireAllColumns(found, listed.partitionSchema, table)
@@ -120,35 +119,17 @@ final class SourceFinder(spark: SparkSession, origin: Origin) {
       wanted: Wanted
   ): (HadoopFsRelation, Seq[PartitionDirectory]) = {
     def listWith(types: StructType) = blamingTheSource {
-      val relation = options.get("basepath").filter(_ => listing.hasEmptyFolderValue) match {
-        case Some(name) =>
-          val (roots, base) = (listing.roots.map(new Path(_)), new Path(name))
-          val index = new EmptyValueIndex(
-            spark,
-            roots,
-            base.getFileSystem(conf).makeQualified(base),
-            options,
-            types
-          )
-          val noColumns = new StructType().add(NoColumn, StringType)
-          HadoopFsRelation(
-            index,
-            index.partitionSchema,
-            noColumns,
-            None,
-            new ParquetFileFormat,
-            CaseInsensitiveMap(options)
-          )(spark)
-        case None =>
-          val reader = spark.read.options(options - "singlevariantcolumn")
-          val frame =
-            reader.format("parquet").schema(types.add(NoColumn, StringType)).load(listing.roots: _*)
-          val scan = frame.queryExecution.analyzed.collectFirst { case scan: LogicalRelation =>
-            scan
-          }
-          scan.get.relation.asInstanceOf[HadoopFsRelation]
-      }
-      (relation, relation.location.listFiles(Nil, Nil))
+      val index = new ListedFileIndex(spark, listing, options, types)
+      Columns.requireDistinct(index.partitionSchema, path)
+      val relation = HadoopFsRelation(
+        index,
+        index.partitionSchema,
+        new StructType,
+        None,
+        new ParquetFileFormat,
+        CaseInsensitiveMap(options)
+      )(spark)
+      (relation, index.listFiles(Nil, Nil))
     }
     val stated = (wanted.schema ++ wanted.table).flatten.toSeq
       .distinctBy(column => lower(column.name))
@@ -181,9 +162,6 @@ private[load] object SourceFinder {
 
   /** A recorded plan that lacks this option is from a load that skipped damaged blocks. */
   private val Defaults = Map(LimitedCodec.SkipsDamageKey -> "false")
-
-  /** Spark opens no file if it is given a column that is not a folder's. */
-  private val NoColumn = "_carpool_no_column"
 
   private def sameNames(one: StructType, other: StructType) =
     one.names.map(lower).toSet == other.names.map(lower).toSet

@@ -3,10 +3,11 @@ package carpool.spark.load
 import scala.collection.mutable
 import scala.jdk.CollectionConverters._
 
+import org.apache.hadoop.fs.Path
+
 import carpool.metadata.catalog.{PartitionFolder, Segment}
 import carpool.metadata.common.UserError
 import carpool.spark.hadoop.ReadErrors
-import carpool.spark.load.MissingFile.{DeletedElsewhere, Elsewhere, Unnamed}
 import carpool.spark.load.format.Units
 import carpool.spark.load.source.{FileIdentity, FilePlace, LoadedFiles, Source}
 import carpool.spark.load.source.LoadedFiles.stampsIn
@@ -132,16 +133,16 @@ private[load] final class SyncPlan(loaded: LoadedFiles, source: Source, deletes:
   /** Throws a `UserError` if rows would be removed that the source has not replaced. */
   def requireOnlyOwnRows(): Unit = if (!deletes) {
     val missing = new MissingFiles(loaded, fresh)
-    // A source that the table has never had brings the new version of its partitions.
-    val keepsOtherSources = missing.isKnownSource || !isPartitioned
     for (slice <- slices if removes(slice.segment, slice.partition)) {
-      val foreign = slice.folders.flatMap(missing.in).filter { it =>
-        it.state == Unnamed || keepsOtherSources && Seq(Elsewhere, DeletedElsewhere)
-          .contains(it.state)
-      }
+      val foreign = slice.folders.flatMap(missing.foreignIn)
       if (foreign.nonEmpty) throw wouldRemove(slice.partition, s"from ${missing.describe(foreign)}")
-      if (slice.stamps.isEmpty && !slice.segment.isWrittenByProgram) {
-        val listed = MissingFiles.listedIn(slice.segment)
+      // Earlier releases did not always record where their files were, but most listed them.
+      val isPlaced = slice.stamps.nonEmpty && slice.stamps.forall(loaded.sightings.contains)
+      if (!isPlaced && !slice.segment.isWrittenByProgram) {
+        val listed = MissingFiles
+          .entriesIn(slice.segment)
+          .filter(entry => !isPartitioned || Seq("", slice.partition).contains(entry.folder))
+          .map(entry => new Path(entry.path))
         val others = listed.filterNot(source.scope.covers)
         if (listed.isEmpty) throw wouldRemove(slice.partition, "from files that it did not record")
         if (others.nonEmpty)

@@ -35,7 +35,7 @@ import carpool.node.store.{RetryWindow, StoreClient}
 import carpool.planner.Limits
 import carpool.spark.hadoop.ReadErrors
 import carpool.spark.load.format.{ParquetSource, Units}
-import carpool.spark.load.source.{FileSelection, LoadedFiles, Source, Survey, Workers}
+import carpool.spark.load.source.{FileSelection, FolderNames, LoadedFiles, Source, Survey, Workers}
 import carpool.spark.plan.Snapshot
 import carpool.spark.process.Progress
 
@@ -63,9 +63,10 @@ final class TableLoad(
     pool.membership.live.size
   )
 
-  private[load] lazy val loaded = new LoadedFiles(extended, request.shard.map(_._1.index), workers)
+  private[load] lazy val loaded = new LoadedFiles(extended, workers)
 
-  private[load] lazy val rules = new AppendRules(loaded, request.confirmsNew, request.addsAgain)
+  private[load] lazy val rules =
+    new AppendRules(loaded, request.confirmsNew, request.addsAgain, request.shard.nonEmpty)
 
   /** Carries out a load, an append or a sync of the user's files, and returns what was done. */
   def runOn(finder: SourceFinder): String = request.shard match {
@@ -79,10 +80,7 @@ final class TableLoad(
     if (request.syncs && all.fileCount == 0) throw SyncPlan.emptySource(all, request.table)
     val fresh = withoutLoaded(all)
     val retired = rules.requireOnlyNewRows(fresh)
-    val (known, dropped) =
-      (fresh.identities.size - fresh.fileCount, all.fileCount - fresh.identities.size)
-    val inDropped =
-      Option.when(dropped > 0)(s"left out ${Units.counted(dropped, "file")} of dropped partitions")
+    val known = fresh.identities.size - fresh.fileCount
     val confirms = request.confirmsNew && !loaded.history.isComplete
     val survey = surveyOf(fresh)
     // A file without rows is never remembered, so it seems new each time.
@@ -100,7 +98,7 @@ final class TableLoad(
         .when(known > 0)(s"passed over ${Units.counted(known, "file")} that it has had already")
         .toSeq
     }
-    (lines ++ inDropped).mkString("; ")
+    (lines ++ AppendRules.leftOut(all, fresh)).mkString("; ")
   }
 
   private def commitFiles(all: Source, fresh: Source, retired: Seq[LoadHistory.Root])(
@@ -143,6 +141,7 @@ final class TableLoad(
     val all = finder.find(extended.map(TableLoad.columnsOf), extended.map(_ => selection))
     if (existing.nonEmpty && !request.append && request.shard.isEmpty) finder.requireSomeFile(all)
     extended.foreach(TableLoad.requireSameLengthLimits(_, all.schema))
+    if (extended.nonEmpty) FolderNames.requireNoneMisspelt(loaded, all)
     all
   }
 

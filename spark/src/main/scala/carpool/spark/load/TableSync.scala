@@ -1,5 +1,7 @@
 package carpool.spark.load
 
+import java.util.Optional
+
 import scala.jdk.CollectionConverters._
 
 import carpool.metadata.Pool
@@ -43,6 +45,8 @@ private[load] final class TableSync(request: LoadRequest, pool: Pool, load: Tabl
             .withHistory(draft.fold(plan.fresh.history())(_.history))
           def synced(latest: Table) = {
             PartitionRemover.requireUnchanged(table, latest, plan.changes)
+            loaded.passedOver(all, plan.fresh).require(table.name, Optional.of(latest))
+            AppendRules.requireNoneDropped(plan.fresh, loaded.withTable(Some(latest)))
             val next =
               SegmentTrim.applyAll(latest, trims.asJava, uploader.latest(_)).followedBy(addition)
             if (plan.namesAllPartitions) next.withHistory(next.history.withComplete(true)) else next

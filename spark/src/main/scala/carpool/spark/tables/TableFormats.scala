@@ -23,7 +23,7 @@ final class TableFormats(files: FileSystem, isGlob: Boolean) {
 
   private def checkAllOf(folder: Path, isNamed: Boolean): Unit = {
     val inside = files.listStatus(folder).filter(_.isDirectory).map(_.getPath)
-    // Spark follows a streaming query's log by itself, but only in the folder that it is given.
+    // The loader compares a streaming query's log with the files, but only in a folder that is named.
     val names = inside.map(_.getName).toSet -- Option.when(isNamed)(StreamingLog)
     refuseIfTable(folder, names)
     inside.filterNot(isHidden).foreach(checkAllOf(_, isNamed = false))

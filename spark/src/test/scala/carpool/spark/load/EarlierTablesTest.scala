@@ -3,14 +3,11 @@ package carpool.spark.load
 import java.nio.file.Files
 
 import scala.jdk.CollectionConverters._
-import scala.util.Using
 
 import com.fasterxml.jackson.databind.node.ObjectNode
 import org.junit.jupiter.api.Test
 
 import carpool.link.Digest
-import carpool.metadata.catalog.Table
-import carpool.metadata.common.Json
 
 /** Appends and syncs to tables whose records have only the fields that earlier releases wrote. */
 class EarlierTablesTest extends SourceChanges {
@@ -82,6 +79,40 @@ class EarlierTablesTest extends SourceChanges {
     assertIds(1, 2)
   }
 
+  @Test def aFileOfVersion3ThatGrewAndWasRenamedIsNotAddedAgain(): Unit = {
+    write("inbox/log.csv", 1)
+    append("inbox")
+    rewriteRecord { json =>
+      asVersion3(json)
+      json.withObject("/history").putArray("roots")
+      json.withObject("/segments/0").putArray("inheritedFolders")
+    }
+    write("inbox/log-1.csv", 1, 2)
+    write("inbox/log.csv", 3, 4)
+    assertRefused(append("inbox/log-1.csv"), "an earlier release", "--confirm-new")
+    delete("inbox/log.csv")
+    assertRefused(append("inbox/log-1.csv"), "an earlier release", "--confirm-new")
+  }
+
+  @Test def aDayOfVersion2IsNeitherDoubledNorRemovedThoughNoAppendHasSeenIt(): Unit = {
+    loadAsVersion2()
+    write("logs/day=3/a.csv", 3)
+    append("logs/day=3", "--confirm-new")
+    write("rome/day=2/r.csv", 20)
+    assertRefused(sync("rome"), "logs/day=2/a.csv", "--delete")
+    move("logs/day=2/a.csv", "logs/day=2/b.csv")
+    assertRefused(append("logs/day=2"), "an earlier release", "--sync")
+    sync("logs")
+    assertIds(2, 3)
+  }
+
+  @Test def aPartitionThatVersion4MisspeltIsNotAddedAgain(): Unit = {
+    write("logs/city=Malm%C3%83%C2%B6/a.csv", 1)
+    append("logs")
+    move("logs/city=Malm%C3%83%C2%B6", "logs/city=Malm%C3%B6")
+    assertRefused(sync("logs"), "city=MalmÃ¶", "city=Malmö")
+  }
+
   private def loadAsVersion2(): Unit = {
     write("logs/day=2/a.csv", 2)
     append("logs")
@@ -97,14 +128,5 @@ class EarlierTablesTest extends SourceChanges {
   private def asVersion3(json: ObjectNode): Unit = {
     json.withObject("/history").retain("roots", "expiredFolders", "finishedLoads", "conventions")
     json.at("/history/roots").asScala.foreach(_.withObject("").retain("names", "files"))
-  }
-
-  private def rewriteRecord(change: ObjectNode => Unit): Unit = {
-    val json = Json.MAPPER.valueToTree[ObjectNode](table)
-    change(json)
-    val catalog = commands.pool.catalog
-    Using.resource(catalog.lease)(
-      catalog.edit(table, _ => Json.MAPPER.treeToValue(json, classOf[Table]), _)
-    )
   }
 }

@@ -82,5 +82,32 @@ class PartitionDropTest extends SourceChanges {
     assertRefused(dropBefore("bay=A10"), "bay is a STRING")
   }
 
+  @Test def stringsAreComparedOnlyWhereTheirOrderIsKnown(): Unit = {
+    def loadInOrder(values: String): String = {
+      commands.pool.catalog.drop("t")
+      val (folder, names) = (values.hashCode, values.split(' '))
+      for ((value, id) <- names.zipWithIndex) write(s"$folder/p=$value/a.csv", id)
+      append(s"$folder")
+      s"p=${names(1)}"
+    }
+    for (
+      values <- Seq("2026-Feb 2026-Mar 2026-Apr", "Jan Feb", "28022026 01032026", "11AM 01PM") ++
+        Seq("31-01-26 01-02-26", "Q4-25 Q1-26")
+    ) {
+      val second = loadInOrder(values)
+      assertRefused(dropBefore(second), "p is a STRING", "--partition")
+    }
+    for (values <- Seq("2025-12 2026-01", "2026-W09 2026-W10", "09 10", "FY2025Q4 FY2026Q1")) {
+      dropBefore(loadInOrder(values))
+      assertIds(1)
+    }
+  }
+
+  @Test def aValueIsNotRoundedToThatOfAPartition(): Unit = {
+    write("logs/rate=1.3/a.csv", 1)
+    commands.load("t", s"$dir/logs", "--schema", "id INT, rate DECIMAL(2,1)")
+    assertRefused(commands.drop("t", "rate=1.25"), "not a value of rate")
+  }
+
   private def dropBefore(filter: String) = commands.drop("t", filter, isUpperBound = true)
 }

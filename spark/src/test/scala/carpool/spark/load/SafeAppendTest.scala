@@ -1,6 +1,6 @@
 package carpool.spark.load
 
-import org.assertj.core.api.Assertions.assertThat
+import org.assertj.core.api.Assertions.{assertThat, assertThatThrownBy}
 import org.junit.jupiter.api.Test
 
 /** An append never leaves a source's rows in a table twice. */
@@ -91,11 +91,12 @@ class SafeAppendTest extends SourceChanges {
     assertIds(1, 2, 3)
   }
 
-  @Test def aFixedNameMayBringNewRowsButNotOldOnes(): Unit = {
+  @Test def aFixedNameBringsNewRowsOnlyIfTheyAreConfirmed(): Unit = {
     write("today.csv", 1, 2, 3)
     append("today.csv")
     write("today.csv", 4, 5, 6)
-    append("today.csv")
+    assertRefused(append("today.csv"), "today.csv", "--sync", "--confirm-new")
+    append("today.csv", "--confirm-new")
     append("today.csv")
     val (grown, corrected, rolledOn) = (Seq(4, 5, 6, 7), Seq(40, 5, 60), Seq(6, 7, 8))
     for (ids <- Seq(grown, corrected, rolledOn)) {
@@ -127,12 +128,42 @@ class SafeAppendTest extends SourceChanges {
     assertRefused(append("logs"), "01/a.csv", "02/a.csv", "all.csv")
   }
 
-  @Test def theNewFilesOfAnEmptiedInboxCanBeNamed(): Unit = {
-    for (day <- 1 to 3) {
-      write(s"inbox/day$day-a.csv", day)
-      append(if (day == 2) "inbox/day2-a.csv" else s"inbox/day$day-*")
-      delete(s"inbox/day$day-a.csv")
-    }
+  @Test def aFileThatWasRenamedAndChangedInEveryRowIsRefusedHoweverItIsNamed(): Unit = {
+    write("exports/in/monday.csv", 1)
+    append("exports")
+    delete("exports/in/monday.csv")
+    write("exports/in/tuesday.csv", 11, 12)
+    for (name <- Seq("exports/in/tuesday.csv", "exports/in/t*"))
+      assertRefused(append(name), "monday.csv", "--confirm-new")
+    move("exports/in", "exports/all")
+    assertRefused(append("exports/*/*.csv"), "monday.csv", "--confirm-new")
+    append("exports/all")
+    assertIds(1, 11, 12)
+  }
+
+  @Test def aSourceThatAnotherHostHasReadIsTheSameSource(): Unit = {
+    write("logs/day=1/a.csv", 1)
+    append("logs")
+    asIfReadOnAnotherHost()
+    move("logs/day=1/a.csv", "logs/day=1/b.csv")
+    assertRefused(append("logs"), "day=1/a.csv", "--sync")
+    write("rome/day=1/r.csv", 2)
+    delete("logs")
+    append("rome")
+    assertIds(1, 2)
+  }
+
+  @Test def anAppendFailsIfTheFilesThatItPassedOverAreLostMeanwhile(): Unit = {
+    write("logs/day=1/a.csv", 1)
+    write("other/day=3/a.csv", 3)
+    append("logs")
+    write("logs/day=2/a.csv", 2)
+    val Seq(first, second) = Seq.fill(2)(commands.begin("t", s"$dir/logs", "--append")): @unchecked
+    commands.pool.catalog.drop("t")
+    assertThatThrownBy(() => first()).hasMessageContaining("run this again")
+    commands.load("t", s"$dir/other")
+    assertRefused(second(), "run this again")
+    append("logs")
     assertIds(1, 2, 3)
   }
 

@@ -1,9 +1,12 @@
 package carpool.spark.load
 
 import java.nio.file.{Files, Path}
+import java.util.UUID
 
 import scala.jdk.CollectionConverters._
+import scala.util.Using
 
+import com.fasterxml.jackson.databind.node.ObjectNode
 import org.apache.commons.io.FileUtils
 import org.apache.hadoop.fs.{Path => HadoopPath}
 import org.assertj.core.api.Assertions.assertThat
@@ -12,7 +15,7 @@ import org.junit.jupiter.api.Assertions.{assertEquals, assertThrows}
 import org.junit.jupiter.api.io.TempDir
 
 import carpool.metadata.catalog.{Segment, Table}
-import carpool.metadata.common.UserError
+import carpool.metadata.common.{Json, UserError}
 import carpool.spark.load.source.Source
 import carpool.spark.plan.Snapshot
 import carpool.spark.process.Progress
@@ -73,6 +76,27 @@ abstract class SourceChanges {
       commands.workers,
       new Progress(None)
     ).run(source)
+  }
+
+  protected def rewriteRecord(change: ObjectNode => Unit): Unit = {
+    val json = Json.MAPPER.valueToTree[ObjectNode](table)
+    change(json)
+    val catalog = commands.pool.catalog
+    Using.resource(catalog.lease)(
+      catalog.edit(table, _ => Json.MAPPER.treeToValue(json, classOf[Table]), _)
+    )
+  }
+
+  /** Replaces a folder by a copy of it, as a job does that writes all of its output again. */
+  protected def makeAnew(name: String): Unit = {
+    copy(name, "anew")
+    move(name, s"old-${UUID.randomUUID}")
+    move("anew", name)
+  }
+
+  /** Makes the table's record say that another machine has read the first of its folders. */
+  protected def asIfReadOnAnotherHost(): Unit = rewriteRecord { json =>
+    json.withObject("/history/roots/0").put("host", "another").putArray("names").add(1L)
   }
 
   protected def assertIds(ids: Int*): Unit =

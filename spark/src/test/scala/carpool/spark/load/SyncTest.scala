@@ -116,12 +116,67 @@ class SyncTest extends SourceChanges {
     assertIds(2, 4)
   }
 
-  @Test def aCorrectedDayMayComeFromAnotherFolder(): Unit = {
+  @Test def aCorrectedDayComesFromAnotherFolderOnlyWithDelete(): Unit = {
     for (day <- 1 to 2) write(s"logs/day=$day/a.csv", day)
     sync("logs")
     write("fixed/day=2/a.csv", 20)
-    sync("fixed")
+    assertRefused(sync("fixed"), "logs/day=2/a.csv", "--delete")
+    delete("logs/day=2")
+    assertRefused(sync("fixed"), "logs/day=2/a.csv", "--delete")
+    sync("fixed/day=2", "--delete")
     assertIds(1, 20)
+  }
+
+  @Test def aFileInCommonMakesAFolderTheSourceOnlyOnceTheOtherIsGone(): Unit = {
+    for (depot <- Seq("oslo", "rome")) write(s"$depot/day=0/fees.csv", 5)
+    write("oslo/day=1/a.csv", 1)
+    write("rome/day=1/b.csv", 2)
+    sync("oslo")
+    assertRefused(sync("rome"), "oslo/day=1/a.csv", "--delete")
+    delete("oslo")
+    sync("rome")
+    assertIds(2, 5)
+  }
+
+  @Test def theRowsOfADeletedFileThatThePathDoesNotNameStay(): Unit = {
+    write("inbox/oslo-1.csv", 1)
+    sync("inbox/oslo-*")
+    delete("inbox/oslo-1.csv")
+    write("inbox/rome-1.csv", 2)
+    assertRefused(sync("inbox/rome-*"), "oslo-1.csv", "--delete")
+    sync("inbox")
+    assertIds(2)
+  }
+
+  @Test def anotherHostsRowsAreReplacedOnlyIfItsFolderHasAFileInCommon(): Unit = {
+    for (day <- 1 to 2) write(s"logs/day=$day/a.csv", day)
+    sync("logs")
+    asIfReadOnAnotherHost()
+    move("logs/day=1/a.csv", "a.csv")
+    write("logs/day=2/a.csv", 20)
+    assertRefused(sync("logs"), "--delete")
+    move("a.csv", "logs/day=1/a.csv")
+    sync("logs")
+    assertIds(1, 20)
+  }
+
+  @Test def aSyncFailsIfTheFilesThatItPassedOverAreLostMeanwhile(): Unit = {
+    write("logs/day=1/a.csv", 1)
+    sync("logs")
+    write("logs/day=2/a.csv", 2)
+    val slow = commands.begin("t", s"$dir/logs", "--sync")
+    write("other/day=3/a.csv", 3)
+    commands.load("t", s"$dir/other")
+    assertRefused(slow(), "run this again")
+  }
+
+  @Test def aSyncDoesNotBringBackADayThatIsDroppedMeanwhile(): Unit = {
+    write("logs/day=1/hub=1/a.csv", 1)
+    sync("logs")
+    write("logs/day=1/hub=2/a.csv", 2)
+    val slow = commands.begin("t", s"$dir/logs", "--sync")
+    commands.drop("t", "day=1")
+    assertRefused(slow(), "again")
   }
 
   @Test def aProgramsRowsAreNeitherDoubledNorRemovedUnasked(): Unit = {

@@ -25,6 +25,11 @@ public final class Hdfs implements AutoCloseable {
     return "localhost:" + cluster.getNameNodePort();
   }
 
+  /** That of WebHDFS. */
+  public String webAddress() {
+    return "localhost:" + cluster.getNameNode().getHttpAddress().getPort();
+  }
+
   public FileSystem files() throws IOException {
     return cluster.getFileSystem();
   }

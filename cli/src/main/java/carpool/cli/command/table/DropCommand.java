@@ -5,6 +5,7 @@ import carpool.cli.command.PoolCommand;
 import carpool.cli.host.LocalPool;
 import carpool.cli.text.Units;
 import carpool.metadata.Pool;
+import carpool.metadata.catalog.Catalog;
 import carpool.metadata.catalog.Segment;
 import carpool.metadata.catalog.Table;
 import carpool.metadata.common.UserError;
@@ -160,7 +161,11 @@ public final class DropCommand extends PoolCommand {
     } else {
       pool.catalog()
           .changeSegments(
-              stored.name(), all -> all.stream().filter(s -> !ids.contains(s.id())).toList());
+              stored.name(),
+              all -> {
+                Catalog.requireSegments(all, ids);
+                return all.stream().filter(s -> !ids.contains(s.id())).toList();
+              });
     }
     List<StoredFile> chunks =
         dropped.stream().flatMap(segment -> segment.chunks().stream()).toList();

@@ -13,6 +13,7 @@ import org.apache.spark.sql.execution.datasources.csv.CSVUtils
 import org.apache.spark.sql.types._
 
 import carpool.metadata.catalog.FileConventions
+import carpool.metadata.catalog.FileConventions.Decimals
 import carpool.metadata.common.UserError
 import carpool.spark.hadoop.ReadErrors
 import carpool.spark.load.format.Columns.{lower, named}
@@ -80,7 +81,11 @@ private[load] object CsvSource extends SourceFormat {
         throw CsvHeader.headerOrRow(firsts.head)
       }
       if (wanted.columns.isEmpty) header.foreach(CsvHeader.requireNoPadding(_, chosen))
-      Reading(options, if (wanted.columns.isEmpty) values.inferred else values.checked(wanted), own)
+      val typed = if (wanted.columns.isEmpty) values.inferred else values.checked(wanted)
+      val conventions =
+        new FileConventions(own.headings, own.durationUnits, values.decimalsOf(typed))
+      wanted.conventions.`with`(conventions, Units.listedPaths(files.paths))
+      Reading(options, typed, conventions)
     }
   }
 
@@ -231,20 +236,40 @@ private[load] object CsvSource extends SourceFormat {
       columns
     }
 
-    /** The first change in each column of each slice. */
+    /** How the columns of fractions are written, unless the user has chosen their types. */
+    def decimalsOf(typed: StructType): java.util.Map[String, java.util.List[Decimals]] = (for {
+      (column, spelling) <- typed.zip(spellings)
+      if hasFractions(column.dataType) && spelling.decimals.nonEmpty
+    } yield lower(column.name) -> spelling.decimals.asJava).toMap.asJava
+
+    private val spellings = IndexedSeq.fill(columns.size)(new NumberSpellings)
+
     private def changesBy(typed: Seq[StructField], isChosen: Boolean): Seq[Change] = {
       val types = typed.map(_.dataType).toArray
-      if (types.forall(_ == StringType)) Nil
+      val isSpelt = types.map(kind => !isChosen && hasFractions(kind))
+      val changed = firstIn(types.indices.filter(types(_) != StringType)) { () =>
+        val exact = new ExactValues(options, isChosen)
+        (text, i) => {
+          if (isSpelt(i)) spellings(i).add(text)
+          exact.changes(text, types(i))
+        }
+      }
+      changed ++ firstIn(types.indices.filter(spellings(_).isInDoubt)) { () => (text, i) =>
+        spellings(i).isSecondSpelling(text)
+      }
+    }
+
+    /** In each of these columns of each slice, the first value that the slice's test finds. */
+    private def firstIn(indexes: Seq[Int])(newTest: () => (String, Int) => Boolean): Seq[Change] =
+      if (indexes.isEmpty) Nil
       else
         bySlice { (file, records) =>
-          val exact = new ExactValues(options, isChosen)
-          val changes = mutable.LinkedHashMap.empty[Int, Change]
-          for (fields <- records; i <- types.indices)
-            if (fields(i) != null && exact.changes(fields(i), types(i)))
+          val (isChanged, changes) = (newTest(), mutable.LinkedHashMap.empty[Int, Change])
+          for (fields <- records; i <- indexes)
+            if (fields(i) != null && isChanged(fields(i), i))
               changes.getOrElseUpdate(i, Change(file, i, fields(i)))
           changes.values.toSeq
         }.flatten
-    }
 
     private def bySlice[T](work: (Path, Iterator[Array[String]]) => T): Seq[T] =
       files.mapSlices(texts, mode) { (slice, reader) =>
@@ -260,6 +285,9 @@ private[load] object CsvSource extends SourceFormat {
 
     private def noTypes = Array.fill[DataType](columns.size)(NullType)
   }
+
+  private def hasFractions(kind: DataType) =
+    kind == DoubleType || kind == FloatType || kind.isInstanceOf[DecimalType]
 
   private final case class Change(file: Path, column: Int, text: String)
 

@@ -4,16 +4,14 @@ import scala.util.Try
 
 import org.apache.hadoop.fs.Path
 import org.apache.spark.sql.catalyst.InternalRow
-import org.apache.spark.sql.catalyst.catalog.ExternalCatalogUtils.{
-  DEFAULT_PARTITION_NAME,
-  unescapePathName
-}
+import org.apache.spark.sql.catalyst.catalog.ExternalCatalogUtils.DEFAULT_PARTITION_NAME
 import org.apache.spark.sql.catalyst.expressions.{Cast, Literal}
 import org.apache.spark.sql.execution.datasources.PartitionDirectory
 import org.apache.spark.sql.types._
 
 import carpool.metadata.common.UserError
 import carpool.spark.hadoop.ReadErrors
+import carpool.spark.load.source.FolderNames
 
 /** Checks the values that come from `key=value` folders. */
 private[load] object FolderValues {
@@ -125,8 +123,11 @@ private[load] object FolderValues {
     Iterator
       .iterate(file.getParent)(_.getParent)
       .takeWhile(_ != null)
-      .map(_.getName.split("=", 2).map(unescapePathName))
-      .collectFirst { case Array(key, value) if key.equalsIgnoreCase(column) => value }
+      .map(_.getName.split("=", 2))
+      .collectFirst {
+        case Array(key, value) if FolderNames.decode(key).equalsIgnoreCase(column) =>
+          FolderNames.decode(value)
+      }
       .filter(_ != DEFAULT_PARTITION_NAME)
 
   private def cast(value: Literal, to: DataType): Any = Cast(value, to, Some("UTC")).eval()

@@ -1,5 +1,8 @@
 package carpool.spark.load.format
 
+import java.time.LocalDate
+import java.util.concurrent.TimeUnit
+
 import scala.jdk.CollectionConverters._
 import scala.util.Using
 
@@ -33,6 +36,7 @@ private[load] object OrcSource extends SourceFormat {
       val settings = OrcFile.readerOptions(files.conf).filesystem(file.getFileSystem(files.conf))
       Using.resource(OrcFile.createReader(file, settings)) { orc =>
         if (!wanted.isChosen) requireWholeMicroseconds(file, orc)
+        requireKnownCalendar(file, orc, wanted)
         val columns = OrcUtils.toCatalystSchema(orc.getSchema)
         StructType(columns.map(_.copy(metadata = Metadata.empty))) -> file
       }
@@ -75,30 +79,68 @@ private[load] object OrcSource extends SourceFormat {
   }
 
   private def requireWholeMicroseconds(file: Path, orc: Reader): Unit = {
-    val schema = orc.getSchema
-    val times = Set(Category.TIMESTAMP, Category.TIMESTAMP_INSTANT)
-    val ids = schema.getChildren.asScala.toSeq.map(column => column.getId to column.getMaximumId)
-    val withTimes =
-      ids.indices.filter(ids(_).exists(id => times(schema.findSubtype(id).getCategory)))
-    val included = Array.tabulate(schema.getMaximumId + 1)(withTimes.flatMap(ids).toSet + 0)
-    if (withTimes.nonEmpty) Using.resource(orc.rows(orc.options.include(included))) { rows =>
-      val batch = schema.createRowBatch()
-      while (rows.nextBatch(batch))
-        for (index <- withTimes if hasNanoseconds(batch.cols(index)))
-          throw new UserError(
-            s"${ReadErrors.shown(file.toString)} has times finer than a microsecond in " +
-              s"${schema.getFieldNames.get(index)}, which a TIMESTAMP cannot hold; give --schema to " +
-              "cut them to microseconds"
-          )
+    val column = firstColumnWith(orc, Times, _ => true) { case times: TimestampColumnVector =>
+      times.nanos.exists(_ % 1000 != 0)
+    }
+    for (name <- column)
+      throw new UserError(
+        s"${ReadErrors.shown(file.toString)} has times finer than a microsecond in $name, which " +
+          "a TIMESTAMP cannot hold; give --schema to cut them to microseconds"
+      )
+  }
+
+  /**
+   * Spark takes the early days of a file that names no calendar for Julian ones, as ORC's Java writer
+   * means them. Other writers, such as Arrow's, mean Gregorian ones.
+   */
+  private def requireKnownCalendar(file: Path, orc: Reader, wanted: Wanted): Unit = {
+    val footer = orc.getFileTail.getFooter
+    if (footer.getWriter != OrcFile.WriterImplementation.ORC_JAVA.getId && !footer.hasCalendar) {
+      def isRead(name: String) =
+        name.startsWith("_col") || wanted.schema.forall(named(_, name).nonEmpty)
+      val column = firstColumnWith(orc, Times + Category.DATE, isRead) {
+        case days: DateColumnVector => days.vector.exists(_ < FirstGregorianDay)
+        case times: TimestampColumnVector =>
+          times.time.exists(_ < TimeUnit.DAYS.toMillis(FirstGregorianDay))
+      }
+      for (name <- column)
+        throw new UserError(
+          s"${ReadErrors.shown(file.toString)} has days before 1582-10-15 in $name, and does not " +
+            "name their calendar, so they would be shifted; write the file as Parquet"
+        )
     }
   }
 
-  /** A slot that this batch does not use is zero, or has a value of an earlier batch. */
-  private def hasNanoseconds(values: ColumnVector): Boolean = values match {
-    case times: TimestampColumnVector => times.nanos.exists(_ % 1000 != 0)
-    case struct: StructColumnVector => struct.fields.exists(hasNanoseconds)
-    case list: ListColumnVector => hasNanoseconds(list.child)
-    case map: MapColumnVector => hasNanoseconds(map.keys) || hasNanoseconds(map.values)
-    case _ => false
+  private val Times = Set(Category.TIMESTAMP, Category.TIMESTAMP_INSTANT)
+  private val FirstGregorianDay = LocalDate.of(1582, 10, 15).toEpochDay
+
+  /** Tests the values of these kinds, at any depth of the columns that are read. */
+  private def firstColumnWith(orc: Reader, kinds: Set[Category], isRead: String => Boolean)(
+      test: PartialFunction[ColumnVector, Boolean]
+  ): Option[String] = {
+    // A slot that a batch does not use is zero, or has a value of an earlier batch.
+    def isFoundIn(values: ColumnVector): Boolean = values match {
+      case struct: StructColumnVector => struct.fields.exists(isFoundIn)
+      case list: ListColumnVector => isFoundIn(list.child)
+      case map: MapColumnVector => isFoundIn(map.keys) || isFoundIn(map.values)
+      case leaf => test.lift(leaf).contains(true)
+    }
+    val (schema, names) = (orc.getSchema, orc.getSchema.getFieldNames)
+    val ids = schema.getChildren.asScala.toSeq.map(column => column.getId to column.getMaximumId)
+    val tested = ids.indices.filter { index =>
+      isRead(names.get(index)) && ids(index).exists(id => kinds(schema.findSubtype(id).getCategory))
+    }
+    val included = Array.tabulate(schema.getMaximumId + 1)(tested.flatMap(ids).toSet + 0)
+    if (tested.isEmpty) None
+    else
+      Using.resource(orc.rows(orc.options.include(included))) { rows =>
+        val batch = schema.createRowBatch()
+        Iterator
+          .continually(rows.nextBatch(batch))
+          .takeWhile(identity)
+          .flatMap(_ => tested.find(index => isFoundIn(batch.cols(index))))
+          .nextOption()
+          .map(names.get)
+      }
   }
 }

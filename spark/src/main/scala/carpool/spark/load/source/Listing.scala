@@ -1,5 +1,6 @@
 package carpool.spark.load.source
 
+import java.io.IOException
 import java.nio.file.Files
 import java.util.Locale
 
@@ -8,8 +9,10 @@ import scala.util.Using
 import org.apache.hadoop.conf.Configuration
 import org.apache.hadoop.fs.{FileStatus, GlobPattern, LeaseRecoverable, LocalFileSystem, Path}
 import org.apache.hadoop.fs.viewfs.ViewFileSystem
-import org.apache.spark.sql.catalyst.catalog.ExternalCatalogUtils.unescapePathName
+import org.apache.hadoop.hdfs.web.WebHdfsFileSystem
+import org.apache.spark.sql.SparkSession
 import org.apache.spark.sql.execution.datasources.{DataSource, PartitionDirectory}
+import org.apache.spark.sql.execution.streaming.sinks.{FileStreamSink, FileStreamSinkLog}
 import org.apache.spark.sql.types.StructType
 
 import carpool.metadata.common.UserError
@@ -48,11 +51,41 @@ private[load] final class Listing(name: String, fileGlob: Option[String], conf: 
   for (file <- matches.find(it => it.isFile && counts(it) && isHidden(it.getPath.getName)))
     throw new UserError(
       s"${ReadErrors.shown(file.getPath.toString)} cannot be loaded, because its name starts " +
-        "with . or _; rename it"
+        "with . or _, or ends in ._COPYING_; rename it"
     )
 
   /** What Spark is to list. It must not expand the glob again, or it would find hidden folders. */
-  def roots: Seq[String] = matches.map(_.getPath.toString)
+  def roots: Seq[Path] = matches.map(_.getPath)
+
+  /** Whether the file is one of the source's. Spark's own listing has some hidden files too. */
+  def has(file: Path): Boolean = namedPaths(file)
+
+  private lazy val namedPaths = named.map(_.getPath).toSet
+
+  /**
+   * A streaming query's log names the files that it has committed. Any other may be a batch job's,
+   * or the remains of a failed task. The log has whole paths, so a copy is compared by names.
+   */
+  def requireSameAsStreamLog(spark: SparkSession): Unit =
+    for (folder <- matches if !isGlob && folder.isDirectory) {
+      val log = new Path(folder.getPath, FileStreamSink.metadataDir)
+      if (FileSystems.explaining("open", name)(files.exists(log))) {
+        def looks(all: Seq[FileStatus]) =
+          all.filter(counts).map(it => it.getPath.getName -> it.getLen).toSet
+        val entries =
+          new FileStreamSinkLog(FileStreamSinkLog.VERSION, spark, log.toString).allFiles()
+        val (logged, there) = (looks(entries.toSeq.map(_.toFileStatus)), looks(named))
+        val differences = (there -- logged).map(it => s"has ${it._1}, which is not in its log") ++
+          (logged -- there).map(it => s"lacks ${it._1}, which is in its log")
+        for (difference <- differences.minOption)
+          throw new UserError(
+            s"${ReadErrors.shown(name)} is the output of a streaming query, but $difference. To " +
+              s"load all its files, copy them without ${log.getName}. For only those of the log, " +
+              "load it when no batch is being written, or read it in a Spark program and store " +
+              "it with saveAsTable"
+          )
+      }
+    }
 
   def scope: SourceScope =
     SourceScope(files.makeQualified(path), isGlob, !isGlob && matches.head.isFile)
@@ -70,27 +103,49 @@ private[load] final class Listing(name: String, fileGlob: Option[String], conf: 
         case mounts: ViewFileSystem => mounts.resolvePath(file.getPath)
         case _ => file.getPath
       }
-      target.getFileSystem(conf) match {
-        case leased: LeaseRecoverable if !leased.isFileClosed(target) =>
-          throw new UserError(
-            s"${ReadErrors.shown(file.getPath.toString)} is still open for writing, so its length " +
-              "is not known. Load it once its writer has closed it. If that writer has died, run " +
-              s"`hdfs debug recoverLease -path ${target.toUri.getPath}` first"
-          )
-        case _ =>
+      val isOpen = target.getFileSystem(conf) match {
+        case leased: LeaseRecoverable => !leased.isFileClosed(target)
+        case web: WebHdfsFileSystem => isUnderConstruction(web, target)
+        case _ => false
       }
+      if (isOpen)
+        throw new UserError(
+          s"${ReadErrors.shown(file.getPath.toString)} is still open for writing, so its length " +
+            "is not known. Load it once its writer has closed it. If that writer has died, run " +
+            s"`hdfs debug recoverLease -path ${target.toUri.getPath}` first"
+        )
     }
   }
+
+  /** WebHDFS does not say whether a file is open, except by refusing to give its checksum. */
+  private def isUnderConstruction(web: WebHdfsFileSystem, file: Path): Boolean =
+    try {
+      web.getFileChecksum(file)
+      false
+    } catch {
+      case e: IOException if String.valueOf(e.getMessage).contains("under construction") => true
+    }
 
   private val firstFile = named.find(_.getLen > 0).map(_.getPath)
 
   def hasOnlyEmptyFiles: Boolean = firstFile.isEmpty && named.nonEmpty
 
-  /** By the first file's name. */
+  /** By the files' names. Any file can be read as text, so that takes the word of all of them. */
   def format: String = {
-    val endings =
-      firstFile.toSeq.flatMap(_.getName.toLowerCase(Locale.ROOT).split('.').tail)
-    endings.reverse.take(2).collectFirst(FormatsByEnding).getOrElse("parquet")
+    def endings(file: Path) = file.getName.toLowerCase(Locale.ROOT).split('.').toSeq.tail.reverse
+    def formatOf(file: Path) = endings(file).take(2).collectFirst(FormatsByEnding)
+    val all = named.filter(counts).map(_.getPath)
+    val chosen = firstFile.flatMap(formatOf).getOrElse("parquet")
+    def isOther(file: Path) = formatOf(file).fold {
+      chosen == "text" && !endings(file).collectFirst(FormatsByEnding).contains(chosen)
+    }(_ != chosen)
+    for (other <- all.find(isOther))
+      throw new UserError(
+        s"${ReadErrors.shown(all.head.toString)} and ${ReadErrors.shown(other.toString)} do not " +
+          "have the endings of one format. Choose the files with a glob, or as in --option " +
+          "pathGlobFilter='*.csv', or give --format to read them all alike"
+      )
+    chosen
   }
 
   /**
@@ -111,13 +166,6 @@ private[load] final class Listing(name: String, fileGlob: Option[String], conf: 
       }
     options + (DataSource.GLOB_PATHS_KEY -> "false")
   }
-
-  def hasEmptyFolderValue: Boolean =
-    named.iterator
-      .map(_.getPath.getParent)
-      .distinct
-      .flatMap(lineageOf)
-      .exists(EmptyValueIndex.hasEmptyValue)
 
   /** Spark silently skips a file that lies beside partition folders. */
   def requireNoneMissed(found: Seq[PartitionDirectory], table: Option[StructType]): Unit =
@@ -236,8 +284,11 @@ private[load] object Listing {
     Map("parquet" -> "parquet", "orc" -> "orc", "csv" -> "csv", "tsv" -> "csv") ++
       Seq("json", "jsonl", "ndjson").map(_ -> "json") ++ Seq("txt", "log").map(_ -> "text")
 
+  /** `hdfs dfs -put` gives a file the last of these names until it is whole. */
   def isHidden(name: String): Boolean =
-    name.startsWith(".") || name.startsWith("_") && !name.contains("=")
+    name.startsWith(".") || name.startsWith("_") && !name.contains("=") || name.endsWith(
+      "._COPYING_"
+    )
 
-  private def keyOf(folder: Path): String = unescapePathName(folder.getName.takeWhile(_ != '='))
+  private def keyOf(folder: Path): String = FolderNames.decode(folder.getName.takeWhile(_ != '='))
 }

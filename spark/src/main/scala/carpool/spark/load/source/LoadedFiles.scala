@@ -9,10 +9,16 @@ import org.apache.hadoop.fs.{FileSystem, LocalFileSystem, Path}
 import org.apache.spark.sql.execution.datasources.PartitionedFile
 
 import carpool.link.Digest
-import carpool.metadata.catalog.{FileConventions, LoadHistory, PartitionFolder, SourceFiles, Table}
+import carpool.metadata.catalog.{
+  FileConventions,
+  LoadHistory,
+  PartitionFolder,
+  PassedOver,
+  SourceFiles,
+  Table
+}
 import carpool.metadata.catalog.LoadHistory.SeenFile
 import carpool.spark.hadoop.FileSystems
-import carpool.spark.plan.FolderPaths
 
 /**
  * What a load has found out about a file.
@@ -20,7 +26,7 @@ import carpool.spark.plan.FolderPaths
  * @param partition the path of its [[PartitionFolder]]
  * @param isNew whether its rows are to be stored
  * @param isKnownHere whether the table has had this content at this path in this root
- * @param isChanged whether the table has had only other content there
+ * @param isChanged whether the table has had only other content there, in what is certainly this root
  * @param isRemembered whether the table's history already has `seen`
  */
 private[load] final case class FileIdentity(
@@ -53,11 +59,9 @@ private[load] trait FileSelection {
  * [[FileVersions version]] is one that the table remembers.
  *
  * @param table the one that the rows are to join, if any
- * @param shard the index of the shard that is being loaded, if any
  */
 private[load] final class LoadedFiles(
     val table: Option[Table],
-    val shard: Option[Int],
     val workers: Workers,
     digests: TrieMap[(Path, Long), Digest] = TrieMap.empty
 ) {
@@ -79,11 +83,9 @@ private[load] final class LoadedFiles(
     .flatMap { case (root, index) => root.files.asScala.map(index -> _) }
     .groupBy(_._2.stamp)
 
-  private val rootsByName = history.roots.asScala.toSeq.zipWithIndex
-    .flatMap { case (root, index) => root.names.asScala.map(_.longValue -> index) }
-    .groupMap(_._1)(_._2)
-  private val livePartitions = liveFolders.map(_.path).toSet
-  private val dropped = history.droppedPartitions.asScala.toSet
+  val roots = new RecordedRoots(history)
+
+  private val droppedTest = table.map(_.droppedPartitionTest)
 
   def conventions: FileConventions = history.conventions
 
@@ -91,17 +93,27 @@ private[load] final class LoadedFiles(
   def earlierLoads: Seq[SourceFiles] = earlier.sources.reverse
 
   /** The same for a later version of the table. No file is read twice. */
-  def withTable(latest: Option[Table]) = new LoadedFiles(latest, shard, workers, digests)
-
-  /** The indexes of the history's roots that are this folder. */
-  def recordsOf(root: SourceRoot): Seq[Int] =
-    root.names.flatMap(rootsByName.getOrElse(_, Nil)).distinct
+  def withTable(latest: Option[Table]) = new LoadedFiles(latest, workers, digests)
 
   /** Whether the partition was dropped by its value, and has not been loaded again on purpose. */
   def isDropped(partition: String): Boolean =
-    dropped.nonEmpty && !livePartitions(partition) && FolderPaths
-      .prefixes(partition)
-      .exists(dropped)
+    !history.droppedPartitions.isEmpty && droppedTest.exists(_.test(partition))
+
+  /** The files of `all` that are not stored, if those of `fresh` are. */
+  def passedOver(all: Source, fresh: Source): PassedOver = new PassedOver(
+    fresh.identities.values.toSeq
+      .filterNot(_.isNew)
+      .map(_.stamp)
+      .filter(stamps)
+      .map(Long.box)
+      .asJava,
+    all.files
+      .filterNot(file => fresh.identities.contains(file.toPath))
+      .map(all.folderOf)
+      .distinct
+      .filter(isDropped)
+      .asJava
+  )
 
   /**
    * @param trustsTimes whether to recognise the files of a release that took no digests, by their
@@ -113,17 +125,20 @@ private[load] final class LoadedFiles(
       trustsTimes: Boolean
   ): IndexedSeq[FileIdentity] = {
     val placed = files.map(file => file -> FilePlace.of(file.toPath, source.folderColumns))
-    val roots = workers
+    val seenByRoot = workers
       .map(placed.map(_._2.root).distinct) { path =>
-        val root = SourceRoot.at(path, path.getFileSystem(source.conf), shard)
-        val seen = recordsOf(root).flatMap(history.roots.get(_).files.asScala)
-        val trusted = seen.filter(it => stamps(it.stamp) && (trustsTimes || !it.isEarlier))
-        path -> (root, trusted.groupBy(_.path))
+        val root = SourceRoot.at(path, path.getFileSystem(source.conf))
+        def seenIn(records: Seq[Int]) = records
+          .flatMap(roots.all(_).files.asScala)
+          .filter(it => stamps(it.stamp) && (trustsTimes || !it.isEarlier))
+          .groupBy(_.path)
+        path -> (root, seenIn(roots.presumed(root)), seenIn(roots.certain(root)).keySet)
       }
       .toMap
     val identities = workers.map(placed) { case (file, place) =>
-      val (root, seen) = roots(place.root)
-      identify(source, file, place, root, seen.getOrElse(hash(place.below), Nil), trustsTimes)
+      val ((root, seen, certain), path) = (seenByRoot(place.root), hash(place.below))
+      val found = identify(source, file, place, root, seen.getOrElse(path, Nil), trustsTimes)
+      found.copy(isChanged = found.isChanged && certain(path))
     }
     withDistinctStamps(identities, addsCopies = !trustsTimes)
   }

@@ -256,16 +256,16 @@ class LoadedFilesTest {
   @Test def aShardKnowsAFileThroughALinkAndAfterATouch(): Unit = {
     val files = Seq(write("t/day=1/a.txt", "a"), write("plain/a.txt", "b"))
     Files.createSymbolicLink(dir.resolve("link"), dir)
-    def stamps(shard: Int, name: String) = {
-      val loaded = new LoadedFiles(None, Some(shard), workers)
+    def stamps(name: String) = {
+      val loaded = new LoadedFiles(None, workers)
       val all = new SourceFinder(loads.spark, Origin(s"$dir/$name")).find(None)
       loaded.stampsOf(all, new AppendRules(loaded).newIn(all)).values.toSet
     }
-    val first = Seq("t", "plain").map(stamps(0, _))
+    val first = Seq("t", "plain").map(stamps)
     files.foreach(Files.setLastModifiedTime(_, FileTime.fromMillis(5000)))
-    assertEquals(first, Seq("link/t", "link/plain").map(stamps(1, _)))
+    assertEquals(first, Seq("link/t", "link/plain").map(stamps))
     write("plain/a.txt", "c")
-    assertThat(stamps(1, "plain").head).isNotEqualTo(first(1).head)
+    assertThat(stamps("plain").head).isNotEqualTo(first(1).head)
   }
 
   /** Each file has one row of its own, and all have the same size and, unless touched, time. */
@@ -373,7 +373,7 @@ class LoadedFilesTest {
     Files.copy(dir.resolve(name), dir.resolve(s"${ids.next()}.parquet")).getFileName.toString
 
   private def fresh(origin: Origin, isConfirmed: Boolean = false): Source = {
-    val rules = new AppendRules(new LoadedFiles(table, None, workers), isConfirmed)
+    val rules = new AppendRules(new LoadedFiles(table, workers), isConfirmed)
     val columns = table.map(it => DataType.fromJson(it.schemaJson).asInstanceOf[StructType])
     val finder = new SourceFinder(loads.spark, origin)
     // As in the command, nothing outside the source can be opened in the usual way.
