@@ -46,6 +46,13 @@
       <version>${hadoop.version}</version>
       <scope>test</scope>
     </dependency>
+    <!-- The name node's WebHDFS needs this, which the JDK no longer has. -->
+    <dependency>
+      <groupId>javax.xml.bind</groupId>
+      <artifactId>jaxb-api</artifactId>
+      <version>2.2.11</version>
+      <scope>test</scope>
+    </dependency>
     <!-- Only for the jars, which a test gives to a program. -->
     <dependency>
       <groupId>io.delta</groupId>
