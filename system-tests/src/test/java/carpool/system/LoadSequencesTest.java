@@ -1,6 +1,7 @@
 package carpool.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import carpool.system.harness.Host;
 import carpool.system.harness.Outcome;
@@ -10,13 +11,15 @@ import org.junit.jupiter.api.Test;
 
 /**
  * A short run of {@code tools/load-sequences}: seeded changes to a source, mixed with appends,
- * syncs, drops and killed commands.
+ * syncs, shards and drops. Some commands are killed, run at once, or have another host name.
  */
 class LoadSequencesTest {
   @Test
   void aTableHasExactlyItsRowsAfterEveryCommand() {
+    assumeTrue(Host.SHAPES_LINKS, "needs user namespaces");
     try (var pool = new TestPool("load-sequences")) {
-      pool.up("--nodes", "0,3,0", "--share-executors");
+      // Without a link of its own, which a client with another host name could not enter.
+      pool.carpool("up", "--nodes", "0,3,0", "--share-executors").succeeds();
       Outcome run =
           Python.run(
               Host.ROOT.resolve("tools/load-sequences"),
@@ -25,7 +28,8 @@ class LoadSequencesTest {
               "--steps=7",
               "--only",
               "days",
-              "flat");
+              "flat",
+              "depots");
       assertThat(run.status()).as("%s%s", run.out(), run.err()).isZero();
       assertThat(run.out()).contains("days: sync", "days: drop", ": refused", ": kill");
     }
