@@ -2,6 +2,7 @@ package carpool.shuffle.coordinator;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongConsumer;
 
 /**
  * The rows for replica writers: nodes that make an output's second copy by reducing the same rows
@@ -40,6 +41,27 @@ public interface ReplicaWriterInput {
   default List<Integer> regroup(List<Integer> writers) {
     return writers;
   }
+
+  /** Whether other jobs read these rows too, and will take over this job's writers. */
+  default boolean isShared() {
+    return false;
+  }
+
+  /**
+   * What {@link #supply} would send beyond one copy, where rows that travel together have several
+   * writers.
+   */
+  default long repeatedBytes(List<Integer> writers) {
+    return 0;
+  }
+
+  /**
+   * Starts to bring a writer these inputs' rows of earlier nights, which its tasks would otherwise
+   * fetch at the shuffle's cost.
+   *
+   * @param onSent is told the bytes that this puts on the link
+   */
+  default void copyKeptRuns(List<Integer> inputs, int node, LongConsumer onSent) {}
 
   /** Sends each input's rows to its writer. Completes with the bytes that this put on the link. */
   CompletableFuture<Long> supply(List<Integer> writers);

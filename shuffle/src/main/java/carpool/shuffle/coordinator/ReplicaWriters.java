@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.IntConsumer;
 import java.util.function.IntUnaryOperator;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
@@ -114,6 +115,12 @@ final class ReplicaWriters implements TaskScheduler.Listener<Part> {
       return;
     }
     writers = rows.regroup(writers);
+    long repeatedBytes = rows.repeatedBytes(writers);
+    if (repeatedBytes > 0
+        && !rows.pays(outputBytes - repeatedBytes, (long) (taskMillis * scale), false)) {
+      giveUp();
+      return;
+    }
     Map<Integer, List<Integer>> nodesByInput = new TreeMap<>();
     for (int input = 0; input < writers.size(); input++) {
       nodesByInput.put(input, List.of(writers.get(input)));
@@ -169,14 +176,26 @@ final class ReplicaWriters implements TaskScheduler.Listener<Part> {
     int[] owners = IntStream.range(0, work.inputs()).map(work::firstCandidate).toArray();
     List<Member> live = pod.availableMembers();
     int[] writers =
-        isNeeded
-            ? OutputHolders.twins(owners, live, pod::areApart)
-            : Ownership.twins(owners, live, pod::areApart);
+        isNeeded ? OutputHolders.twins(owners, live, pod::areApart) : writersFor(owners, live);
     return Arrays.stream(writers).boxed().toList();
+  }
+
+  /**
+   * A job that takes over these writers may join the rows to others, whose shares are cut
+   * otherwise. No share has two owners, so writers that follow from the owners suit it too.
+   */
+  private int[] writersFor(int[] owners, List<Member> live) {
+    return rows.isShared() && Arrays.stream(owners).allMatch(pod::isAvailable)
+        ? Ownership.twinsByOwner(owners, live, pod::areApart)
+        : Ownership.twins(owners, live, pod::areApart);
   }
 
   private void startWriters(Map<Integer, List<Integer>> nodesByInput, double millisPerByte) {
     nodesByInput.keySet().removeIf(skipped::get);
+    nodesByInput.keySet().stream()
+        .collect(Collectors.groupingBy(input -> nodesByInput.get(input).get(0)))
+        .forEach(
+            (node, inputs) -> rows.copyKeptRuns(inputs, node, bytes -> metrics.copyBytes += bytes));
     scheduler.startOptional(nodesByInput, millisPerByte);
   }
 

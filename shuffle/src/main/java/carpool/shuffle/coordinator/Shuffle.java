@@ -470,10 +470,7 @@ public final class Shuffle {
       mappedByNode = outputs.inputsByNode();
     }
     int lacked = inputs.size() - mappedByNode.getOrDefault(node, new BitSet()).cardinality();
-    double dueBytes = (double) bytes * lacked / inputs.size();
-    metrics.computedBytes += Math.round(dueBytes);
-    metrics.theoryBytes += dueBytes;
-    metrics.uncodedBytes += dueBytes;
+    metrics.addDue((double) bytes * lacked / inputs.size());
   }
 
   /** Completes when the node has verified every piece of these partitions. */

@@ -56,6 +56,13 @@ public final class ShuffleMetrics {
     return figure.applyAsLong(this) + figure.applyAsLong(earlier());
   }
 
+  /** Adds bytes that must be sent to one node, and that no code makes fewer, to every load. */
+  public void addDue(double bytes) {
+    computedBytes += Math.round(bytes);
+    theoryBytes += bytes;
+    uncodedBytes += bytes;
+  }
+
   void add(FrameCounts sent) {
     frameBytes += sent.getWireBytes();
     frameHeaderBytes += sent.getHeaderBytes();

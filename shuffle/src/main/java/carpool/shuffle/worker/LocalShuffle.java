@@ -152,9 +152,7 @@ public final class LocalShuffle {
 
   /** The files that the node keeps of this partition, by their slices. */
   public Map<Digest, Path> keptRuns(Digest family, int partition) {
-    ListRuns.Builder list = ListRuns.newBuilder().setFirstPartition(partition).setIsForATask(true);
-    byte[] answer = call(Messages.runs(family, RunRequest.newBuilder().setList(list)));
-    return Messages.parse(RunListing.parser(), answer).getRunsList().stream()
+    return runsOf(family, partition).stream()
         .collect(
             Collectors.toMap(
                 run -> Messages.digest(run.getKey().getSlice()),
@@ -183,10 +181,31 @@ public final class LocalShuffle {
     }
   }
 
-  /** For a file that a task has found damaged. */
-  public void dropRun(Digest family, RunKey key) {
-    call(
-        Messages.runs(family, RunRequest.newBuilder().setDrop(DropRuns.newBuilder().addKeys(key))));
+  /**
+   * Drops a run that a task has found damaged, and verifies the others of its partition. A power
+   * cut damages many at once, and each would otherwise cost the task a try.
+   */
+  public void dropDamagedRuns(Digest family, RunKey key) {
+    DropRuns.Builder damaged = DropRuns.newBuilder().addKeys(key);
+    runsOf(family, key.getPartition()).stream()
+        .filter(run -> !run.getKey().equals(key) && isDamaged(family, run))
+        .forEach(run -> damaged.addKeys(run.getKey()));
+    call(Messages.runs(family, RunRequest.newBuilder().setDrop(damaged)));
+  }
+
+  private boolean isDamaged(Digest family, KeptRun run) {
+    try {
+      Path file = folders.find(RunStore.pathOf(family, run));
+      return !Digest.of(file).equals(Messages.digest(run.getDigest()));
+    } catch (IOException e) {
+      return !Thread.currentThread().isInterrupted();
+    }
+  }
+
+  private List<KeptRun> runsOf(Digest family, int partition) {
+    ListRuns.Builder list = ListRuns.newBuilder().setFirstPartition(partition).setIsForATask(true);
+    byte[] answer = call(Messages.runs(family, RunRequest.newBuilder().setList(list)));
+    return Messages.parse(RunListing.parser(), answer).getRunsList();
   }
 
   private List<Piece> locate(LocatePartition.Builder request) {

@@ -77,9 +77,6 @@ final class RunService {
   }
 
   private MessageLite drop(Digest family, DropRuns request) {
-    if (request.getAll()) {
-      store.dropAll(family);
-    }
     if (request.hasAllBut()) {
       store.keepOnlyTables(request.getAllBut().getTagsList());
     }

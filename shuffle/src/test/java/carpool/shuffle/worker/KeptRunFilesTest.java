@@ -62,6 +62,31 @@ class KeptRunFilesTest {
   }
 
   @Test
+  void oneDamagedRunHasTheOthersOfItsPartitionVerified() throws IOException {
+    TestNode node = start(0, 1 << 30);
+    Digest sound = new Digest(1, 1);
+    Digest zeroed = new Digest(2, 2);
+    for (Digest slice : List.of(SLICE, sound, zeroed)) {
+      keep(node, FAMILY, KEY.toBuilder().setSlice(Messages.bytes(slice)).build());
+    }
+    Files.write(
+        node.local.keptRuns(FAMILY, KEY.getPartition()).get(zeroed), new byte[BYTES.length]);
+
+    node.local.dropDamagedRuns(FAMILY, KEY);
+
+    assertThat(node.local.keptRuns(FAMILY, KEY.getPartition())).containsOnlyKeys(sound);
+  }
+
+  @Test
+  void theNextDaemonDeletesARunThatAPowerCutEmptied() throws IOException {
+    keep(start(0, 1 << 30), FAMILY);
+    Path emptied = Files.write(fileOn(nodes.get(0), FAMILY), new byte[0]);
+
+    assertThat(fileOn(start(0, 1 << 30), FAMILY)).isNull();
+    assertThat(emptied).doesNotExist();
+  }
+
+  @Test
   void aFullNodeRefusesARunAndLeavesNoFile() throws IOException {
     keep(start(1, 1 << 30), FAMILY);
     TestNode full = start(0, BYTES.length - 1);
@@ -116,9 +141,13 @@ class KeptRunFilesTest {
   }
 
   private void keep(TestNode node, Digest family) throws IOException {
+    keep(node, family, KEY);
+  }
+
+  private void keep(TestNode node, Digest family, RunKey key) throws IOException {
     KeptRun run =
         KeptRun.newBuilder()
-            .setKey(KEY)
+            .setKey(key)
             .setFirstChunk(KEY.getSlice())
             .setChunks(1)
             .setStage(TestNode.STAGE_ID)

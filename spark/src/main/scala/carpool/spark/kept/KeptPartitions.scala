@@ -40,6 +40,7 @@ final class KeptPartitions(
   private val runsOf = directory.runsOf(reused)
   private val supplies = Array.fill(partitions)(Supply(fresh, Future.successful(first)))
   private val shuffles = mutable.Buffer(first)
+  private var chunksMappedAgain = 0L
 
   /** By node and partition: completes when the node has all of its kept runs that are not lost. */
   private val checked = mutable.Map.empty[(Int, Int), Future[Unit]]
@@ -72,12 +73,7 @@ final class KeptPartitions(
   /** Completes when a task on the node can read these partitions' [[source]]s. */
   def deliver(node: Int, wanted: Seq[Int]): Future[Unit] = {
     replaceIfLost(wanted)
-    val unchecked = wanted.distinct.filterNot { partition =>
-      checked.get(node -> partition).exists(!_.value.exists(_.isFailure))
-    }
-    val runs = unchecked.flatMap(partition => keptOf(partition).map(parts(_).slice -> partition))
-    val copied = if (runs.isEmpty) Future.unit else directory.bringTo(node, runs)(onFetched)
-    unchecked.foreach(partition => checked(node -> partition) = copied)
+    copyTo(node, wanted)(onFetched)
     def deliverShuffled() = Future.traverse(wanted.groupBy(supplies(_)).toSeq) {
       case (supply, some) => supply.shuffle.flatMap(_.deliver(node, some))
     }
@@ -87,6 +83,30 @@ final class KeptPartitions(
       _ <- deliverShuffled()
     } yield ()
   }
+
+  /**
+   * Has the node start to copy the kept runs that it lacks, unless it has been asked already.
+   *
+   * @param onCopied is told what that cost
+   */
+  def copyTo(node: Int, wanted: Seq[Int])(onCopied: FetchResult => Unit): Unit = {
+    val unchecked = wanted.distinct.filterNot(isChecked(node, _))
+    val runs = unchecked.flatMap(partition => keptOf(partition).map(parts(_).slice -> partition))
+    val copied = if (runs.isEmpty) Future.unit else directory.bringTo(node, runs)(onCopied)
+    unchecked.foreach(partition => checked(node -> partition) = copied)
+  }
+
+  /** What [[copyTo]] would send now. */
+  def bytesToCopy(node: Int, partition: Int): Long =
+    if (isChecked(node, partition)) 0
+    else
+      runsOf(partition)
+        .filter(runs => !runs.nodes.contains(node) && runs.nodes.exists(pod.isReachable))
+        .map(_.bytes)
+        .sum
+
+  private def isChecked(node: Int, partition: Int): Boolean =
+    checked.get(node -> partition).exists(!_.value.exists(_.isFailure))
 
   /** A task found its partition damaged or missing, so the next delivery to the node checks again. */
   def distrust(node: Int): Unit = {
@@ -103,14 +123,22 @@ final class KeptPartitions(
         directory.holders(parts(position).slice, partition).exists(pod.isReachable)
       }
 
-  /** One shuffle serves all the partitions that lack runs by now, such as those of a lost node. */
+  /**
+   * One shuffle serves all the partitions that lack runs by now, such as those of a lost node. Damage
+   * shows only partition by partition, and each shuffle maps its slices again. So once those maps add up
+   * to [[MaxTimesMappedAgain]] times the table, one last shuffle has all of the stage.
+   */
   private def replaceIfLost(wanted: Seq[Int]): Unit = {
     def needsShuffle(partition: Int) =
       lostOf(partition).nonEmpty || supplies(partition).shuffle.value.exists(_.isFailure)
+    def chunksOf(slices: Iterable[Int]) = slices.iterator.map(parts(_).slice.chunks.toLong).sum
     if (wanted.exists(needsShuffle)) {
-      val lacking = (0 until partitions).filter(needsShuffle).to(BitSet)
+      val isLast = chunksMappedAgain >= MaxTimesMappedAgain * chunksOf(parts.indices)
+      val lacking = (0 until partitions).filter(isLast || needsShuffle(_)).to(BitSet)
       val slices =
-        lacking.foldLeft(BitSet.empty)((all, it) => all ++ supplies(it).slices ++ lostOf(it))
+        if (isLast) parts.indices.to(BitSet)
+        else lacking.foldLeft(BitSet.empty)((all, it) => all ++ supplies(it).slices ++ lostOf(it))
+      chunksMappedAgain += chunksOf(slices)
       lazy val supply: Supply = Supply(
         slices,
         shuffleAgain(slices, lacking).map { shuffle =>
@@ -140,6 +168,9 @@ final class KeptPartitions(
 }
 
 object KeptPartitions {
+
+  /** A lost node has the whole table mapped once, and a few of them should not cost a whole shuffle. */
+  private val MaxTimesMappedAgain = 3
 
   /** A shuffle of some of the stage's chunks that is ready to be read. */
   trait Shuffle {

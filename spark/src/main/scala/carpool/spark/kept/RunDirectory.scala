@@ -107,9 +107,6 @@ final class RunDirectory(pod: NodeTracker, family: Digest, control: Meter)(impli
     }
   }
 
-  def dropAll(): Future[Unit] =
-    onEachNode(call(_, RunRequest.newBuilder.setDrop(DropRuns.newBuilder.setAll(true))))
-
   private def onEachNode(ask: Int => Future[Any]): Future[Unit] = {
     val nodes = pod.members.asScala.toSeq.map(_.node).filter(pod.isReachable)
     Future.traverse(nodes)(ask(_).recover(_ => ())).map(_ => ())

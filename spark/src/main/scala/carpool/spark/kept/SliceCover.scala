@@ -43,6 +43,16 @@ object SliceCover {
       .sortBy(_.first)
   }
 
+  /** All the kept slices that a cover of these chunks could have. */
+  def usable(chunks: IndexedSeq[NamedChunk], kept: Seq[Slice]): Seq[Slice] = {
+    val positions = chunks.indices.groupBy(chunks(_).digest)
+    kept.filter(it => positions.getOrElse(it.firstChunk, Nil).exists(startsAt(chunks, _, it)))
+  }
+
+  private def startsAt(chunks: IndexedSeq[NamedChunk], first: Int, slice: Slice): Boolean =
+    slice.chunks > 0 && slice.chunks <= chunks.size - first &&
+      sliceOf(chunks, first until first + slice.chunks) == slice
+
   private def sliceOf(chunks: IndexedSeq[NamedChunk], range: Range): Slice = {
     val id = Digest.hasher
     range.foreach(position => id.putDigest(chunks(position).name))
@@ -55,10 +65,7 @@ object SliceCover {
     val parts = Vector.newBuilder[Part]
     var next = 0
     while (next < chunks.size) {
-      val slice = byFirstChunk.getOrElse(chunks(next).digest, Nil).find { slice =>
-        slice.chunks > 0 && slice.chunks <= chunks.size - next &&
-        sliceOf(chunks, next until next + slice.chunks) == slice
-      }
+      val slice = byFirstChunk.getOrElse(chunks(next).digest, Nil).find(startsAt(chunks, next, _))
       parts ++= slice.map(Part(_, next, isKept = true))
       next += slice.fold(1)(_.chunks)
     }

@@ -75,7 +75,7 @@ final class NodeRuns(node: RunHost) extends Logging {
         complete(made.flatten.map(_._1), spec, task)
         val files = if (made.flatten.isEmpty) before else listed()
         kept.slices.zip(made).map { case ((slice, firstInput), division) =>
-          def drop() = node.exchange.dropRun(kept.family, slice.keyIn(spec.partition))
+          def drop() = node.exchange.dropDamagedRuns(kept.family, slice.keyIn(spec.partition))
           files
             .get(slice.id)
             .map(RunMerge.File(_, kept.fileName(slice, spec.partition), () => drop()))

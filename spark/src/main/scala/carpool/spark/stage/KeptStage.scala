@@ -157,15 +157,18 @@ private[spark] object KeptStage {
         directory = new RunDirectory(podContext.pod, family.id, control)
         isIgnored = (run: KeptRun) =>
           run.getKey.getPartition >= stage.partitions || isOfAnEarlierTry(stage, unfinished)(run)
-        _ <-
-          if (mayReuse) directory.load(isIgnored) else directory.dropAll()
+        _ <- directory.load(run => mayReuse && isIgnored(run))
+        listed = directory.slices
+        unwanted <- podContext.background {
+          listed.filter(hasLeftTheTable(stage)) ++
+            (if (mayReuse) Nil else SliceCover.usable(family.chunks, listed))
+        }
+        _ <- directory.drop(unwanted)
         // The other partitions of such a slice are shuffled again when they are first asked for.
         common = directory.slices.filter(2 * directory.partitionsWith(_) >= stage.partitions)
-        (parts, outdated) <- podContext.background {
-          val parts = SliceCover.of(family.chunks, common, MinRunRows.toLong * stage.partitions)
-          parts -> isOutdated(stage, family, parts)
-        }
-        _ <- directory.drop(directory.slices.filter(outdated))
+        parts <- podContext.background(
+          SliceCover.of(family.chunks, common, MinRunRows.toLong * stage.partitions)
+        )
         // It reads the whole directory, which nothing else uses yet.
         kept <- podContext.background(
           new KeptStage(podContext, name, whole, family.id, sortedBy, parts, directory)
@@ -181,10 +184,12 @@ private[spark] object KeptStage {
   private def isOfAnEarlierTry(stage: Stage, unfinished: Set[Digest])(run: KeptRun) =
     Messages.digest(run.getStage) == stage.id && unfinished(Messages.digest(run.getShuffle))
 
-  /** A slice that starts in a folder that this stage does not read may still serve another job. */
-  private def isOutdated(stage: Stage, family: Family, parts: Seq[SliceCover.Part]) = {
+  /**
+   * Jobs with other filters on partition columns share the family, so a slice that this stage cannot use
+   * may serve one of them. It stays until it expires, unless its first chunk has left the table.
+   */
+  private def hasLeftTheTable(stage: Stage): Slice => Boolean = {
     val inTable = stage.scans.head.snapshot.table.chunks.asScala.map(_.digest).toSet
-    val (unread, used) = (inTable -- family.chunks.map(_.digest), parts.map(_.slice).toSet)
-    (slice: Slice) => !used(slice) && !unread(slice.firstChunk)
+    slice => !inTable(slice.firstChunk)
   }
 }

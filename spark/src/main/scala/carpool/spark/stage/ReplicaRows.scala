@@ -1,6 +1,7 @@
 package carpool.spark.stage
 
 import java.util.concurrent.CompletableFuture
+import java.util.function.LongConsumer
 
 import scala.jdk.CollectionConverters._
 import scala.jdk.OptionConverters._
@@ -42,9 +43,17 @@ private[spark] final class ReplicaRows(
   }
 
   override def pays(outputBytes: Long, taskMillis: Long, isSent: Boolean): Boolean =
-    (if (isSent) Some(0.0)
+    (if (isSent) Some(shuffles.toSeq.flatten.map(keptBytesForPartners).sum.toDouble)
      else shuffles.map(_.filter(_.replicaWriter(0).isEmpty).map(bytesToSendAgain).sum))
       .exists(cost => prices.twinsPay(outputBytes - cost, taskMillis / 1000.0))
+
+  /** Both partners have tonight's rows, but only one may have read the partition on earlier nights. */
+  private def keptBytesForPartners(from: Shuffled): Long =
+    if (from.keptBytes == 0) 0
+    else
+      (0 until inputs.count).iterator.flatMap { input =>
+        from.holders(input).filter(pod.isAvailable).lift(1).map(from.keptBytesLacking(_, input))
+      }.sum
 
   private def bytesToSendAgain(from: Shuffled): Double = {
     val tally = from.exchange.tally
@@ -56,6 +65,19 @@ private[spark] final class ReplicaRows(
       else tally.uncodedBytes
     ofTonight + from.keptBytesToSendAgain
   }
+
+  override def isShared: Boolean = shuffles.exists(_.exists(_.jobs > 1))
+
+  override def repeatedBytes(writers: java.util.List[Integer]): Long =
+    shuffles.get.map(_.bytesForOtherWriters(writers.get(_))).sum
+
+  override def copyKeptRuns(
+      partitions: java.util.List[Integer],
+      node: Int,
+      onSent: LongConsumer
+  ): Unit =
+    for (from <- shuffles.toSeq.flatten; runs <- from.kept)
+      runs.copyTo(node, partitions.asScala.toSeq.map(_.toInt))(it => onSent.accept(it.getWireBytes))
 
   override def regroup(writers: java.util.List[Integer]): java.util.List[Integer] = {
     val coarsest = shuffles.get.minBy(_.shares.count)

@@ -54,11 +54,12 @@ private[spark] final case class Shuffled(
   /** Of the runs that earlier nights have left. */
   def keptBytes: Long = kept.fold(0L)(_.bytes.sum)
 
-  /**
-   * What it costs a night to give replica writers the kept runs. Those that are on one node only must
-   * be copied, but the copies serve later nights too.
-   */
-  def keptBytesToSendAgain: Double = kept.fold(0.0)(_.bytesOnOneNode / Shuffled.NightsServed)
+  /** The kept runs that must be copied for replica writers, since only one node has them. */
+  def keptBytesToSendAgain: Long = kept.fold(0L)(_.bytesOnOneNode)
+
+  /** What the node lacks of the partition's kept runs. */
+  def keptBytesLacking(node: Int, partition: Int): Long =
+    kept.fold(0L)(_.bytesLacking(node, partition))
 
   /** The nodes that kept most of the partition from earlier nights, those with most first. */
   def keepers(partition: Int): Seq[Int] = kept.fold(Seq.empty[Int])(_.keptAtFirst(partition))
@@ -85,23 +86,56 @@ private[spark] final case class Shuffled(
     if (!holders(partition).contains(node) && receivers.add(node -> partition))
       exchange.addReceiver(node, bytes(partition))
 
+  /**
+   * Call it before the best node to read these partitions is [[deliver]]ed them. The kept runs that it
+   * lacks, as after the pod has grown, are part of the computed load.
+   */
+  def addReaderOfKeptRuns(node: Int, partitions: Seq[Int]): Unit =
+    for (runs <- kept)
+      exchange.tally.addDue(partitions.distinct.map(runs.bytesToCopy(node, _)).sum.toDouble)
+
   /** The node that gets the partition too, once any job has had it sent to replica writers. */
   def replicaWriter(partition: Int): Option[Int] =
     secondDelivery.map(_._1(shares.shareOf(partition)))
 
   /**
-   * Brings each share to its first partition's replica writer, and gives the bytes that this sent. Jobs
-   * that choose the same writers share one delivery.
+   * Brings tonight's rows of each partition to its replica writer, and gives the bytes that this sent.
+   * Each share is pushed once, to its first partition's writer in the first job that asks. Any other
+   * writer fetches the whole share.
    */
   def sendAgain(writerOf: Int => Int): CompletableFuture[Long] = {
-    val writers = (0 until shares.count).map(share => writerOf(shares.firstPartition(share)))
-    secondDelivery match {
-      case Some((`writers`, sent)) if !sent.isCompletedExceptionally => sent.thenApply(_ => 0L)
-      case _ =>
-        val sent = exchange.sendAgain(new PartitionAssignment(writers.map(Int.box).asJava))
-        secondDelivery = Some(writers -> sent)
+    val receivers = pushedTo(writerOf)
+    val pushed: CompletableFuture[Long] = soundSecondDelivery match {
+      case Some((_, sent)) => sent.thenApply(_ => 0L)
+      case None =>
+        val sent = exchange.sendAgain(new PartitionAssignment(receivers.map(Int.box).asJava))
+        secondDelivery = Some(receivers -> sent)
         sent.thenApply(_.measuredBytes)
     }
+    otherWriters(writerOf).foldLeft(pushed) { case (bytes, (node, partitions)) =>
+      bytes.thenCombine[java.lang.Long, Long](deliverToStandIn(node, partitions), _ + _)
+    }
+  }
+
+  /** What [[sendAgain]] would send beyond one copy of each share. */
+  def bytesForOtherWriters(writerOf: Int => Int): Long =
+    otherWriters(writerOf).iterator.map { case (node, partitions) =>
+      exchange.extraFetches.bytesLacking(node, sharesOf(partitions))
+    }.sum
+
+  private def soundSecondDelivery = secondDelivery.filterNot(_._2.isCompletedExceptionally)
+
+  private def pushedTo(writerOf: Int => Int): IndexedSeq[Int] =
+    soundSecondDelivery
+      .map(_._1)
+      .getOrElse((0 until shares.count).map(share => writerOf(shares.firstPartition(share))))
+
+  /** The writers that are not pushed some of their partitions, with those partitions. */
+  private def otherWriters(writerOf: Int => Int): Map[Int, Seq[Int]] = {
+    val receivers = pushedTo(writerOf)
+    (0 until shares.partitions)
+      .filter(partition => writerOf(partition) != receivers(shares.shareOf(partition)))
+      .groupBy(writerOf)
   }
 
   /** Completes when a task on the node can read these partitions. */
@@ -141,7 +175,7 @@ private[spark] final case class Shuffled(
   /** What [[deliver]] would send. Whole shares travel, each once to a node. */
   def bytesToDeliver(node: Int, partitions: Seq[Int]): Long =
     exchange.extraFetches.bytesLacking(node, sharesOf(partitions)) +
-      kept.fold(0L)(it => partitions.distinct.map(it.bytesLacking(node, _)).sum)
+      partitions.distinct.map(keptBytesLacking(node, _)).sum
 
   /** A task found its partition damaged or missing, so the next delivery to the node checks again. */
   def distrust(node: Int): Unit = kept.fold(exchange.distrust(node))(_.distrust(node))
@@ -189,10 +223,4 @@ private[spark] final case class Shuffled(
 
   /** The first partition of its share. The whole share is dealt as that one is. */
   def dealtAs(partition: Int): Int = shares.firstPartition(shares.shareOf(partition))
-}
-
-private object Shuffled {
-
-  /** A cautious guess at how many nights read a second copy of a run. */
-  private val NightsServed = 4.0
 }

@@ -181,6 +181,14 @@ private[spark] final class SparkWork[W, R](
       input <- task.inputs.asScala if stage.needsSecondReceivers(input) && supplied.add(input)
       (from, partition) <- stage.partitionsOf(input)
     } from.addReceiver(task.node, partition)
+    val lackedAtTheBestNode = for {
+      task <- tasks if stage.readsPartitions
+      input <- task.inputs.asScala
+      (from, partition) <- stage.partitionsOf(input)
+      if from.keptBytesLacking(task.node, partition) > 0 && task.node == stage.firstCandidate(input)
+    } yield from -> partition
+    for ((from, partitions) <- lackedAtTheBestNode.groupMap(_._1)(_._2))
+      from.addReaderOfKeptRuns(tasks.head.node, partitions)
     val deliveries =
       tasks.flatMap(partitionsOf).groupMap(_._1)(_._2).map { case (from, partitions) =>
         from.deliver(tasks.head.node, partitions)

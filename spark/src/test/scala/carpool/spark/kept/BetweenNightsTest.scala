@@ -7,6 +7,7 @@ import carpool.metadata.common.UserError
 import carpool.metadata.jobs.{Job, JobRecord, Preparation}
 import carpool.node.TwoNodes
 import carpool.spark.driver.InProcessDriver
+import carpool.spark.scratch.Damage
 import org.junit.jupiter.api.Assertions.{assertEquals, assertThrows, assertTrue}
 import org.junit.jupiter.api.Test
 
@@ -60,6 +61,41 @@ class BetweenNightsTest extends NightAfterNight {
     assertTrue(runOn("dropped").size > others.size)
     local.pool.catalog.drop("dropped")
     TwoNodes.await(() => Try(runFiles().toSet).toOption.contains(others))
+  }
+
+  @Test def jobsForOtherFoldersOfTheSameChunksKeepTheirOwnRuns(): Unit = local.withDriver() {
+    driver =>
+      driver.serve()
+      val source = root.resolve("regions")
+      sql(
+        "CREATE TABLE regions AS SELECT range AS id, range % 700 AS parcel, range // 250 AS day, range % 8 AS region FROM range(8000)"
+      )
+      sql(s"COPY regions TO '$source' (FORMAT parquet, PARTITION_BY (day, region))")
+      local.load("regions", source, "--chunk-bytes", "100000")
+      assertTrue(chunks("regions") <= 128, s"256 folders are in ${chunks("regions")} chunks")
+      def reusedBy(parity: Int, least: Int, again: Boolean = false) = {
+        val query =
+          s"SELECT parcel, max(id) + $least AS x FROM regions WHERE region % 2 = $parity GROUP BY 1"
+        reusedChunks(run(driver, Seq("half" -> query), again)("half"))
+      }
+      assertEquals((0L, 0L), (reusedBy(0, 1), reusedBy(1, 1)))
+
+      assertEquals(chunks("regions"), reusedBy(0, 2))
+      assertEquals(0L, reusedBy(0, 2, again = true))
+      assertEquals(chunks("regions"), reusedBy(1, 2))
+  }
+
+  @Test def runsThatAreAllDamagedCostOnlyAFewShuffles(): Unit = local.withDriver() { driver =>
+    driver.serve()
+    val (log, others) = (new Log("damaged", days = 20), runFiles())
+    val query = "SET spark.sql.shuffle.partitions = 10; " +
+      "SELECT lag(ts) OVER (PARTITION BY parcel ORDER BY ts) AS x FROM damaged"
+    run(driver, Seq("sound" -> query))
+    runFiles().diff(others).foreach(Damage.Truncation.strike)
+    log.addDay()
+
+    val count = remakes(run(driver, Seq("sound" -> query))("sound"))
+    assertTrue(1 <= count && count <= 4, s"$count shuffles in place of kept runs")
   }
 
   private def prepare(driver: InProcessDriver, jobs: Seq[(String, String)]): Seq[JobRecord] = {

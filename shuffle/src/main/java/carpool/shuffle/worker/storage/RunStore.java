@@ -120,6 +120,9 @@ public final class RunStore implements DiskCache {
     if (!FILE_NAME.matcher(name).matches() || fields.length != 7) {
       throw new MalformedException("it is not named as a run is");
     }
+    if (Files.size(file) == 0) {
+      throw new MalformedException("it is empty, as after a power cut");
+    }
     List<ByteString> digests =
         Stream.of(fields).skip(2).map(Digest::parse).map(Messages::bytes).toList();
     return KeptRun.newBuilder()
@@ -265,7 +268,7 @@ public final class RunStore implements DiskCache {
     }
   }
 
-  public synchronized void dropAll(Digest id) {
+  private void dropAll(Digest id) {
     family(id).entries().toList().forEach(entry -> remove(id, entry));
   }
 
