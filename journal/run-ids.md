@@ -63,7 +63,7 @@ was kept if everything that it was seen to read was unchanged. Each hole in that
 - **A name belongs to whoever submitted it.** Others can join or retry that run, but need `--replace` to replace its output. You are known by your account's name, or by `$CARPOOL_USER`.
 - **Nights take turns.** A name has one job and one output, and a run with another `date` replaces both. So it waits, and says so, while
   a client waits for the earlier night or fetches an output of it, or while that night was detached and is unfinished. It then waits
-  10 seconds more, so that a `get` can follow that night's `run`. Nights with no names in common never wait. Nor do the same jobs, unless they hold your code and have another id.
+  10 seconds more, so that a `get` can follow that night's `run`. Nights with no names in common never wait. Nor do the same jobs, unless they have another id.
 - Running only some of a night's jobs again waits until its other jobs that need them have ended, since those must read their own night's run. `--replace` cancels them instead.
 - A night whose client was interrupted is not waited for, except by another id: edit the query and run it again. `--replace` waits for none. The earlier `run` then
   exits with 1, and its jobs that need a replaced one are cancelled.

@@ -5,13 +5,13 @@
 **How it showed.** After `SELECT count(id)` on an RCFile table, the next job's `SELECT count(cents)` read that column as NULL.
 
 **Cause.** `HadoopRDD` keeps its `JobConf` in the executor under the RDD's id. Programs share executors, and each counts its RDDs from 0.
-Hadoop's cache of file systems had the same flaw: a task got the address and the credentials of the first job that had opened that bucket.
+[Hadoop's cache of file systems](tasks-use-an-earlier-jobs-object-store.md) and [Spark's JDBC drivers](tasks-use-an-earlier-jobs-jdbc-driver.md) had the same flaw.
 
-**Fix.** Every program has Spark's own `spark.hadoop.cloneConf`, with which `HadoopRDD` keeps nothing. `OwnFileSystems` adds the program to the key of Hadoop's cache, and closes its file systems with its workspace.
+**Fix.** Every program has Spark's own `spark.hadoop.cloneConf`, with which `HadoopRDD` keeps nothing.
 
-**Tests.** `LocalMetastoreTest.aScanOfASerDeTableReadsItsOwnColumnsAndNotThoseOfAnEarlierJob` and `ObjectStoreTest.aJobsTasksUseItsOwnCredentials`.
+**Test.** `LocalMetastoreTest.aScanOfASerDeTableReadsItsOwnColumnsAndNotThoseOfAnEarlierJob`.
 
-**Cost.** Each task of a `HadoopRDD` copies its settings. Each program opens its own file systems in each executor, as it would in Spark.
+**Cost.** Each task of a `HadoopRDD` copies its settings.
 
 ## What else an executor or a reused process keeps
 
@@ -30,5 +30,7 @@ This list comes from reading Carpool's code and from what is known of these libr
 | The current input file | The thread | `EnterFile.reset` before each input |
 | Added files | The file's name | `AddedFiles.lookIn` the program's folder |
 | Hive's object inspectors | The type | They hold nothing of a job |
-| Spark's registry of JDBC drivers | The class's name | **Nothing.** A job may get an earlier job's version of the same driver, though with its own address and credentials |
+| Spark's registry of JDBC drivers | The class's name | `OwnJdbcDrivers` |
+| Hadoop's `GlobalStorageStatistics` | The scheme | `OwnFileSystems` keeps a program's counters out of it |
+| `JdbcDialects` and `ConnectionProvider` | The JVM | **Nothing.** They load their services once, so a dialect in one program's jar can reach another's tasks |
 | Hadoop's Kerberos login | The JVM | **Nothing.** All jobs of a pool are one user |

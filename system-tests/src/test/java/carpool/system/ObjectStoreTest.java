@@ -2,11 +2,14 @@ package carpool.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import carpool.system.harness.FileTree;
+import carpool.system.harness.Jars;
 import carpool.system.harness.Outcome;
 import carpool.system.harness.TestPool;
 import carpool.testing.LocalS3;
 import java.io.IOException;
 import java.io.RandomAccessFile;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -65,6 +68,18 @@ class ObjectStoreTest {
     Path reader = pool.folder().write("reader.py", READER);
 
     pool.carpool("run", reader, "--", lines).failsSaying("no.such.Credentials");
+  }
+
+  @Test
+  void aJobsTasksUseItsOwnJdbcDriver() throws IOException {
+    String source = Files.readString(PROGRAM.resolveSibling("VersionedDriver.java"));
+    for (int version = 1; version <= 2; version++) {
+      FileTree folder = pool.folder().resolve("driver-" + version);
+      String text = source.replace("VERSION = 0", "VERSION = " + version);
+      Path jar = Jars.build(folder.write("VersionedDriver.java", text), folder);
+
+      assertThat(pool.carpool("run", jar).succeeds().out()).isEqualTo(version + "\n");
+    }
   }
 
   @Test

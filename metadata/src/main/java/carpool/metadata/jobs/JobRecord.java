@@ -196,13 +196,11 @@ public record JobRecord(
   }
 
   /**
-   * False if this is a run of users' code, and the night has a run id that the run lacks. Plain SQL
-   * gives the same rows under any id.
+   * False if the night has a run id that this run lacks. Even plain SQL cannot serve both, because
+   * each night has its own tables and its own clock.
    */
   public boolean mayServe(Night other) {
-    return other.runId() == null
-        || !job.mayRunUsersCode()
-        || identity.runIds().contains(other.runId());
+    return other.runId() == null || identity.runIds().contains(other.runId());
   }
 
   /** False once the job has been started anew, even with the same text. */

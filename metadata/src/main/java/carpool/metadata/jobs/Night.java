@@ -109,9 +109,7 @@ public record Night(
     return Set.copyOf(jobs).equals(Set.copyOf(other.jobs));
   }
 
-  /**
-   * The names that stand for one job here and for another there, or for another run of users' code.
-   */
+  /** The names that stand for one job here and for another there, or for another run of it. */
   public List<String> clashesWith(Night other) {
     Map<String, Job> theirs = other.jobs.stream().collect(Collectors.toMap(Job::name, job -> job));
     boolean isOtherWork =
@@ -120,7 +118,7 @@ public record Night(
             : other.runId != null && !hasJobsOf(other);
     return jobs.stream()
         .filter(job -> theirs.containsKey(job.name()))
-        .filter(job -> !theirs.get(job.name()).equals(job) || isOtherWork && job.mayRunUsersCode())
+        .filter(job -> !theirs.get(job.name()).equals(job) || isOtherWork)
         .map(Job::name)
         .toList();
   }

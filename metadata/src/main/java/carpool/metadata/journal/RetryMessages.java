@@ -94,6 +94,12 @@ final class RetryMessages {
             .formatted(name));
   }
 
+  static UserError cannotKeepAnotherRun(JobRecord program) {
+    return new UserError(
+        "nothing was submitted, because the last run of %s had another run id. To retry that run, give --run-id %s. For new work, leave out --keep."
+            .formatted(program.job().name(), program.identity().idForShell()));
+  }
+
   static UserError notInterrupted(String name, int statement) {
     return new UserError(
         "nothing was submitted, because %s is not an SQL script that stopped within statement %d under this --run-id. Leave out its --repeat or --skip."

@@ -84,6 +84,9 @@ public final class RetryRules {
       if (!hasCompleted || !ApplicationSpec.isSameProgram(earlier.job(), job.job())) {
         throw RetryMessages.cannotKeep(job.name());
       }
+      if (!earlier.mayServe(night)) {
+        throw RetryMessages.cannotKeepAnotherRun(earlier);
+      }
       return KeptProgram.kept(shared(earlier.withJob(job.job())));
     }
     if (job.joins()) {

@@ -75,6 +75,7 @@ class RunIdTest extends OneKeeper {
     for (String id : List.of("hour 0", "hour 0", "hour 39")) {
       assertThat(nights.run(id).submit(billing, query)).containsExactly(FAILED, QUEUED);
       assertThat(nights.record(billing).error()).contains("has completed under this run id");
+      nights.complete(query);
     }
     assertThat(nights.run("hour 40").submit(billing)).containsExactly(QUEUED);
   }
@@ -241,7 +242,13 @@ class RunIdTest extends OneKeeper {
     assertThatThrownBy(
             () -> nights.run("monday").restartable("billing").submit(edited(billing), after))
         .hasMessageContaining("may undo the writes of after");
-    assertThatThrownBy(() -> nights.run("tuesday").keep("after").submit(billing, after))
+    assertThatThrownBy(
+            () ->
+                nights
+                    .run("monday")
+                    .restartable("billing")
+                    .keep("after")
+                    .submit(edited(billing), after))
         .hasMessageContaining("may undo the writes of after");
 
     nights.run("tuesday").restartable("billing").submit(billing, after);
@@ -337,6 +344,36 @@ class RunIdTest extends OneKeeper {
     assertThat(nights.run("tuesday").submit(billing, stream)).isEmpty();
     assertThat(nights.run("tuesday").replace().submit(billing, stream))
         .containsExactly(QUEUED, QUEUED);
+  }
+
+  @Test
+  void unfinishedSqlIsAwaitedByAnotherIdEvenIfItsClientIsGone() {
+    nights.run("monday").submit(query);
+    nights.start(query);
+
+    assertThat(nights.run("tuesday").submit(query)).isEmpty();
+    assertThat(nights.run("tuesday").submit(Samples.job("query", 20))).isEmpty();
+    assertThat(nights.run("monday").submit(query)).containsExactly(RUNNING);
+    nights.complete(query);
+    assertThat(nights.run("tuesday").submit(query)).containsExactly(QUEUED);
+  }
+
+  @Test
+  void completeSqlOfAnUnfinishedNightIsNotReplacedByAnotherId() {
+    nights.run("monday").detached(true).submit(query, billing);
+    nights.complete(query);
+
+    assertThat(nights.run("tuesday").submit(query)).isEmpty();
+  }
+
+  @Test
+  void aProgramOfAnotherIdCannotBeKept() {
+    nights.run("monday").submit(billing);
+    nights.writeAndComplete(billing);
+
+    assertThatThrownBy(() -> nights.run("tuesday").keep("billing").submit(billing))
+        .hasMessageContaining("--run-id monday");
+    assertThat(nights.run("tuesday").submit(billing)).containsExactly(QUEUED);
   }
 
   @Test

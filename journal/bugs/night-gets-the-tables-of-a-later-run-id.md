@@ -1,0 +1,13 @@
+# A night got the tables of a later run id
+
+**Found by** the testing of the operator's tools.
+
+**How it showed.** Monday's night was still running when its table was reloaded, and Tuesday's night submitted one of the same SQL jobs. Monday exited with 0, with one output from each version of the table.
+
+**Cause.** `JobRecord.mayServe` and `Night.clashesWith` assumed that plain SQL gives the same rows under any id. So Tuesday joined the job, and moved it to its own tables.
+
+**Fix.** A night with another run id waits for its turn, whatever its jobs are. Nights without ids still join each other's jobs, because that is how a night is run again.
+
+**Test.** `RunIdTest.unfinishedSqlIsAwaitedByAnotherIdEvenIfItsClientIsGone` and `completeSqlOfAnUnfinishedNightIsNotReplacedByAnotherId`.
+
+**Cost.** The later night starts ten seconds after the earlier one ends. It still reuses outputs whose tables are unchanged.
