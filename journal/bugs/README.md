@@ -4,22 +4,21 @@ One page for each bug. [The README](../../README.md#known-issues) says how to av
 
 ## Open
 
-- [A cache cannot be read on another node if its constant has a field that is computed on first use](cache-of-a-constant-with-a-lazy-field-is-refused.md)
-- [A cache cannot be read on another node if it refers to a singleton that differs there](cache-that-refers-to-a-lazy-table-or-a-singleton-is-refused.md)
-- [A checkpoint does not free the stages before it](checkpoints-do-not-free-earlier-stages.md)
-- [A job that crashes executors can fail a sound job that cannot be kept apart from it](job-that-crashes-executors-fails-its-neighbours.md)
-- [A job that shared a scan maps again when it is run again by itself](job-that-shared-a-scan-maps-again-alone.md)
-- [A large aggregation of objects on a partitioned RDD runs out of memory](large-aggregate-of-objects-on-a-partitioned-rdd-does-not-spill.md)
-- [A notebook's statement with several INSERTs fails if its server's session expires while it runs](notebooks-joint-inserts-fail-if-their-session-ends.md)
-- [A program fails if it changes exactly one byte of its copy of an added file](one-changed-byte-of-an-added-file-passes-for-damage.md)
-- [A task on a paused node can write after it wakes](paused-task-writes-after-it-wakes.md)
-- [A random script or function that runs only once gets no note that P1 cannot apply](random-script-that-runs-once-gets-no-note.md)
-- [A program that is run again after a cancel, or after its own failure, maps again whatever parses a timestamp](rerun-maps-again-whatever-parses-a-timestamp.md)
-- [A restarted program maps again after `rand()` or a sample without a seed](restarted-program-maps-again-with-bad-lines-or-rand.md)
-- [Small shuffles send more than 1.5 times their computed load](small-shuffles-exceed-their-load.md)
-- [`carpool reference` fails for a program that has removed the rows which it read](some-programs-have-no-reference.md)
-- [A stuck task that may have side effects is awaited for ever](stuck-task-with-side-effects-is-awaited-for-ever.md)
-- [Nodes that were down refuse the right catalog after a backup has been tried](two-nodes-that-were-down-refuse-the-right-catalog.md)
+- [Open: A cache cannot be read on another node if its constant has a field that is computed on first use](cache-of-a-constant-with-a-lazy-field-is-refused.md)
+- [Open: A cache cannot be read on another node if it refers to a singleton that differs there](cache-that-refers-to-a-lazy-table-or-a-singleton-is-refused.md)
+- [Open: A checkpoint does not free the stages before it](checkpoints-do-not-free-earlier-stages.md)
+- [Open: A job that crashes executors can fail a sound job that cannot be kept apart from it](job-that-crashes-executors-fails-its-neighbours.md)
+- [Open: A job that shared a scan maps again when it is run again by itself](job-that-shared-a-scan-maps-again-alone.md)
+- [Open: A large aggregation of objects on a partitioned RDD runs out of memory](large-aggregate-of-objects-on-a-partitioned-rdd-does-not-spill.md)
+- [Open: A notebook's statement with several INSERTs fails if its server's session expires while it runs](notebooks-joint-inserts-fail-if-their-session-ends.md)
+- [Open: A program fails if it changes exactly one byte of its copy of an added file](one-changed-byte-of-an-added-file-passes-for-damage.md)
+- [Open: a task on a paused node can write after it wakes](paused-task-writes-after-it-wakes.md)
+- [Open: A random script or function that runs only once gets no note that P1 cannot apply](random-script-that-runs-once-gets-no-note.md)
+- [Open: A program that is run again after a cancel, or after its own failure, maps again whatever parses a timestamp](rerun-maps-again-whatever-parses-a-timestamp.md)
+- [Open: A restarted program maps again after `rand()` or a sample without a seed](restarted-program-maps-again-with-bad-lines-or-rand.md)
+- [Open: Small shuffles send more than 1.5 times their computed load](small-shuffles-exceed-their-load.md)
+- [Open: `carpool reference` fails for a program that has removed the rows which it read](some-programs-have-no-reference.md)
+- [Open: A stuck task that may have side effects is awaited for ever](stuck-task-with-side-effects-is-awaited-for-ever.md)
 
 ## Stated limits
 
@@ -30,6 +29,81 @@ One page for each bug. [The README](../../README.md#known-issues) says how to av
 
 ## Fixed
 
+- [An aggregate's FILTER clause failed on rows that its own guard excludes](aggregate-filter-clause-ignores-its-guard.md)
+- [An aggregate with a lambda and a long argument did not compile](aggregate-with-a-lambda-and-a-common-part-does-not-compile.md)
+- [After a load in shards, an append doubled a source that was rewritten](append-after-a-sharded-load-doubles-a-rewritten-source.md)
+- [A table that was dropped during an append came back with only part of the source](append-beside-a-drop-leaves-part-of-its-source.md)
+- [An append doubled a file of 0.3.0 that had grown and been renamed](append-doubles-a-rotated-file-of-0-3-0.md)
+- [An append doubled a nightly export that has a column with its time](append-doubles-an-export-that-has-its-time.md)
+- [Casting a decimal with over 18 places to an integer crashed](cast-of-a-wide-decimal-to-an-integer-crashes.md)
+- [A column and a sort key that each guard a division failed together](column-and-sort-key-lose-their-guards.md)
+- [The versions 1.1 and 1.10 in a CSV file became one number](csv-versions-that-differ-become-one-number.md)
+- [A data folder was closed to other users only when it was first used](data-folder-is-closed-only-at-its-first-use.md)
+- [`drop --before` removed months that come later](drop-before-removes-later-months.md)
+- [Before a sort, a filter failed on rows that its own guard excludes](filter-before-a-sort-ignores-its-guard.md)
+- [A filter with rand() pruned no folders, and failed on their rows](filter-with-rand-prunes-no-folders.md)
+- [The first sync from another folder deleted the other folders' rows](first-sync-from-another-folder-deletes-rows.md)
+- [`get` asked each holder only twice](get-asks-each-holder-only-twice.md)
+- [`GROUP BY` a map took its null values for zero](group-by-a-map-takes-null-values-for-zero.md)
+- [HAVING did not guard a division when the key was an array or a struct](having-does-not-guard-a-group-by-an-array.md)
+- [The files in a hidden `_metadata` folder were loaded as rows](hidden-metadata-folder-is-loaded.md)
+- [A scan of a Hive table used an earlier job's Hadoop settings](hive-scan-uses-an-earlier-jobs-hadoop-settings.md)
+- [A sound job failed on kept runs that a power cut had emptied](job-fails-on-runs-that-a-power-cut-emptied.md)
+- [A job with a hot key gave other bytes than its reference, if it shared a shuffle](job-that-shares-a-shuffle-differs-from-its-reference.md)
+- [Jobs that differed only in a partition filter deleted each other's kept runs](jobs-for-two-regions-delete-each-others-runs.md)
+- [A join failed on the rows of partition folders that Spark never reads](join-fails-on-folders-that-spark-prunes.md)
+- [A join that shared a shuffle fetched its other side again](join-that-shares-a-shuffle-fetches-its-other-side-again.md)
+- [`--keep` passed yesterday's program off as today's](keep-passes-yesterdays-program-off-as-todays.md)
+- [Before a sort, lambdas read an array's nulls as zeros](lambda-before-a-sort-reads-null-elements-as-zero.md)
+- [When a node's only data disk hung, jobs and loads waited for it](last-data-disk-that-hangs-stops-every-job.md)
+- [A load left out the files that a streaming query's log does not name](load-leaves-out-files-that-a-streams-log-lacks.md)
+- [A streaming job completed with half its lines if a pipeline's first command died](mapper-that-dies-in-a-pipeline-loses-lines.md)
+- [Two releases did not refuse each other, and a retry doubled an append](mixed-releases-are-not-refused-and-double-an-append.md)
+- [A multi-table insert on a lake read its own first insert](multi-insert-on-a-lake-reads-its-own-first-insert.md)
+- [The next night sent all its kept runs again](next-night-shuffles-all-its-kept-runs-again.md)
+- [The next run id cancelled a night whose client had died](next-run-id-cancels-a-night-whose-client-died.md)
+- [A night file replaced a script's own `SET`](night-file-overrides-a-scripts-own-set.md)
+- [A night got the clock of an earlier run id](night-gets-the-clock-of-an-earlier-run-id.md)
+- [A night got the tables of a later run id](night-gets-the-tables-of-a-later-run-id.md)
+- [A node deleted a user's files in `receipts/` of its data folder](node-deletes-the-users-receipts.md)
+- [A node that took a drained node's name emptied folders that were never the pool's](node-with-a-drained-nodes-name-empties-any-folder.md)
+- [Through WebHDFS, a file that was still being written loaded in part](open-file-loads-in-part-through-webhdfs.md)
+- [Early dates in Arrow's ORC files were shifted](orc-dates-of-arrow-are-shifted.md)
+- [The lost output of a program that overwrote a partition was not made again](output-of-a-partition-overwrite-is-not-remade.md)
+- [An edited job kept an output that differed from its reference](output-stands-after-a-hint-changes-its-reference.md)
+- [A job kept its unsorted output after a SORT BY was added](output-stays-unsorted-after-sort-by-is-added.md)
+- [An output that could not be made again waited on one disk while any job ran](output-that-cannot-be-remade-waits-on-one-disk.md)
+- [An overwrite failed if an old partition had its own location](overwrite-fails-if-a-partition-has-its-own-location.md)
+- [Partition folders from pandas or Arrow lost their accents](partition-folders-lose-their-accents.md)
+- [A README.txt beside CSV files replaced the table with lines of text](readme-beside-csv-files-makes-a-table-of-lines.md)
+- [A sound recorded plan was refused if a hot key had an emoji as its 40th character](recorded-plan-is-refused-if-a-hot-key-has-an-emoji.md)
+- [`carpool reference` exited with 0 although its bytes were not the pool's](reference-exits-0-although-the-bytes-differ.md)
+- [A program that ran again for its lost output doubled an append that had created its table](remade-program-doubles-its-first-append.md)
+- [A program that ran again for its lost output deleted rows that were added since](remade-program-overwrites-rows-added-since.md)
+- [`restart` killed a script that ran away from the driver](restart-kills-a-script-on-another-machine.md)
+- [`restart` took down a file's last copy while another node refilled a failed disk](restart-takes-the-last-copy-after-a-disk-failed.md)
+- [An older backup of the pool's folder made the nodes delete newer tables from their data disks](restored-pool-folder-empties-the-data-disks.md)
+- [A resumed script repeated an `INSERT INTO IDENTIFIER(...)`](resumed-script-repeats-inserts-into-identifier.md)
+- [The retry of an earlier release's night ran a complete program again](retry-after-an-upgrade-repeats-a-complete-program.md)
+- [A retry ran a complete program again, over a correction](retry-reruns-a-complete-program-over-a-correction.md)
+- [A keeper that was reverted to a snapshot lost a confirmed load](reverted-keeper-loses-a-confirmed-load.md)
+- [ROLLUP with a distinct count of an expression crashed the planner](rollup-with-a-distinct-count-of-an-expression-crashes.md)
+- [After `RESET`, a script's variable was silently empty](script-after-reset-drops-another-table.md)
+- [A script failed if a variable's name had a capital](script-fails-on-a-variable-with-a-capital.md)
+- [A script logged a password from `--set`](script-logs-a-password-from-set.md)
+- [After one job had used an S3 bucket in its tasks, another could not write to it](second-script-cannot-write-to-s3.md)
+- [A value from `--set` added to the command of a `TRANSFORM`](set-value-adds-to-a-transform-command.md)
+- [A value from `--set` was garbled under `escapedStringLiterals`](set-value-is-garbled-by-escaped-string-literals.md)
+- [`carpool sql` read files and ran code](sql-command-reads-files-and-runs-code.md)
+- [A query and its subquery saw different rows of one random CTE](subquery-sees-other-random-rows-of-a-pruned-table.md)
+- [A job's tasks used the JDBC driver of an earlier job](tasks-use-an-earlier-jobs-jdbc-driver.md)
+- [A job's tasks used the object store of an earlier job](tasks-use-an-earlier-jobs-object-store.md)
+- [The top rows of a ranking after a join were wrong when the join got a reply](top-rows-after-a-join-are-wrong-with-a-reply.md)
+- [Nodes that were down refused the right catalog after a backup had been tried](two-nodes-that-were-down-refuse-the-right-catalog.md)
+- [Two `restart` commands at once stopped two of three keepers](two-restarts-take-the-majority-and-both-copies.md)
+- [A `disks --add` that was undone took confirmed copies away](undone-disks-add-takes-confirmed-copies.md)
+- [A waiting shard brought back part of a dropped day](waiting-shard-brings-back-a-dropped-day.md)
+- [A waiting shard added the old version of a day that was synced meanwhile](waiting-shard-doubles-a-day-that-was-synced.md)
 - [An INSERT outside the pool commits apart from the rest of its statement](insert-outside-the-pool-commits-by-itself.md)
 - [After one retry from another folder, a program that only reads is refused in every later night](retry-from-another-folder-stops-a-reading-program-in-every-later-night.md)
 - [A client that is killed as it exits has its programs repeated by the retry](client-killed-as-it-exits-repeats-its-programs.md)
