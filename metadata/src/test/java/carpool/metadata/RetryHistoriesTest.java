@@ -21,7 +21,8 @@ import org.junit.jupiter.api.Test;
  * Plays random histories of submissions, writes, completions, failures and cancels. The jobs are a
  * query, the program `p`, which needs it, and the program `q`, which needs `p`. Submissions edit
  * jobs, leave some out, change parameters, detach, and come from several folders. Between nights, a
- * person may add rows to the programs' table. These rules must hold:
+ * person may add rows to the programs' table, and a restartable `p` may lose its output. These
+ * rules must hold:
  *
  * <ol>
  *   <li>No program writes twice under one run id, unless it is restartable.
@@ -30,12 +31,15 @@ import org.junit.jupiter.api.Test;
  *       after a person has changed the table that its complete run wrote.
  *   <li>Without ids, no program writes twice between two nights that succeed, unless it is
  *       restartable. After a success every program starts.
+ *   <li>Making a lost output again writes nothing, and leaves the run that a retry may keep.
  * </ol>
  */
 class RetryHistoriesTest extends OneKeeper {
   private static final int HISTORIES = Integer.getInteger("histories", 12);
   private static final int FIRST_SEED = Integer.getInteger("seed", 0);
   private static final int STEPS = 40;
+
+  private int remakes;
 
   @Test
   void noRetryRepeatsOrWipesAWriteAndEveryNewRunStarts() {
@@ -45,12 +49,14 @@ class RetryHistoriesTest extends OneKeeper {
       writes += new Play(seed, nights).run();
     }
     assertThat(writes).isGreaterThan(HISTORIES);
+    assertThat(remakes).isPositive();
   }
 
   private final class Play {
     private final int seed;
     private final Random random;
     private final Random person;
+    private final Random disks;
     private final SimulatedNights nights;
     private final boolean hasIds;
     private final boolean pIsRestartable;
@@ -73,6 +79,7 @@ class RetryHistoriesTest extends OneKeeper {
       this.nights = nights;
       random = new Random(seed * 7919L);
       person = new Random(seed);
+      disks = new Random(~seed);
       hasIds = seed % 3 > 0;
       pIsRestartable = seed % 2 == 1;
     }
@@ -85,20 +92,39 @@ class RetryHistoriesTest extends OneKeeper {
         if (person.nextInt(6) == 0) {
           correct();
         }
+        if (disks.nextInt(3) == 0) {
+          loseOutput();
+        }
       }
       return written.size();
     }
 
     /** While a night runs, its snapshot guards the table instead. */
     private void correct() {
-      if (!jobs.isEmpty()
-          && jobs.stream().allMatch(job -> nights.record(job).state().finished())
-          && nights.record(jobs.get(1)).hasCompleted()) {
+      if (isBetweenNights() && nights.record(jobs.get(1)).hasCompleted()) {
         story.add("a person adds rows");
         var segment = Samples.segment("by hand %d %d".formatted(seed, story.size()), 1);
         pool.catalog().append("ledger", Samples.SCHEMA, segment);
         corrected.add(currentRun);
       }
+    }
+
+    private void loseOutput() {
+      if (pIsRestartable && isBetweenNights() && nights.record(jobs.get(1)).hasSucceeded()) {
+        Job p = jobs.get(1);
+        JobRecord before = nights.record(p);
+        story.add(p.name() + " loses its output");
+        check(!nights.remake(p));
+        JobRecord after = nights.record(p);
+        check(after.runState() == State.COMPLETE);
+        check(after.output().fingerprint().equals(before.output().fingerprint()));
+        remakes++;
+      }
+    }
+
+    private boolean isBetweenNights() {
+      return !jobs.isEmpty()
+          && jobs.stream().allMatch(job -> nights.record(job).state().finished());
     }
 
     private void submit() {

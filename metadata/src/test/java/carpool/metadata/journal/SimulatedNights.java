@@ -157,6 +157,17 @@ public final class SimulatedNights {
         now -> now.withProgram(now.program().withWrites(log -> log.begin(APPEND).confirm(APPEND))));
   }
 
+  /** Has a new try make a complete program's lost output again. Returns whether that try writes. */
+  public boolean remake(Job job) {
+    journal.recompute(record(job));
+    journal.post(Map.of(record(job), new JobAssignment(0, 1, 0, List.of())));
+    boolean writes = !Recomputation.replaysProgram(record(job));
+    var files = record(job).output().files();
+    var output = new Output(UUID.randomUUID().toString(), files, Samples.SCHEMA, Map.of());
+    update(job, now -> completed(now, output));
+    return writes;
+  }
+
   void writeAndComplete(Job job) {
     write(job);
     complete(job);

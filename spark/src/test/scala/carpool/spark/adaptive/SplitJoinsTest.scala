@@ -174,7 +174,7 @@ class SplitJoinsTest {
 
   @Test def randomJoinsGiveStockSparksRows(): Unit = {
     val firstSeed = Integer.getInteger("joins.seed", 1).toInt
-    val splits = (firstSeed until firstSeed + Integer.getInteger("joins.count", 30)).count { seed =>
+    val splits = (firstSeed until firstSeed + Integer.getInteger("joins.count", 40)).count { seed =>
       val random = new Random(seed)
       def pick[T](options: T*) = options(random.nextInt(options.size))
       val asKey = pick("%s", "string(%s)", "named_struct('n', %s)", "double(%s) * -0.5")
@@ -199,7 +199,7 @@ class SplitJoinsTest {
       val settings = SplitAll + ("spark.sql.codegen.wholeStage" -> pick("true", "true", "false"))
       check(s"$sql -- seed $seed", settings, pick(2, 5, 16)).choices(Choice.SkewSplits).nonEmpty
     }
-    assertThat(splits).isGreaterThan(Integer.getInteger("joins.count", 30) / 2)
+    assertThat(splits).isGreaterThan(Integer.getInteger("joins.count", 40) / 2)
   }
 
   private def check(
