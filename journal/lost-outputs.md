@@ -43,6 +43,6 @@ The job stays `complete` all the while, and also if that run fails or you cancel
 A new output replaces the lost one only if it has the same bytes. So these are not run again, and a job that needs their output fails and says why:
 
 - A job that is not deterministic, or whose tables have changed.
-- A program that is not `restartable`. Nor is one that has run a `foreach`, or a script or a job on a lake that has written, because their writes cannot be left out.
+- A program that is not `restartable`. Nor is a script that has written, or a program that has [written outside the pool's tables](bugs/remade-program-deletes-and-does-not-write-again.md).
 
 A night does not succeed while one of its outputs is missing, even if it is detached. `history` shows it as `running` meanwhile. If the output cannot be made again, the pool waits a minute for a node to return, and then the night fails.

@@ -8,6 +8,6 @@
 
 **Fix.** [A remade output is not delivered](remade-program-overwrites-rows-added-since.md), so the kind of a write no longer matters.
 
-**Test.** `LostOutputTest.aProgramsOutputIsMadeAgainWithoutRepeatingItsWrites` appends to a new table and to a path.
+**Test.** `LostOutputTest.aProgramsOutputIsMadeAgainWithoutRepeatingItsWrites` appends to a new table.
 
-**Cost.** None beyond that fix's. The output of a program that has appended can now be made again.
+**Cost.** None beyond that fix's. The output of a program that has appended to a table can now be made again.

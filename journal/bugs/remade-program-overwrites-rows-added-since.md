@@ -7,11 +7,11 @@
 **Cause.** The run that remade an output was an ordinary run, with all its writes. `Recomputation.obstacle` tried to list the cases in which that does harm, and missed this one and [two](remade-program-doubles-its-first-append.md) [others](output-of-a-partition-overwrite-is-not-remade.md).
 
 **Fix.** That run delivers nothing now. It is the replay that `carpool reference` already had (`Launch.asReplayOf`), on the pod: it sees each table as the first run did, and skips every write that Carpool can see.
-A `foreach` cannot be skipped, and scripts and jobs on a lake have no replay, so those that have written are not remade. A program that wrote nothing runs as usual, and `ProgramTry` refuses any write that it tries this time.
+A script that has written is not remade, [nor is a program that has written outside the pool's tables](remade-program-deletes-and-does-not-write-again.md). A program that wrote nothing runs as usual, and `ProgramTry` refuses any write that it tries this time.
 The remade output keeps the id of the first try. It used to get a new one, so that a later retry took the program's saved rows for replaced, and its dependents' input for changed.
 
 **Test.** `LostOutputTest.aProgramsOutputIsMadeAgainWithoutRepeatingItsWrites`.
 
 **Not chosen.** Comparing each written table with its state after the first run would have covered tables, but not paths or databases.
 
-**Cost.** The lost output of a restartable script or lake job that has written now fails its night. So does that of a program which read rows that it then removed, or that others have removed.
+**Cost.** The lost output of such a script or program now fails its night. So does that of a program which read rows that it then removed, or that others have removed.

@@ -48,13 +48,12 @@ class LostOutputTest {
       spark.sql("SELECT count(*) AS n FROM grams").write.mode("overwrite").saveAsTable("weighed")
       """;
 
-  private static final String PROGRAM_WITH_THREE_WRITES =
+  private static final String PROGRAM_WITH_TWO_WRITES =
       """
       from pyspark.sql import SparkSession
       spark = SparkSession.builder.getOrCreate()
       spark.range(0, 10, 1, 1).write.mode("append").saveAsTable("fees")
       spark.sql("INSERT OVERWRITE prices PARTITION (day = 1) SELECT id + 100 FROM fees")
-      spark.range(20, 30, 1, 1).write.mode("append").parquet("%s")
       """;
 
   private final TestPool pool = new TestPool("lost-output");
@@ -113,15 +112,14 @@ class LostOutputTest {
   void aProgramsOutputIsMadeAgainWithoutRepeatingItsWrites() throws IOException {
     pool.folder().write("prices/day=1/a.csv", "id\n1\n");
     pool.carpool("load", "prices", pool.folder().root().resolve("prices")).succeeds();
-    Path saved = pool.folder().root().resolve("saved");
-    pool.folder().write("writes.py", PROGRAM_WITH_THREE_WRITES.formatted(saved));
+    pool.folder().write("writes.py", PROGRAM_WITH_TWO_WRITES);
     Path gate = pool.folder().write("writes.gate", "");
     String jobs = NIGHT_WITH_A_PROGRAM.formatted(gate).replace("weigh.py", "writes.py");
     var run =
         CompletableFuture.supplyAsync(
             () -> pool.carpool("run", pool.folder().write("writes.toml", jobs)));
     Meanwhile.await("the gate", () -> Files.exists(Path.of(gate + ".reached")) || run.isDone());
-    List<String> before = writesTo(saved);
+    List<String> before = savedSegments();
 
     deleteEveryCopyOf("weights");
     Files.delete(gate);
@@ -129,18 +127,13 @@ class LostOutputTest {
     run.join().succeeds();
     assertThat(pool.carpool("logs", "weights").out()).contains("its output is being made again");
     assertThat(pool.get("weights").files()).isNotEmpty();
-    assertThat(writesTo(saved)).isEqualTo(before);
+    assertThat(savedSegments()).isEqualTo(before);
   }
 
-  private List<String> writesTo(Path folder) throws IOException {
-    try (Stream<Path> files = Files.list(folder)) {
-      return Stream.concat(
-              files.map(Path::toString).sorted(),
-              Stream.of("fees", "prices")
-                  .map(table -> pool.carpool("tables", table, "--json").json().get("segments"))
-                  .map(String::valueOf))
-          .toList();
-    }
+  private List<String> savedSegments() {
+    return Stream.of("fees", "prices")
+        .map(table -> pool.carpool("tables", table, "--json").json().get("segments").toString())
+        .toList();
   }
 
   private String lastNightsState() {

@@ -18,12 +18,22 @@ public final class CatalogWrites {
   static final String OVERWRITE = "overwrite table";
   static final String DROP = "drop table";
   private static final String RENAME = "rename table";
+  private static final String CREATE_DATABASE = "create database";
+  private static final String DROP_DATABASE = "drop database";
 
   private CatalogWrites() {}
 
   /** Whether a program has created that table or written rows to it. */
   public static boolean hasSavedTo(WriteLog log, String table) {
     return savedTables(log).anyMatch(table::equalsIgnoreCase);
+  }
+
+  /** Whether all of a program's writes were to the pool's own tables and databases. */
+  public static boolean areAllOf(WriteLog log) {
+    return !log.truncated()
+        && targets(log, CREATE, APPEND, OVERWRITE, DROP, RENAME, CREATE_DATABASE, DROP_DATABASE)
+                .count()
+            == log.entries().size();
   }
 
   public static Stream<String> savedTables(WriteLog log) {
@@ -66,8 +76,8 @@ public final class CatalogWrites {
       if (next.value() instanceof Databases after) {
         Databases before =
             documents.read(next.path(), Databases.class).optional().orElse(Databases.NONE);
-        onlyIn(after, before).forEach(made -> writes.add(new Write("create database", made)));
-        onlyIn(before, after).forEach(gone -> writes.add(new Write("drop database", gone)));
+        onlyIn(after, before).forEach(made -> writes.add(new Write(CREATE_DATABASE, made)));
+        onlyIn(before, after).forEach(gone -> writes.add(new Write(DROP_DATABASE, gone)));
       } else if (ZnodePaths.folderOf(next.path()).equals(ZnodePaths.TABLES)
           && !name.startsWith(Names.CACHED_FILES_PREFIX)) {
         Table before = documents.read(next.path(), Table.class).value();

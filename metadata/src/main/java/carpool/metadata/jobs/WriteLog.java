@@ -14,9 +14,6 @@ import java.util.stream.Collectors;
 public record WriteLog(List<Entry> entries, boolean truncated) {
   public static final WriteLog EMPTY = new WriteLog(List.of(), false);
 
-  /** The one operation whose writes are made by the program's own code, and cannot be left out. */
-  public static final String FOREACH = "run a foreach:";
-
   static final int MAX_ENTRIES = 50;
 
   /**
@@ -49,10 +46,6 @@ public record WriteLog(List<Entry> entries, boolean truncated) {
   @JsonIgnore
   public boolean isEmpty() {
     return entries.isEmpty() && !truncated;
-  }
-
-  public boolean mayHaveRunAForeach() {
-    return truncated || entries.stream().anyMatch(it -> it.write().operation().equals(FOREACH));
   }
 
   public WriteLog begin(Write write) {

@@ -1,6 +1,7 @@
 package carpool.metadata.journal;
 
 import carpool.metadata.Pool;
+import carpool.metadata.catalog.CatalogWrites;
 import carpool.metadata.catalog.Table;
 import carpool.metadata.jobs.ApplicationSpec;
 import carpool.metadata.jobs.JobRecord;
@@ -73,6 +74,7 @@ public enum Recomputation {
 
   /**
    * A replay runs the program's code, and only its user knows that its unseen writes may repeat.
+   * That code may also clear a folder or a database before a save, which a replay would leave out.
    */
   private static Optional<String> obstacleOfProgram(JobRecord program) {
     WriteLog writes = program.program().writes();
@@ -82,8 +84,8 @@ public enum Recomputation {
       return Optional.of("the jobs that it needs have been run again since it started");
     }
     boolean isScript = ApplicationSpec.of(program.job()).form() == ApplicationSpec.Form.SQL;
-    return writes.mayHaveRunAForeach() || isScript && !writes.isEmpty()
-        ? Optional.of("another run could repeat its writes")
+    return !CatalogWrites.areAllOf(writes) || isScript && !writes.isEmpty()
+        ? Optional.of("another run could repeat or undo its writes")
         : Optional.empty();
   }
 

@@ -16,6 +16,7 @@ import carpool.metadata.Samples;
 import carpool.metadata.jobs.Job;
 import carpool.metadata.jobs.JobRecord;
 import carpool.metadata.jobs.StreamSpec;
+import carpool.metadata.jobs.WriteLog;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
@@ -364,6 +365,18 @@ class RunIdTest extends OneKeeper {
     nights.complete(query);
 
     assertThat(nights.run("tuesday").submit(query)).isEmpty();
+  }
+
+  @Test
+  void aProgramThatSavedToAPathDoesNotRunAgainForItsOutput() {
+    nights.run("monday").restartable("billing").submit(billing);
+    nights.writeAndComplete(billing);
+    JobRecord record = nights.record(billing);
+    var save = new WriteLog.Write("write to", "file:/exports/rates");
+    var program = record.program().withWrites(log -> log.begin(save).confirm(save));
+
+    assertThat(Recomputation.obstacle(pool, record.withProgram(program)).orElse(""))
+        .contains("its writes");
   }
 
   @Test

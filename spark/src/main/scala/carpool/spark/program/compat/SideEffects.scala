@@ -1,6 +1,5 @@
 package carpool.spark.program.compat
 
-import carpool.metadata.jobs.WriteLog
 import carpool.metadata.jobs.WriteLog.Write
 import carpool.shuffle.tasks.Reruns
 
@@ -26,7 +25,7 @@ object SideEffects {
 
   /** Records a `foreach` as one of the job's writes, so that a retry does not repeat it unasked. */
   def recorded[T](isForeach: Boolean, callSite: String)(action: => T): T =
-    recorderIf(_ => isForeach).fold(action)(_.record(new Write(WriteLog.FOREACH, callSite))(action))
+    recorderIf(_ => isForeach).fold(action)(_.record(new Write("run a foreach:", callSite))(action))
 
   private def recorderIf(writes: WriteRecorder => Boolean): Option[WriteRecorder] =
     WriteRecorder.current.filter(writes(_) && !isCalledByDeltaLake)
