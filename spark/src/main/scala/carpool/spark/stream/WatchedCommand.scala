@@ -23,9 +23,9 @@ private[spark] final class WatchedCommand(command: String, log: Path) {
   /** What the shell should run in place of the command. */
   val text: String = {
     val insertions = parts.zipWithIndex.flatMap { case (part, number) =>
-      wrapperOf(part, number).toSeq.flatMap { case (before, after) =>
-        Seq((part.start, -number, before), (part.end, number, after))
-      }
+      val (before, after) = (wrapperOf(part, number) ++ wrapperInGroupOf(part)).toSeq.unzip
+      Seq((part.start, -number, before.mkString), (part.end, number, after.reverse.mkString))
+        .filter(_._3.nonEmpty)
     }
     if (insertions.isEmpty) command
     else
@@ -45,15 +45,32 @@ private[spark] final class WatchedCommand(command: String, log: Path) {
   }
 
   /**
+   * A group that feeds a pipe may end with status 1 only if that is the answer of a program such as
+   * `grep`. Such an answer leaves a mark in a file, which the group's next command removes.
+   */
+  private def wrapperInGroupOf(part: Part): Option[(String, String)] = {
+    val group =
+      parts.indexWhere(it => feedsAPipe(it) && it.start <= part.start && part.end <= it.end)
+    val givesItsStatus = part.opener.isEmpty && !feedsAPipe(part) && !part.follower.contains("&")
+    Option.when(givesItsStatus && parts.lift(group).exists(mayAnswerWithOne)) {
+      if (mayAnswerWithOne(part)) "{ " -> s""" || carpool_mark "$$?" $group; }"""
+      else s"""{ carpool_unmark "$$?" $group && :; """ -> "; }"
+    }
+  }
+
+  private def quotedLog = "'" + s"$log".replace("'", "'\\''") + "'"
+
+  /**
    * Each takes a status and a part's number. A command has not failed if its reader had gone, which
    * only a write can tell. If that write succeeds the run is void, so the extra byte does no harm.
    */
   private def functions: String =
-    s"""carpool_failed() { echo "$$1 $$2" >>'${s"$log".replace(
-        "'",
-        "'\\''"
-      )}' || kill -s KILL $$$$; }
-       |carpool_piped() { [ "$$1" -le "$$3" ] || ! (echo) 2>/dev/null || carpool_failed "$$@"; }
+    s"""carpool_failed() { echo "$$1 $$2" >>$quotedLog || kill -s KILL $$$$; }
+       |carpool_piped() { [ "$$1" -eq 0 ] || ! (echo) 2>/dev/null || carpool_failed "$$@"; }
+       |carpool_answered() { [ "$$1" -eq 1 ] || carpool_piped "$$@"; }
+       |carpool_grouped() { [ "$$1" -eq 1 ] && [ -s $quotedLog."$$2" ] || carpool_piped "$$@"; }
+       |carpool_mark() { echo >|$quotedLog."$$2"; return "$$1"; }
+       |carpool_unmark() { [ ! -s $quotedLog."$$2" ] || : >|$quotedLog."$$2"; return "$$1"; }
        |carpool_listed() {
        |  [ "$$1" -le 128 ] || [ "$$1" -gt 192 ] || [ "$$1" -eq $BrokenPipe ] || carpool_failed "$$@"
        |  return "$$1"
@@ -68,11 +85,16 @@ private object WatchedCommand {
   private val AnswersWithOne =
     """(z|bz|xz|zstd)?[ef]?grep|rg|diff|cmp|expr|test|\[|read|false|\[\[(?s).*""".r
 
+  private def mayAnswerWithOne(part: Part) = part.programs.exists(AnswersWithOne.matches)
+
+  private def feedsAPipe(part: Part) = part.follower.exists(Set("|", "|&"))
+
   /** The text to put before and after a part. The part sees the same `$?` and `set -e` as without. */
   private def wrapperOf(part: Part, number: Int): Option[(String, String)] = part.follower.collect {
-    case "|" | "|&" =>
-      val lastGood = if (part.programs.exists(AnswersWithOne.matches)) 1 else 0
-      val trap = s"""trap 'carpool_piped "$$?" $number $lastGood' EXIT"""
+    case _ if feedsAPipe(part) =>
+      val judge =
+        if (part.opener.nonEmpty) "grouped" else if (mayAnswerWithOne(part)) "answered" else "piped"
+      val trap = s"""trap 'carpool_$judge "$$?" $number' EXIT"""
       s"""( carpool_status=$$?; $trap; (exit "$$carpool_status") && :; ( """ -> " ) )"
     // `wait` only repeats the status of a process that the command itself may have ended.
     case ";" | ";;" | "\n" | "&&" | "||"

@@ -29,7 +29,12 @@ class WatchedCommandTest {
       s"cat | $Killed || true" -> (Killed, 137),
       "grep x missing | cat" -> ("grep x missing", 2),
       "missing-command | cat" -> ("missing-command", 127)
-    )
+    ) ++ Seq(
+      s"{ read header; $fails; }",
+      s"(grep -v x | $fails)",
+      s"if [ -e missing ]; then cat; else exec $fails; fi",
+      "([ -e missing ] || exit 1; cat)"
+    ).map(group => s"$group | cut -f1" -> (group, 1))
     for (shell <- Shells; (command, expected) <- cases) {
       val watched = new WatchedCommand(command, freshLog(folder))
       run(shell, watched.text, folder)
@@ -42,6 +47,8 @@ class WatchedCommandTest {
       "grep nothing | sort",
       "cat | LC_ALL=C /bin/grep -v . | wc -l",
       "cat | grep nothing",
+      "set -e; (echo header; cat | grep nothing) | sort",
+      "{ false; echo $?; read first; sh -c 'exit 1'; grep nothing; } | cat",
       "cat | head -n 2",
       "cat | cut -f1 | head -n 2 | sort -r",
       "python3 -c 'while True: print(1)' | head -n 2",
