@@ -10,11 +10,11 @@
 
 **Siblings.** The same holds for computed keys and timestamps, for a key that passes through a window, a generator, distinct counts or another join's broadcast, and for a side of up to 10 MB, which Spark broadcasts and Carpool may shuffle.
 
-A program or a script that reads a lake's files in place failed in the same way. The planner does not know those folders, and may not fetch a side that reads files or runs users' code ahead of its join. There `PruningJoin.withSemiJoins` puts a semi-join with the join's own broadcast right above the scan.
+A program or a script that reads a lake's files in place failed in the same way. The planner does not know those folders, and may not fetch a side that reads files or runs users' code ahead of its join. There `FolderSemiJoins` puts a semi-join with a broadcast of that side right above the scan.
 
 The side's rows were fetched before the other rules had run, and those could then lay the side out in another way. A `LIMIT` or a tie in it could thus give the join other keys than those by which folders had been left out. No rule now changes a side by which folders were pruned.
 
-**What is left.** That semi-join needs a broadcast join on one key. With several keys, or with a side of between 2 and 10 MB, a scan in place still evaluates every folder. So do Iceberg's scans.
+**What is left.** A small side that runs users' code, or reads a Hive SerDe table or a database, cannot be computed twice. It drops folders only if it is broadcast, and joined on one key. Iceberg's scans get no such semi-join. Neither case was tried.
 
 **Not taken.** A first version did not prune by a side whose rows might depend on its layout. That would have failed jobs that had passed.
 

@@ -41,7 +41,7 @@ private object PruneByRows extends PredicateHelper {
     else
       Decision.all(plan.children.map(apply(_, context))).map(plan.withNewChildren).flatMap {
         case filter @ FilterExec(_, scan: ChunkScan) => ofFilter(filter, scan, context)
-        case other => ofJoin(other, context).map(PruningJoin.withSemiJoins(_, context.draft))
+        case other => ofJoin(other, context).map(FolderSemiJoins(_, context.draft))
       }
 
   private def ofFilter(filter: FilterExec, scan: ChunkScan, context: AdaptiveContext) = {

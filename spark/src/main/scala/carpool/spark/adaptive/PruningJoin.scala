@@ -5,9 +5,9 @@ import carpool.spark.expression.Total
 import carpool.spark.plan.{ChunkScan, Draft, PruneFolders}
 import carpool.spark.plan.rules.{HiddenRandomness, UserFunctions}
 import org.apache.spark.sql.catalyst.expressions._
-import org.apache.spark.sql.catalyst.optimizer.{BuildLeft, BuildRight}
+import org.apache.spark.sql.catalyst.optimizer.BuildLeft
 import org.apache.spark.sql.catalyst.plans.{Inner, LeftSemi}
-import org.apache.spark.sql.catalyst.plans.logical.Join
+import org.apache.spark.sql.catalyst.plans.logical.{Join, JoinHint}
 import org.apache.spark.sql.catalyst.trees.TreeNodeTag
 import org.apache.spark.sql.catalyst.util.UnsafeRowUtils
 import org.apache.spark.sql.execution.{FilterExec, LeafExecNode, SparkPlan}
@@ -30,10 +30,7 @@ private final class PruningJoin(
   def small: SparkPlan = PruningJoin.beforeExchange(join.children(smallSide))
   def large: SparkPlan = join.children(1 - smallSide)
 
-  def withLarge(pruned: SparkPlan): SparkPlan = {
-    val changed = join.withNewChildren(join.children.updated(1 - smallSide, pruned))
-    if (changed eq join) join else PruningJoin.markedAsPrunedBy(smallSide, changed)
-  }
+  def withLarge(pruned: SparkPlan): SparkPlan = PruningJoin.withPruned(pruned, smallSide, join)
 }
 
 private object PruningJoin extends PredicateHelper {
@@ -44,8 +41,7 @@ private object PruningJoin extends PredicateHelper {
   private val PrunedBy = TreeNodeTag[Set[Int]]("carpool.prunedBy")
 
   def of(operator: SparkPlan, draft: Draft): Option[PruningJoin] = operator match {
-    case join: BaseJoinExec if mayPrune(join) =>
-      (broadcastSide(join) ++ smallForSpark(join)).iterator.flatMap(by(_, join, draft)).nextOption()
+    case join: BaseJoinExec => smallSides(join).iterator.flatMap(by(_, join, draft)).nextOption()
     case _ => None
   }
 
@@ -56,39 +52,26 @@ private object PruningJoin extends PredicateHelper {
   def wasPrunedBy(child: SparkPlan, parent: SparkPlan, draft: Draft): Boolean =
     draft.revision > 3 && parent.getTagValue(PrunedBy).exists(_.exists(parent.children(_) eq child))
 
-  private def markedAsPrunedBy(side: Int, join: SparkPlan): SparkPlan = {
+  def markedAsPrunedBy(side: Int, join: SparkPlan): SparkPlan = {
     join.setTagValue(PrunedBy, join.getTagValue(PrunedBy).getOrElse(Set.empty) + side)
     join
   }
 
-  /**
-   * The planner cannot tell the rejected folders of files that are read in place, nor those of a small
-   * side that reads such files or runs users' code. There a semi-join with the join's own broadcast drops
-   * their rows.
-   */
-  def withSemiJoins(operator: SparkPlan, draft: Draft): SparkPlan = operator match {
-    case join: BroadcastHashJoinExec if mayPrune(join) && join.leftKeys.size == 1 =>
-      val side = broadcastSide(join).get
-      val (keysOf, broadcast) = (Seq(join.leftKeys, join.rightKeys), join.children(side))
-      val other = keysOf(1 - side).head
-      val key = Key(other, sparkPrunesBy(broadcast, draft), !Total(other), isDirect = false)
-      val large = FolderScans.changed(join.children(1 - side), key, draft) { (scan, atScan) =>
-        def isKnown = scan.isInstanceOf[ChunkScan] && !mayDiffer(broadcast, draft)
-        if (!atScan.needsFilter || isKnown || !PruneFolders.canBeTestedNow(atScan.value)) scan
-        else {
-          val (own, its) = (Seq(atScan.value), keysOf(side))
-          val semi = BroadcastHashJoinExec(own, its, LeftSemi, BuildRight, None, scan, broadcast)
-          markedAsPrunedBy(1, semi)
-        }
-      }
-      new PruningJoin(join, side, Nil, mayDropRows = true).withLarge(large)
-    case _ => operator
+  /** The join with this large side, which was pruned by its other one. */
+  def withPruned(large: SparkPlan, smallSide: Int, join: SparkPlan): SparkPlan = {
+    val changed = join.withNewChildren(join.children.updated(1 - smallSide, large))
+    if (changed eq join) join else markedAsPrunedBy(smallSide, changed)
   }
 
-  private def mayPrune(join: BaseJoinExec) = join.joinType == Inner || join.joinType == LeftSemi
+  /** The positions of the sides that Carpool broadcasts, or that Spark would, if they can prune. */
+  def smallSides(join: BaseJoinExec): Seq[Int] =
+    if (join.joinType != Inner && join.joinType != LeftSemi) Nil
+    else (broadcastSide(join).toSeq ++ smallForSpark(join)).distinct
 
-  private def mayDiffer(rows: SparkPlan, draft: Draft) =
-    UserFunctions.areIn(rows) || draft.revision > 3 && HiddenRandomness.isIn(rows)
+  /** Whether computing the rows once more may give others, or would show in what `observe()` counts. */
+  def mayDiffer(rows: SparkPlan, draft: Draft): Boolean =
+    if (draft.revision < 4) UserFunctions.areIn(rows)
+    else !draft.mayBeSkipped(rows) || HiddenRandomness.isIn(rows)
 
   private def by(side: Int, join: BaseJoinExec, draft: Draft): Option[PruningJoin] = {
     val rows = beforeExchange(join.children(side))
@@ -109,24 +92,24 @@ private object PruningJoin extends PredicateHelper {
     }
   }
 
-  private def broadcastSide(join: BaseJoinExec): Option[Int] = Some(join).collect {
+  def broadcastSide(join: BaseJoinExec): Option[Int] = Some(join).collect {
     case broadcast: BroadcastHashJoinExec => if (broadcast.buildSide == BuildLeft) 0 else 1
   }
 
   private def smallForSpark(join: BaseJoinExec): Seq[Int] = for {
     logical <- join.logicalLink.collect { case it: Join => it }.toSeq
-    if join.conf.autoBroadcastJoinThreshold > 0
+    if join.conf.autoBroadcastJoinThreshold > 0 && logical.hint == JoinHint.NONE
     side <- if (join.joinType == Inner) Seq(1, 0) else Seq(1)
     if logical.children(side).stats.sizeInBytes <= SparksThresholdBytes
   } yield side
 
-  private def beforeExchange(side: SparkPlan): SparkPlan = AdaptivePlanner.unsorted(side) match {
+  def beforeExchange(side: SparkPlan): SparkPlan = AdaptivePlanner.unsorted(side) match {
     case exchange: Exchange => exchange.child
     case rows => rows
   }
 
   /** Spark prunes only by a side that has a filter. */
-  private def sparkPrunesBy(rows: SparkPlan, draft: Draft) = {
+  def sparkPrunesBy(rows: SparkPlan, draft: Draft): Boolean = {
     val tests = rows.flatMap {
       case FilterExec(test, _) => splitConjunctivePredicates(test)
       case scan: LeafExecNode => scan.expressions.filter(_.isInstanceOf[Predicate])

@@ -109,7 +109,10 @@ class RejectedFoldersTest {
 
   /** As a program or a script on a lake plans it. */
   @Test def soDoesOneOfFilesThatAreReadInPlace(): Unit = for (
+    threshold <- Seq("2m", "1");
     sql <- Seq(
+      """SELECT id FROM events e JOIN calendar c ON e.day = c.day AND id % 100 = n
+        |WHERE era = 'new' AND int(code) > 50""".stripMargin,
       "SELECT id FROM events JOIN calendar USING (day) WHERE era = 'new' AND int(code) > 50",
       """SELECT day, sum(int(code)) FROM events GROUP BY day
         |HAVING day IN (SELECT day FROM calendar WHERE era = 'new')""".stripMargin
@@ -117,6 +120,7 @@ class RejectedFoldersTest {
   ) {
     val expected = jobs.onStockSpark(sql)
     val program = jobs.session.newSession()
+    program.conf.set("spark.sql.autoBroadcastJoinThreshold", threshold)
     for (name <- Seq("events", "calendar"))
       program.read.parquet(root.resolve(name).toString).createTempView(name)
     val query = program.sql(sql).queryExecution.executedPlan
