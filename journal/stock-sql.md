@@ -42,7 +42,7 @@ Two of our own test jobs showed bugs in Spark 4.1.3. We give SQL's answer, and `
 - A subquery in the key of a broadcast join's build side fails with "has not finished".
 - In a full join's condition, `500 NOT IN (a list with a null)` is taken for true if the left side cannot be null.
 
-A tester found a third: [`GROUP BY` a map takes its null values for zero](bugs/group-by-a-map-takes-null-values-for-zero.md).
+A tester found two more: [`GROUP BY` a map takes its null values for zero](bugs/group-by-a-map-takes-null-values-for-zero.md), and [two sums of doubles that differ only in their brackets get one value](bugs/aggregates-ignore-the-brackets-of-doubles.md).
 
 ## Spark's own tests
 

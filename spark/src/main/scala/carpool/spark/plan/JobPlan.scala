@@ -10,7 +10,7 @@ import carpool.link.Digest
 import carpool.metadata.catalog.Table
 import carpool.metadata.common.UserError
 import carpool.metadata.jobs.{Decisions, Job}
-import carpool.spark.expression.SortedMaps
+import carpool.spark.expression.{KeptBrackets, SortedMaps}
 import carpool.spark.output.ParquetPart
 import carpool.spark.plan.rules.{
   AggregatesByJoinKeys,
@@ -270,7 +270,7 @@ object JobPlan {
   def optimizations(revision: Int = Choices.Revision): Seq[Rule[LogicalPlan]] =
     Seq(DistinctsInQueryOrder, PruneFolders(revision)) ++
       (if (revision > 0) Seq(IntervalKeys, SmallerJoinsFirst, EarlyLookups) else Nil) ++
-      Option.when(revision > 3)(SortedMaps)
+      (if (revision > 3) Seq(SortedMaps, KeptBrackets) else Nil)
 
   /** The optimiser drops a projection that only changes the case of names, as `SELECT ID` does. */
   private def named(plan: SparkPlan, names: Seq[String]): SparkPlan =

@@ -111,6 +111,20 @@ class ValuesTest {
     check("SELECT ms, count(*) FROM t GROUP BY ms")
   }
 
+  /** Stock Spark computes only one of each pair. */
+  @Test def sumsOfDoublesKeepTheirBrackets(): Unit = {
+    jobs.load("numbers", "SELECT 1 k, 1e300D a, -1e300D b, 1D c, 0D z", chunks = 1)
+    for (
+      (sql, row) <- Seq(
+        "SELECT max((a + b) + c), min(a + (b + c)) FROM numbers GROUP BY k" -> "1.0|0.0",
+        "SELECT sum((a + b) + c), sum(a + (b + c)) FROM numbers" -> "1.0|0.0",
+        "SELECT a + b + c x, a + c + b y FROM numbers DISTRIBUTE BY x" -> "1.0|0.0",
+        "SELECT a + b + c + 1, max(a + c + b) FROM numbers GROUP BY a + b + c" -> "2.0|0.0",
+        "SELECT a * a * z, a * (a * z) FROM numbers" -> "NaN|0.0"
+      )
+    ) assertEquals(Seq(row), jobs.run(sql).sorted, sql)
+  }
+
   @Test def wideDecimalsAreCastAsInSpark(): Unit = check(
     "SELECT id, CAST(fee AS BIGINT), CAST(fee AS INT) FROM d",
     "SELECT id, CAST(nearly AS INT) FROM d",
