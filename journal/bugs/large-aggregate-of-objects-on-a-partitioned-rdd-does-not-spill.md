@@ -1,14 +1,15 @@
-# Open: A large aggregation of objects on a partitioned RDD runs out of memory
+# A large aggregation of objects on a partitioned RDD ran out of memory
 
-**How it shows.** A jar aggregates by key on an RDD that already has that partitioner, its values are not numbers, strings or tuples of those, and one partition's totals do not fit in the heap. The job fails, where Spark would spill.
+**How it showed.** A jar aggregated by key on an RDD that already had that partitioner, its values were not numbers, strings or tuples of those, and one partition's totals did not fit in the heap. The job failed, where Spark would spill.
 
 **Found by.** A review of [the fix that caused it](large-aggregate-loses-transient-fields-of-a-reused-value.md).
 
-**Cause.** Carpool spills values instead of totals, and only immutable values can safely wait.
+**Cause.** Carpool spilled values instead of totals, and only immutable values can safely wait.
 
-**State.** Open. Spilling the objects themselves [gave wrong totals for a reused one](reused-value-is-summed-wrongly-without-a-shuffle.md), and spilling copies lost transient fields and identity. A failure is the lesser harm, so the fix stands.
-Spilling the totals, as Spark does, would make the result depend on a node's memory.
+**Attempts that failed.** Spilling the objects themselves [gave wrong totals for a reused one](reused-value-is-summed-wrongly-without-a-shuffle.md), and spilling copies lost transient fields and identity.
 
-**For users.** Give the RDD more partitions.
+**Fix.** From the first value that may be mutable, `SpillingTotals` asks Spark for memory, and moves the totals to the disk when it gets none. Spark would then start a second total for a key and merge the two, which makes a sum of doubles depend on the node's memory. Carpool reads the first total back and goes on with it. The totals are kept in the RocksDB that comes with Spark. They are copied as a cache's objects are, with their transient fields.
 
-**Test.** `known-bugs/run large-aggregate-of-objects-on-a-partitioned-rdd-does-not-spill` is expected to fail.
+**Test.** `StableRecordsTest.totalsOfObjectsComeBackWholeAndInTheSameOrder`.
+
+**Cost.** A total is read and written again each time that its key returns after a spill. If totals grow with each value and the keys come in no order, that is far slower than Spark's merge, and more partitions are still the cure. It was not timed.

@@ -1,9 +1,6 @@
 package org.apache.spark.carpool
 
-import scala.collection.mutable
-
-import org.apache.spark.{Aggregator, SparkEnv}
-import org.apache.spark.util.collection.SizeTracker
+import org.apache.spark.{Aggregator, SparkEnv, TaskContext}
 
 /**
  * Gives what [[StableRecords.combineValues]] gives, for a program that may fill one object again for
@@ -11,7 +8,7 @@ import org.apache.spark.util.collection.SizeTracker
  *
  * While the totals are small, each value is added at once, as in Spark. Later values wait in a sorter,
  * which can spill, if they are immutable. They are then added to the same totals, so the result does
- * not show where the change came.
+ * not show where the change came. From the first other value on, the totals spill instead.
  */
 private final class ArrivalFold(
     stably: StableRecords,
@@ -21,7 +18,7 @@ private final class ArrivalFold(
   import ArrivalFold._
 
   def apply(records: Iterator[Product2[Any, Any]]): Iterator[(Any, Any)] = {
-    val (input, early) = (records.buffered, new Held)
+    val (input, early) = (records.buffered, new HeldTotals)
     val room = MaxHeldBytes.min(env.memoryManager.maxOnHeapStorageMemory / 16)
     while (input.hasNext && early.estimateSize() < room) early.add(input.next(), by)
     if (!input.hasNext) early.inOrder
@@ -30,10 +27,10 @@ private final class ArrivalFold(
       if (!input.hasNext) folded
       else {
         // Any other value may change while it waits, and a spill loses transient fields and identity.
-        val all = new Held
+        val all = new SpillingTotals(TaskContext.get(), env, by)
         folded.foreach { case (key, total) => all.start(key, total) }
-        input.foreach(all.add(_, by))
-        all.inOrder
+        input.foreach(all.add)
+        all.result()
       }
     }
   }
@@ -43,7 +40,7 @@ private final class ArrivalFold(
    * refuse other classes: the place of an early total with null, or null with a value.
    */
   private def foldLater(
-      early: Held,
+      early: HeldTotals,
       input: collection.BufferedIterator[Product2[Any, Any]]
   ): Iterator[(Any, Any)] = {
     val places = early.cells.iterator.zipWithIndex.map { case (cell, at) => (cell.key, (at, null)) }
@@ -79,30 +76,5 @@ private object ArrivalFold {
     case tuple: Product if tuple.getClass.getName.startsWith("scala.Tuple") =>
       tuple.productIterator.forall(isImmutable)
     case _ => false
-  }
-
-  private final class Cell(val key: Any, var total: Any)
-
-  /** Totals in memory, in the order in which their keys first came. */
-  private final class Held extends SizeTracker {
-    val cells = mutable.ArrayBuffer.empty[Cell]
-    private val byKey = new java.util.HashMap[Any, Cell]
-
-    def start(key: Any, total: Any): Unit = {
-      cells += new Cell(key, total)
-      byKey.put(key, cells.last): Unit
-    }
-
-    def add(record: Product2[Any, Any], by: Aggregator[Any, Any, Any]): Unit = {
-      byKey.get(record._1) match {
-        case null => start(record._1, by.createCombiner(record._2))
-        case cell => cell.total = by.mergeValue(cell.total, record._2)
-      }
-      afterUpdate()
-    }
-
-    /** The order of [[StableRecords.fold]]. */
-    def inOrder: Iterator[(Any, Any)] =
-      cells.sortBy(cell => java.util.Objects.hashCode(cell.key)).iterator.map(c => (c.key, c.total))
   }
 }

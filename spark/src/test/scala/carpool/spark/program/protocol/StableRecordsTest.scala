@@ -26,7 +26,7 @@ class StableRecordsTest {
   def totalsThatDoNotFitSeeEachValueAsItArrivedAndAreNeverMerged(): Unit =
     Using.resource(new LocalSpark(LocalSpark.Cramped :+ SpillsEarly: _*)) { spark =>
       val sc = spark.session.sparkContext
-      def check[V](count: Int, spills: Boolean)(value: Int => V)(read: V => Int): Unit = {
+      def check[V](count: Int)(value: Int => V)(read: V => Int): Unit = {
         val keys = count / 2
         val totals = sc
           .range(0, count, 1, 1)
@@ -41,22 +41,52 @@ class StableRecordsTest {
           )
         val (records, spilled) = runPacked(totals.map(_.toString))
         assertThat(records == (0 until keys).map(k => (k, List(k, k + keys)).toString)).isTrue()
-        assertThat(spilled).isEqualTo(spills)
+        assertThat(spilled).isTrue()
       }
       val box = Array(0)
-      check(220000, spills = true)(_.toString)(_.toInt)
-      // These may change, or have no faithful copy.
-      check(40000, spills = false) { n => box(0) = n; box }(_(0))
-      check(40000, spills = false)(Unserialisable.holding)(_.number)
-      check(40000, spills = false)(new Forgetful(_))(_.number)
-      check[Any](40000, spills = true)(n => if (n < 39000) n else Unserialisable.holding(n)) {
+      check(220000)(_.toString)(_.toInt)
+      // These may change, or have no faithful copy, so their totals spill instead.
+      check(40000) { n => box(0) = n; box }(_(0))
+      check(40000)(Unserialisable.holding)(_.number)
+      check(40000)(new Forgetful(_))(_.number)
+      check[Any](40000)(n => if (n < 39000) n else Unserialisable.holding(n)) {
         case reused: Unserialisable.type => reused.number
         case plain => plain.asInstanceOf[Int]
       }
     }
+
+  @Test
+  def totalsOfObjectsComeBackWholeAndInTheSameOrder(): Unit = {
+    def run(settings: Seq[(String, String)]) = Using.resource(new LocalSpark(settings: _*)) {
+      spark =>
+        val totals = spark.session.sparkContext
+          .range(0, 80000, 1, 1)
+          .map(n => (keyOf(n), n))
+          .partitionBy(One)
+          .mapValues(n => Array(1.0 / (n + 1)))
+          .combineByKey[Sum](
+            (first: Array[Double]) => new Sum(first(0)),
+            (sum: Sum, next: Array[Double]) => new Sum(sum.value + next(0)),
+            (_: Sum, _: Sum) => new Sum(Double.NaN),
+            One
+          )
+        runPacked(totals.map { case (key, sum) => s"$key ${sum.value}" })
+    }
+    val (roomy, cramped) = (run(Nil), run(LocalSpark.Cramped :+ SpillsEarly))
+    assertThat((roomy._2, cramped._2)).isEqualTo((false, true))
+    assertThat(roomy._1.size).isEqualTo(20014)
+    assertThat(cramped._1.zipAll(roomy._1, "", "").find(it => it._1 != it._2)).isEqualTo(None)
+  }
 }
 
 private object StableRecordsTest {
+
+  /** Java cannot serialise it, so it must be copied field by field. */
+  private final class Sum(val value: Double)
+
+  /** The keys k and -k - 1 have the same hash code, and half of the hash codes are negative. */
+  private def keyOf(n: Long) = (n % 10007 * 429001) ^ -(n % 2)
+
   private object Unserialisable {
     var number = 0
 
