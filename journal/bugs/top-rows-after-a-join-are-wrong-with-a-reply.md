@@ -12,6 +12,8 @@ A join that is marked `isSkewJoin` declares no distribution, so `PlanFlaws` chec
 
 Refusing the reply was the other choice. It would have changed the recorded choices of plans whose rows were right, such as those with a partial sort aggregate, and they would no longer replay.
 
+The check at first failed sound outer joins without equal keys. `NestedLoops` declared that a partial aggregate needs all rows in one partition, which it does not. It now declares what it needs.
+
 **Test.** `RepliesTest.aRankingOrASortAggregateAboveAJoinGetsItsRowsInOrder` and `CheckedRulesTest`. The planted bug `reply-drops-a-needed-sort` is caught from the plan alone.
 
 **Cost.** Such a job sorts each chunk once more. Each rule that changes a plan is followed by one walk over that plan.

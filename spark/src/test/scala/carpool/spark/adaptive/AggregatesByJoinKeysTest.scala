@@ -52,6 +52,13 @@ class AggregatesByJoinKeysTest {
     assertEquals(3, shuffles(jobs.checked(sql, Settings).last), sql)
   }
 
+  @Test def aLayoutThatTheJobAsksForIsKept(): Unit = for (key <- Seq("parcel", "sparse")) {
+    val side = s"(SELECT * FROM ${loads(key)} DISTRIBUTE BY k, day, truck) l"
+    val result = jobs.checked(s"${joined(side, "LEFT")} DISTRIBUTE BY k", Settings)
+    val keysByFile = result.parts.flatMap(_.map(_.takeWhile(_ != '|')).distinct)
+    assertEquals(keysByFile.distinct, keysByFile)
+  }
+
   @Test def otherPlansStayAsTheyWere(): Unit = {
     val plans = Seq(
       jobs.plan(joined(loads(rest = "GROUP BY 1, 2, 3 HAVING kg > 40")), Settings),

@@ -58,6 +58,16 @@ class CheckedRulesTest {
     assertTrue(failure.getMessage.contains(flaw), failure.getMessage)
   }
 
+  @Test def operatorsWhoseShufflesAreSpeltOutAreValid(): Unit = {
+    val joins =
+      for (kind <- Seq("FULL", "LEFT", "RIGHT", "SEMI", "ANTI"); side <- Seq("a", "b"))
+        yield s"SELECT /*+ BROADCAST($side) */ a.k FROM t a $kind JOIN t b ON a.k + 6 < b.k"
+    val limits = Seq("k LIMIT 4", "j DESC LIMIT 4 OFFSET 1", "k LIMIT 20000")
+      .map(order => s"SELECT k FROM t ORDER BY $order")
+    for (rows <- joins ++ limits)
+      jobs.checked(s"SELECT k, rank() OVER (ORDER BY k) FROM ($rows)", Map.empty)
+  }
+
   @Test def anInvalidPlanIsDroppedWithItsChoices(): Unit = for ((invalid, _) <- invalidPlans) {
     val context = lenient
     val decision = context.checked("Rule", plan) { own =>

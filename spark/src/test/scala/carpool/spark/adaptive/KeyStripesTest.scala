@@ -68,6 +68,16 @@ class KeyStripesTest {
     assertEquals(Seq("scans to stripes(parcel)"), shufflesOfScans(last).map(_.toString))
   }
 
+  @Test def aJoinOnMoreKeysMayKeepItsStripes(): Unit = {
+    val last = check(
+      "SELECT id, parcel, hub FROM scans ORDER BY parcel, id",
+      "SELECT id, hub, q.small FROM scans s JOIN parcels p USING (parcel) " +
+        "JOIN parcels q ON q.parcel = s.parcel AND q.small % 3 = s.id % 3",
+      window("parcel")
+    )
+    assertEquals(Seq.fill(3)(true), last(1).inputs.map(it => s"$it".contains(" to stripes(")))
+  }
+
   @Test def everyDirectionAndPlaceOfNullsIsKept(): Unit =
     for (order <- Seq("DESC", "DESC NULLS FIRST", "NULLS LAST")) {
       val last = check(s"SELECT parcel, id FROM scans ORDER BY parcel $order, id", window("parcel"))

@@ -78,6 +78,9 @@ private[plan] object NestedLoops {
 
   private def gathered(plan: SparkPlan) = ShuffleExchangeExec(SinglePartition, plan)
 
-  private def distinct(plan: SparkPlan) =
-    HashAggregateExec(Some(Nil), false, None, plan.output, Nil, Nil, 0, plan.output, plan)
+  /** It is a partial aggregate until the rows have been gathered. */
+  private def distinct(plan: SparkPlan) = {
+    val allRows = Option.when(plan.outputPartitioning == SinglePartition)(Nil)
+    HashAggregateExec(allRows, false, None, plan.output, Nil, Nil, 0, plan.output, plan)
+  }
 }

@@ -27,7 +27,11 @@ private[plan] object PlanFlaws {
 
   /** Whether the child gives its rows in the order that its parent requires. */
   def isInOrder(child: SparkPlan, required: Seq[SortOrder]): Boolean =
-    required.isEmpty || SortOrder.orderingSatisfies(child.outputOrdering, required)
+    // Spark calls no two orders equal if they have a value that is not deterministic.
+    required.isEmpty || child.outputOrdering == required || SortOrder.orderingSatisfies(
+      child.outputOrdering,
+      required
+    )
 
   private def haveSameColumns(before: SparkPlan, after: SparkPlan) =
     before.output.corresponds(after.output) { (old, now) =>
