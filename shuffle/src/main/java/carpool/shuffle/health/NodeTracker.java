@@ -54,6 +54,7 @@ public final class NodeTracker {
   private Integer home;
   private boolean isHomeOffTheLink;
   private boolean sharesAnExecutor;
+  private ExclusiveTurns exclusiveTurns = new ExclusiveTurns();
   private boolean hasMulticast = true;
   private BooleanSupplier idle = () -> false;
 
@@ -242,8 +243,13 @@ public final class NodeTracker {
     return pairs;
   }
 
-  /** Says that one process runs the tasks of all nodes. */
-  public void shareAnExecutor() {
+  /**
+   * Says that one process runs the tasks of all nodes.
+   *
+   * @param turns the same for every pod whose tasks that process runs
+   */
+  public void shareAnExecutor(ExclusiveTurns turns) {
+    exclusiveTurns = turns;
     sharesAnExecutor = true;
   }
 
@@ -297,6 +303,10 @@ public final class NodeTracker {
 
   public IsolatedNodes isolatedNodes() {
     return isolatedNodes;
+  }
+
+  public ExclusiveTurns exclusiveTurns() {
+    return exclusiveTurns;
   }
 
   public CoreUse cores() {

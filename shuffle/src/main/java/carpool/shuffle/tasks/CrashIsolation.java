@@ -17,6 +17,9 @@ import java.util.function.Predicate;
  * does not say which task caused it, so the stage may be the cause or a victim. Either way its
  * tasks are retried on nodes of its own, where it neither harms others nor is harmed. That lasts
  * until the inputs that lost the executors have finished.
+ *
+ * <p>Where the nodes share an executor, or none can be spared, the stage takes a turn with the
+ * whole pod instead: see {@link carpool.shuffle.health.ExclusiveTurns}.
  */
 final class CrashIsolation {
   private static final int SUSPICIOUS_LOSSES = 3;
@@ -35,6 +38,7 @@ final class CrashIsolation {
   private final IsolatedNodes.Stage stage = new IsolatedNodes.Stage();
   private final Map<Integer, Integer> lossesByInput = new HashMap<>();
   private final Set<Integer> suspects = new HashSet<>();
+  private final Set<Integer> needingATurn = new HashSet<>();
   private final Map<Integer, Crashes> crashesByOwnNode = new HashMap<>();
 
   /** The nodes that it has given up after their crashes. It goes round all before it returns. */
@@ -68,6 +72,25 @@ final class CrashIsolation {
         }
       }
     }
+  }
+
+  /** A crash has cost the input a try, and it has few left. */
+  void requestTurn(int input) {
+    if (pod.sharesAnExecutor() || stage.hasSharedACrash && ownNodes().isEmpty() && !mayClaim()) {
+      needingATurn.add(input);
+      pod.exclusiveTurns().request(stage, pod.loop().nowMillis());
+    }
+  }
+
+  void recordRunning(Task<?> task) {
+    if (!needingATurn.isEmpty() && task.inputs().stream().anyMatch(needingATurn::contains)) {
+      pod.exclusiveTurns().recordRunning(stage, pod.loop().nowMillis());
+    }
+  }
+
+  /** Whether another stage has the whole pod to itself. */
+  boolean mustWait() {
+    return pod.exclusiveTurns().mustWait(stage, pod.loop().nowMillis());
   }
 
   boolean hasSharedACrash() {
@@ -120,14 +143,22 @@ final class CrashIsolation {
   }
 
   void recordSettled(int input) {
+    if (needingATurn.remove(input) && needingATurn.isEmpty()) {
+      endTurn();
+    }
     if (suspects.remove(input) && suspects.isEmpty()) {
-      releaseAll();
+      releaseUnless(node -> false);
       givenUp.clear();
     }
   }
 
   void releaseAll() {
     releaseUnless(node -> false);
+    endTurn();
+  }
+
+  private void endTurn() {
+    pod.exclusiveTurns().leave(stage, pod.loop().nowMillis());
   }
 
   void releaseUnless(Predicate<Integer> isNeeded) {

@@ -54,6 +54,10 @@ final class RetryPolicy {
         || blame == FailureKind.IRREPRODUCIBLE;
   }
 
+  static boolean hasUsedHalfItsTries(InputState<?> input) {
+    return input.failures >= MAX_FAILURES / 2;
+  }
+
   static boolean hasOneTryLeft(InputState<?> input) {
     return input.jobFailures == MAX_JOB_FAILURES - 1;
   }

@@ -82,7 +82,11 @@ final class TaskFailures<R> {
     for (int index : task.inputs()) {
       InputState<R> input = tasks.input(index);
       input.failedTasks += task.hasStarted() ? 1 : 0;
-      input.failures += isExcused || isCrash && crashes.excusesLoss(index, input) ? 0 : 1;
+      boolean costsATry = !isExcused && !(isCrash && crashes.excusesLoss(index, input));
+      input.failures += costsATry ? 1 : 0;
+      if (isCrash && costsATry && !input.hasResult && RetryPolicy.hasUsedHalfItsTries(input)) {
+        crashes.requestTurn(index);
+      }
       input.runsAlone |= isShortage;
       recordCause(index, task, failure);
       if (!input.hasResult) {

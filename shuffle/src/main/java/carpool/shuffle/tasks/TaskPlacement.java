@@ -57,6 +57,10 @@ final class TaskPlacement<R> {
   /** Empty if the input must wait. The stage fails if no node could run it for too long. */
   Optional<Integer> place(int index) {
     InputState<R> input = tasks.input(index);
+    if (crashes.mustWait()) {
+      input.strandedSinceMillis = null;
+      return Optional.empty();
+    }
     if (input.copiesYielded > 0 && !input.running.isEmpty()) {
       return freeCoreForCopy(index, Long.MAX_VALUE);
     }
@@ -170,15 +174,17 @@ final class TaskPlacement<R> {
 
   /** Withdraws a task that has not started, if another stage has its node to itself. */
   boolean leavesIsolatedNode(Task<R> task) {
-    boolean leaves =
-        !tasks.isStopped()
-            && crashes.belongsToAnother(task.node())
-            && task.inputs().stream().noneMatch(input -> candidates(input).contains(task.node()))
-            && task.preventStart();
+    boolean leaves = !tasks.isStopped() && isShutOut(task) && task.preventStart();
     if (leaves) {
       tasks.withdraw(task);
     }
     return leaves;
+  }
+
+  private boolean isShutOut(Task<R> task) {
+    return crashes.mustWait()
+        || crashes.belongsToAnother(task.node())
+            && task.inputs().stream().noneMatch(input -> candidates(input).contains(task.node()));
   }
 
   /**
@@ -222,6 +228,7 @@ final class TaskPlacement<R> {
   boolean mayAlsoTry(int index, int node) {
     return tasks.input(index).trusts(node)
         && !tasks.input(index).runsOn(node)
+        && !crashes.mustWait()
         && (!crashes.belongsToAnother(node) || ignoresIsolation(index))
         && !memory.isReservedForAnother(index, node)
         && !memory.needsReservation(index, node);

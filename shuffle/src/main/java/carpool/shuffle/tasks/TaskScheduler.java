@@ -406,7 +406,7 @@ public final class TaskScheduler<R> {
 
   /** On a sound node the first task that is ready stands for its whole queue. */
   private Collection<Task<R>> worthChecking(int node, Set<Task<R>> queue) {
-    if (!pod.isAvailable(node) || crashes.belongsToAnother(node)) {
+    if (!pod.isAvailable(node) || crashes.belongsToAnother(node) || crashes.mustWait()) {
       return queue;
     }
     for (Task<R> task : queue) {
@@ -454,6 +454,7 @@ public final class TaskScheduler<R> {
   }
 
   private void recordRunning(Task<R> task) {
+    crashes.recordRunning(task);
     pod.executors().recordRunningTask(task.node());
     pod.cores().recordRunning(task.node(), task.startedAtMillis());
   }

@@ -3,6 +3,7 @@ package carpool.shuffle.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import carpool.coding.Member;
+import carpool.shuffle.health.ExclusiveTurns;
 import carpool.shuffle.health.NodeTracker;
 import carpool.shuffle.health.StageFailure;
 import carpool.shuffle.health.StageFailure.FailureKind;
@@ -64,6 +65,58 @@ class CrashTest {
     keepCrashing(sound, stage -> stage.crashes = task -> sound.runsOn(task.node()));
 
     assertThat(sound.outcome).isEqualTo("complete");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2,true,1,FREELY", "5,true,15,IF_LOST", "1,false,1,FREELY"})
+  void aSoundStageThatNoNodeCanShieldGetsATurnAlone(
+      int size, boolean sharesAnExecutor, int inputs, Reruns reruns) {
+    startPod(size, 0);
+    if (sharesAnExecutor) {
+      pod.shareAnExecutor(new ExclusiveTurns());
+    }
+    Stage sound = new Stage(inputs, 300_000);
+    sound.reruns = reruns;
+    sound.start();
+
+    keepCrashing(sound, stage -> {});
+
+    assertThat(sound.outcome).isEqualTo("complete");
+  }
+
+  @Test
+  void moreSoundStagesThanNodesOutliveAJobThatCrashes() {
+    startPod(2, 0);
+    List<Stage> sound = IntStream.range(0, 3).mapToObj(i -> new Stage(1, 200_000).start()).toList();
+
+    for (Stage stage : sound) {
+      if (stage.outcome == null) {
+        keepCrashing(stage, guilty -> {});
+      }
+    }
+
+    assertThat(sound).extracting(stage -> stage.outcome).containsOnly("complete");
+  }
+
+  @Test
+  void aTurnWhoseTaskNeverEndsHoldsOthersUpForHalfAnHour() {
+    startPod(2, 0);
+    pod.shareAnExecutor(new ExclusiveTurns());
+    Stage endless = new Stage(1, Scenario.FOR_EVER);
+    endless.reruns = Reruns.IF_LOST;
+    endless.start();
+    for (int crash = 0; crash < 8; crash++) {
+      runUntil(() -> running.containsValue(endless));
+      loop.execute(() -> endExecutorOf(0));
+      runUntil(running::isEmpty);
+    }
+    long startMillis = events.nowMillis();
+    Stage other = new Stage(4, 500).start();
+
+    runUntil(() -> other.outcome != null);
+
+    assertThat(other.outcome).isEqualTo("complete");
+    assertThat(events.nowMillis() - startMillis).isBetween(1_790_000L, 1_810_000L);
   }
 
   @Test
@@ -217,6 +270,14 @@ class CrashTest {
     }
   }
 
+  private void endExecutorOf(int struck) {
+    for (int node : pod.sharesAnExecutor() ? nodes : List.of(struck)) {
+      runningOn(node).forEach(it -> it.failed(new StageFailure(FailureKind.EXECUTOR, "lost")));
+      loop.schedule(1, () -> pod.executors().setPresent(node, false));
+      loop.schedule(RESTART_MILLIS, () -> pod.executors().setPresent(node, true));
+    }
+  }
+
   private List<Task<Integer>> runningOn(int node) {
     return running.keySet().stream().filter(task -> task.node() == node).toList();
   }
@@ -315,10 +376,7 @@ class CrashTest {
           task.failed(new StageFailure(FailureKind.JOB, "it called System.exit"));
           runningOn(task.node()).forEach(Task::preempted);
         }
-        runningOn(task.node())
-            .forEach(it -> it.failed(new StageFailure(FailureKind.EXECUTOR, "lost")));
-        loop.schedule(1, () -> pod.executors().setPresent(task.node(), false));
-        loop.schedule(RESTART_MILLIS, () -> pod.executors().setPresent(task.node(), true));
+        endExecutorOf(task.node());
       }
     }
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import carpool.coding.Member;
 import carpool.link.UnreachableException;
+import carpool.shuffle.health.ExclusiveTurns;
 import carpool.shuffle.health.NodeTracker;
 import carpool.shuffle.health.StageFailure;
 import carpool.shuffle.health.StageFailure.FailureKind;
@@ -187,7 +188,7 @@ class MemoryTest {
   /** In a shared executor it cannot get out of their way. */
   @Test
   void aSoundStageOutlivesTheExecutorsThatOtherStagesKill() {
-    pod.shareAnExecutor();
+    pod.shareAnExecutor(new ExclusiveTurns());
     assertThat(launchesBesideHungryStages()).isGreaterThan(2 * 16);
   }
 

@@ -18,6 +18,7 @@ import carpool.metadata.spec.{NodeSpec, SparkSite}
 import carpool.node.client.MulticastCheck
 import carpool.node.process.ExitStatus
 import carpool.node.store.StoreClient
+import carpool.shuffle.health.ExclusiveTurns
 import carpool.spark.common.Failures
 import carpool.spark.host.{ProgramPlaces, ProgramProcesses}
 import carpool.spark.night.{CrashSuspectQueue, Leader, NightRunner, WarmUp}
@@ -39,6 +40,7 @@ final class Driver(
   private val blockFolders = new BlockFolders(session.sparkContext)
 
   private[spark] val turns = new CrashSuspectQueue
+  private[spark] val exclusiveTurns = new ExclusiveTurns
   val store = new StoreClient(calls)
 
   /** The node that it runs on, unless it is a crew's. */

@@ -131,7 +131,9 @@ final class PodContext(val driver: Driver, val podId: Int, val attempt: Attempt)
       follow(followed)
     }
   }
-  loop.execute(() => driver.home.fold(pod.shareAnExecutor())(node => pod.setHome(node.id)))
+  loop.execute(() =>
+    driver.home.fold(pod.shareAnExecutor(driver.exclusiveTurns))(node => pod.setHome(node.id))
+  )
   if (driver.home.exists(!_.isOnLoopback)) loop.execute(() => pod.keepHomeOffTheLink())
 
   every(PodContext.ExecutorPollMillis)(loop.execute(() => pod.setMulticast(multicast.works)))
