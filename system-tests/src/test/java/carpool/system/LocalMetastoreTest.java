@@ -106,6 +106,37 @@ class LocalMetastoreTest {
   }
 
   @Test
+  void aRunningProgramGoesOnOnceItHasBeenStartedAgain() throws IOException {
+    try (var pool = new TestPool("metastore-restart")) {
+      pool.up("--nodes", "0,3,0", "--metastore", "local");
+      String program =
+          """
+          import pathlib, sys, time
+          from pyspark.sql import SparkSession
+          spark, signals = SparkSession.builder.getOrCreate(), pathlib.Path(sys.argv[1])
+          spark.sql("CREATE VIEW seven AS SELECT 7")
+          (signals / "connected").touch()
+          while not (signals / "restarted").exists():
+              time.sleep(0.1)
+          print(*spark.table("seven").first())
+          """;
+      Path signals = pool.folder().root();
+      Path file = pool.folder().write("waits.py", program);
+      var run = CompletableFuture.supplyAsync(() -> pool.carpool("run", file, "--", signals));
+      Meanwhile.await("the program to connect", () -> Files.exists(signals.resolve("connected")));
+
+      String pid = Files.readString(signals.resolve("pool/run/metastore.pid")).split(" ")[0];
+      ProcessHandle.of(Long.parseLong(pid)).orElseThrow().destroyForcibly();
+      Meanwhile.await(
+          "it to end", () -> pool.carpool("status").out().contains("metastore is down"));
+      pool.carpool("up").succeeds();
+      Files.createFile(signals.resolve("restarted"));
+
+      assertThat(run.join().succeeds().out()).isEqualTo("7\n");
+    }
+  }
+
+  @Test
   void itIsRefusedWhereItCouldNotServeThePool() {
     try (var pool = new TestPool("no-local-metastore")) {
       String machines =

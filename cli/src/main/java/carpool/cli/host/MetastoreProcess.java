@@ -44,6 +44,11 @@ public final class MetastoreProcess {
     }
   }
 
+  /** False for a pool that has none. */
+  public boolean isDown() throws IOException {
+    return metastore.exists() && (!isServing() || group.isPaused());
+  }
+
   public void stop() throws IOException, InterruptedException {
     ProcessGroup.kill(List.of(group));
   }

@@ -49,9 +49,9 @@ public record NightOrder(
   }
 
   /** Each map has the number of a script's interrupted statement, by the name of its job. */
-  public NightOrder withVerdicts(Map<String, Integer> repeat, Map<String, Integer> skip) {
+  public NightOrder withVerdicts(Map<String, String> repeat, Map<String, Integer> skip) {
     Map<String, Verdict> verdicts = new HashMap<>();
-    repeat.forEach((job, statement) -> verdicts.put(job, new Verdict(statement, false)));
+    repeat.forEach((job, statement) -> verdicts.put(job, repeatOf(statement)));
     skip.forEach(
         (job, statement) -> {
           if (verdicts.put(job, new Verdict(statement, true)) != null) {
@@ -60,5 +60,13 @@ public record NightOrder(
         });
     return new NightOrder(
         name, jobs, deadlineMillis, priorities, restarts.withInterrupted(verdicts));
+  }
+
+  private static Verdict repeatOf(String text) {
+    if (!text.matches("\\d{1,9}(\\.\\d{1,9})?")) {
+      throw new UserError("--repeat takes a script and a statement's number, as in billing=7.");
+    }
+    String[] numbers = (text + ".1").split("\\.");
+    return new Verdict(Integer.parseInt(numbers[0]), false, Integer.parseInt(numbers[1]));
   }
 }

@@ -1,6 +1,7 @@
 package carpool.cli.report;
 
 import carpool.cli.host.LocalPool;
+import carpool.cli.host.MetastoreProcess;
 import carpool.cli.host.ProcessGroup;
 import carpool.cli.host.Roll;
 import carpool.cli.text.TextTable;
@@ -36,6 +37,7 @@ import java.util.stream.Stream;
  * @param dashboard its address, or null if the pool is down
  * @param rackWarning null unless the pool names racks and could not work without one of them
  * @param keeperWarning null unless ZooKeeper depends on one of the pool's several nodes or hosts
+ * @param metastoreWarning null unless the pool is up, and has a local metastore that is not
  * @param lostOutputs null if there is no quorum to ask
  */
 @JsonNaming(SnakeCaseStrategy.class)
@@ -48,12 +50,16 @@ public record PoolStatus(
     URI dashboard,
     @JsonInclude(JsonInclude.Include.NON_NULL) String rackWarning,
     @JsonInclude(JsonInclude.Include.NON_NULL) String keeperWarning,
+    @JsonInclude(JsonInclude.Include.NON_NULL) String metastoreWarning,
     List<LostOutput> lostOutputs,
     List<Node> nodes,
     List<SharedProcesses> crews) {
 
   public static final String NO_MULTICAST =
       "This network has no multicast, so coding would save nothing: `auto` will run jobs uncoded.";
+
+  private static final String METASTORE_DOWN =
+      "The local metastore is down, so jobs that use it fail. Start it with `carpool up`.";
 
   private static final Duration PATIENCE = Duration.ofSeconds(10);
 
@@ -153,6 +159,7 @@ public record PoolStatus(
         local.isDown() ? null : local.dashboards().stream().findFirst().orElse(null),
         RackLoss.warning(spec).orElse(null),
         KeeperLoss.of(spec).map(KeeperLoss::toText).orElse(null),
+        !local.isDown() && new MetastoreProcess(host.dir()).isDown() ? METASTORE_DOWN : null,
         lost,
         nodes,
         local.crews().stream()
@@ -258,6 +265,7 @@ public record PoolStatus(
         + diskWarnings()
         + (rackWarning == null ? "" : rackWarning + "\n")
         + (keeperWarning == null ? "" : keeperWarning + "\n")
+        + (metastoreWarning == null ? "" : metastoreWarning + "\n")
         + (multicast ? "" : NO_MULTICAST + "\n")
         + meter
         + (dashboard == null ? "" : whereToLook(dashboard) + "\n");

@@ -11,6 +11,7 @@ package carpool.metadata.jobs;
  * @param memos what a later try needs in order to rebuild the session and the printed rows. Only
  *     the script's process can read it.
  * @param obstacle why no later try can go on from here, or null
+ * @param repeats how often the user has had the next statement repeated
  */
 public record ScriptProgress(
     int confirmed,
@@ -18,23 +19,42 @@ public record ScriptProgress(
     String digestWithNext,
     int laterWrites,
     String memos,
-    String obstacle) {
+    String obstacle,
+    int repeats) {
+
+  /** For a statement that has just been confirmed. */
+  public ScriptProgress(
+      int confirmed,
+      String digest,
+      String digestWithNext,
+      int laterWrites,
+      String memos,
+      String obstacle) {
+    this(confirmed, digest, digestWithNext, laterWrites, memos, obstacle, 0);
+  }
 
   /**
    * What a user says about the statement that was interrupted, having looked at its target.
    *
    * @param statement its number, from 1, so that the verdict cannot be applied to another one
    * @param skip whether it took effect. Otherwise it is to be repeated.
+   * @param interruption for a repeat, which of the statement's interruptions it is about, from 1. A
+   *     scheduler may send the same command again after another, which nobody has looked at.
    */
-  public record Verdict(int statement, boolean skip) {}
+  public record Verdict(int statement, boolean skip, int interruption) {
+    public Verdict(int statement, boolean skip) {
+      this(statement, skip, 1);
+    }
+  }
 
   public ScriptProgress plusWrites(int count) {
     return new ScriptProgress(
-        confirmed, digest, digestWithNext, laterWrites + count, memos, obstacle);
+        confirmed, digest, digestWithNext, laterWrites + count, memos, obstacle, repeats);
   }
 
   public ScriptProgress withObstacle(String reason) {
-    return new ScriptProgress(confirmed, digest, digestWithNext, laterWrites, memos, reason);
+    return new ScriptProgress(
+        confirmed, digest, digestWithNext, laterWrites, memos, reason, repeats);
   }
 
   /** Whether that statement had begun to write, and did not finish. */
@@ -42,9 +62,18 @@ public record ScriptProgress(
     return laterWrites > 0 && statement == confirmed + 1;
   }
 
+  public boolean isOutdated(Verdict verdict) {
+    return !verdict.skip() && verdict.interruption() != repeats + 1;
+  }
+
+  /** How {@code --repeat} names the latest interruption: 7, and after that 7.2, 7.3 and so on. */
+  public String latestInterruption() {
+    return (confirmed + 1) + (repeats == 0 ? "" : "." + (repeats + 1));
+  }
+
   public ScriptProgress after(Verdict verdict) {
     return verdict.skip()
         ? new ScriptProgress(confirmed + 1, digestWithNext, "", 0, memos, obstacle)
-        : plusWrites(-laterWrites);
+        : new ScriptProgress(confirmed, digest, digestWithNext, 0, memos, obstacle, repeats + 1);
   }
 }

@@ -6,6 +6,7 @@ import carpool.metadata.jobs.EarlierRun;
 import carpool.metadata.jobs.JobRecord;
 import carpool.metadata.jobs.Night;
 import carpool.metadata.jobs.RunIdentity;
+import carpool.metadata.jobs.ScriptProgress;
 import carpool.metadata.jobs.WriteLog;
 import java.util.List;
 import java.util.Map;
@@ -104,6 +105,12 @@ final class RetryMessages {
     return new UserError(
         "nothing was submitted, because %s is not an SQL script that stopped within statement %d under this --run-id. Leave out its --repeat or --skip."
             .formatted(name, statement));
+  }
+
+  static UserError interruptedAgain(String name, ScriptProgress progress) {
+    return new UserError(
+        "nothing was submitted, because this --repeat is not about the latest interruption of statement %2$d of %1$s. Look at its target again, and give --skip %1$s=%2$d or --repeat %1$s=%3$s."
+            .formatted(name, progress.confirmed() + 1, progress.latestInterruption()));
   }
 
   static UserError wouldStop(String name, String refusal) {

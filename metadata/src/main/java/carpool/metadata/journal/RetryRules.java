@@ -74,6 +74,9 @@ public final class RetryRules {
     if (!isResumed || !record.program().script().wasInterruptedAt(verdict.statement())) {
       throw RetryMessages.notInterrupted(name, verdict.statement());
     }
+    if (record.program().script().isOutdated(verdict)) {
+      throw RetryMessages.interruptedAgain(name, record.program().script());
+    }
     records.put(name, record.withProgram(record.program().mapScript(it -> it.after(verdict))));
   }
 

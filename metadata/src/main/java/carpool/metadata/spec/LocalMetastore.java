@@ -11,7 +11,7 @@ import java.util.Optional;
 /** The files of the Hive metastore that a pool on one host may run for itself. */
 public record LocalMetastore(Path poolDir) {
 
-  /** How to connect to its server, which draws a new port and password each time it starts. */
+  /** How to connect to its server, which keeps its password, and its port if that is free. */
   public record Endpoint(long pid, String url, String user, String password) {}
 
   /** Whether the pool has one. Once it has, it keeps it, even if its database is lost. */
@@ -37,9 +37,13 @@ public record LocalMetastore(Path poolDir) {
 
   /** Empty unless its server is running. */
   public Optional<Endpoint> endpoint() throws IOException {
+    return lastEndpoint().filter(endpoint -> ProcessHandle.of(endpoint.pid()).isPresent());
+  }
+
+  /** Empty if its server has never run. */
+  public Optional<Endpoint> lastEndpoint() throws IOException {
     try {
-      return Optional.of(Json.fromBytes(Files.readAllBytes(endpointFile()), Endpoint.class))
-          .filter(endpoint -> ProcessHandle.of(endpoint.pid()).isPresent());
+      return Optional.of(Json.fromBytes(Files.readAllBytes(endpointFile()), Endpoint.class));
     } catch (NoSuchFileException neverStarted) {
       return Optional.empty();
     }

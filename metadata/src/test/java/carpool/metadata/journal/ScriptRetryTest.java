@@ -75,6 +75,18 @@ class ScriptRetryTest extends OneKeeper {
     assertThat(progress()).isEqualTo(new ScriptProgress(3, "three", "", 0, "", null));
   }
 
+  @Test
+  void aRepeatDoesNotApplyToALaterInterruption() {
+    nights.run("monday").verdict("daily", 3, false).submit(daily);
+    nights.write(daily);
+    nights.update(daily, now -> now.withProgram(now.program().mapScript(it -> it.plusWrites(1))));
+    nights.failThroughAFault(daily);
+
+    assertThatThrownBy(() -> nights.run("monday").verdict("daily", 3, false).submit(daily))
+        .hasMessageContaining("--repeat daily=3.2");
+    assertThat(progress().isOutdated(new ScriptProgress.Verdict(3, false, 2))).isFalse();
+  }
+
   private ScriptProgress progress() {
     return nights.record(daily).program().script();
   }

@@ -1,14 +1,16 @@
 package carpool.spark.lake
 
-import java.util.Locale
+import java.nio.charset.StandardCharsets.UTF_8
+import java.util.{Locale, UUID}
 
-import scala.util.Using
+import scala.util.{Try, Using}
 import scala.util.control.NonFatal
 
+import carpool.link.Digest
 import carpool.metadata.common.UserError
 import carpool.spark.hadoop.FileVersion
 import carpool.spark.load.source.{Source, Workers}
-import carpool.spark.plan.StoredTable
+import carpool.spark.plan.{Snapshot, StoredTable}
 import org.apache.hadoop.conf.Configuration
 import org.apache.hadoop.fs.Path
 import org.apache.spark.carpool.Internals
@@ -29,12 +31,14 @@ import org.apache.spark.sql.catalyst.catalog.{CatalogTable, HiveTableRelation}
  * @param listed names of tables, `database.*`, and paths
  * @param readersSettings the settings that may change the rows which a reader finds in a file
  * @param note adds a line to the job's report
+ * @param watch is told of each copy that goes into a plan, which may run again after the files have changed
  */
 final class LakeCache(
     listed: Seq[String],
     store: CachedPartitions,
     readersSettings: (SparkSession, Configuration) => Seq[(String, String)],
-    note: String => Unit
+    note: String => Unit,
+    watch: (Snapshot, LakeCache.Copied) => Unit
 ) extends PredicateHelper {
   import LakeCache._
 
@@ -114,8 +118,13 @@ final class LakeCache(
       conditions: Seq[Expression]
   ) = {
     val conf = confOf(files)
-    val folders = files.location
-      .listFiles(onPartitions(scan, conditions), Nil)
+    val pruning = onPartitions(scan, conditions)
+    val index = files.location match {
+      case all: CatalogFileIndex => all.filterPartitions(pruning)
+      case listed => listed
+    }
+    val folders = index
+      .listFiles(pruning, Nil)
       .map(folder =>
         folder.copy(files = folder.files.filter(_.getLen > 0).sortBy(_.getPath.toString))
       )
@@ -148,6 +157,9 @@ final class LakeCache(
       val snapshot = Internals.withSpareIds(session.sparkContext) {
         store.snapshotOf(name, wanted, () => allFoldersOf(scan, files))
       }
+      val inPlace = scan.copy(relation = files.copy(location = index)(session))
+      val version = digestOf(wanted.flatMap(_.versions))
+      watch(snapshot, Copied(inPlace, pruning, version, () => versionOf(folders, conf)))
       StoredTable(snapshot, scan.output)
     }
   }
@@ -187,6 +199,18 @@ final class LakeCache(
 }
 
 object LakeCache {
+
+  /**
+   * The files that a copy stands for.
+   *
+   * @param scan reads them in place, as they were listed
+   */
+  final case class Copied(
+      scan: LogicalRelation,
+      onPartitions: Seq[Expression],
+      version: Digest,
+      currentVersion: () => Digest
+  )
 
   /** Each is a segment in the catalog, and takes a load of its own. */
   private val MaxPartitions = 2000
@@ -234,6 +258,14 @@ object LakeCache {
       if (!version.isReliable || status.getLen != listed.getLen) throw new UserError(Changing)
       s"${listed.getPath} ${version.hash}"
     }
+
+  /** It equals no other if a file is gone, or is still changing. */
+  private def versionOf(folders: Seq[PartitionDirectory], conf: Configuration): Digest = digestOf(
+    Try(Using.resource(new Workers(StatThreads))(_.map(folders.toIndexedSeq)(versionsOf(_, conf))))
+      .fold(_ => Seq(s"${UUID.randomUUID}"), _.flatten)
+  )
+
+  private def digestOf(versions: Seq[String]) = Digest.of(versions.mkString("\n").getBytes(UTF_8))
 
   private def valueText(value: Any): String = value match {
     case null => "null"

@@ -121,6 +121,8 @@ object Metastore {
     ConfVars.METASTOREPWD.varname -> password,
     // Spark does not bring Hive's default, BoneCP.
     ConfVars.METASTORE_CONNECTION_POOLING_TYPE.varname -> "HikariCP",
+    // Each attempt waits 30 s for a connection, and Spark and Hive's client repeat it in their turn.
+    ConfVars.HMSHANDLERATTEMPTS.varname -> "1",
     ConfVars.METASTORE_SCHEMA_VERIFICATION.varname -> "false"
   )
 

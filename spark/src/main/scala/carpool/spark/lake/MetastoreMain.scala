@@ -1,10 +1,12 @@
 package carpool.spark.lake
 
-import java.net.{InetAddress, ServerSocket}
+import java.net.{BindException, InetAddress, ServerSocket, URI}
 import java.nio.file.{Files, Path}
 import java.sql.DriverManager
 import java.util.UUID
 import javax.net.ServerSocketFactory
+
+import scala.util.Try
 
 import carpool.link.security.{GatedServerSocket, SameUser}
 import carpool.metadata.spec.LocalMetastore
@@ -25,12 +27,15 @@ object MetastoreMain {
     val metastore = new LocalMetastore(Path.of(args(0)))
     sys.props("derby.system.home") = s"${metastore.folder}"
     sys.props("derby.stream.error.field") = "java.lang.System.err"
-    val password = s"${UUID.randomUUID}"
+    // Hive's clients in running programs and notebook servers go on using the endpoint that they know.
+    val last = Try(metastore.lastEndpoint.get).toOption
+    val password = last.fold(s"${UUID.randomUUID}")(_.password)
     sys.props("derby.connection.requireAuthentication") = "true"
     sys.props(s"derby.user.$User") = password
     if (!Files.exists(metastore.database)) MetastoreSchema.create(metastore, User, password)
 
-    val url = s"jdbc:derby://${Settings.Loopback}:${listen()}/${metastore.database.getFileName}"
+    val port = listen(last.fold(0)(it => URI.create(it.url.stripPrefix("jdbc:")).getPort))
+    val url = s"jdbc:derby://${Settings.Loopback}:$port/${metastore.database.getFileName}"
     DriverManager.getConnection(url, User, password).close()
     metastore.publish(new LocalMetastore.Endpoint(ProcessHandle.current.pid, url, User, password))
     Thread.currentThread.join()
@@ -40,9 +45,12 @@ object MetastoreMain {
    * Derby takes some commands, and opens any database that it is asked for, before it checks a
    * password. So the host's other users must not get as far as speaking to it.
    */
-  private def listen(): Int = {
+  private def listen(preferredPort: Int): Int = {
     val loopback = InetAddress.getByName(Settings.Loopback)
-    val gated = new GatedServerSocket(new ServerSocket(0, 0, loopback), SameUser.asThisProcess())
+    val socket =
+      try new ServerSocket(preferredPort, 0, loopback)
+      catch { case _: BindException => new ServerSocket(0, 0, loopback) }
+    val gated = new GatedServerSocket(socket, SameUser.asThisProcess())
     val factory = new ServerSocketFactory {
       override def createServerSocket(port: Int): ServerSocket = gated
       override def createServerSocket(port: Int, backlog: Int): ServerSocket = gated

@@ -144,7 +144,8 @@ final class ScriptRunner(
       Objection(
         s"it was interrupted in $place\nThat is not safe to repeat: $why.",
         s" Look at the target of statement $number. Add --skip $job=$number if it took effect, or " +
-          s"--repeat $job=$number if it had none or you have undone it."
+          s"--repeat $job=${progress.latestInterruption} if it had none or you have undone it. Look " +
+          "at the target's folder too: a query misses files whose partition is not yet registered."
       )
     }
   }

@@ -117,13 +117,14 @@ class ScriptResumeTest {
         |CREATE TABLE IDENTIFIER(target || '2') USING parquet AS FROM dw.ledger;
         |FROM VALUES (4) INSERT INTO IDENTIFIER(target) SELECT * INSERT INTO IDENTIFIER(target) SELECT *;
         |DECLARE IDENTIFIER(lower('FIVE')) = 5;
+        |INSERT INTO IDENTIFIER(target) VALUES (6);
         |SELECT * FROM IDENTIFIER('dw.' || 'late');
         |SELECT sum(n), five FROM dw.ledger""".stripMargin
     // Without Carpool's plug-in, Spark's own commands make no entry in the log of writes.
     assertThrows(classOf[UserError], () => run(text)())
     state = state.withWrites(_.begin(new Write("change", "the lake")))
     spark.sql("CREATE TABLE dw.late (n INT) USING parquet")
-    assertEquals(Seq("14\t5"), run(text)())
+    assertEquals(Seq("20\t5"), run(text)())
   }
 
   @Test def aQueryAfterWhichWritesAreOnRecordIsNotRepeated(): Unit = {

@@ -115,6 +115,38 @@ class LakeCacheTest {
   }
 
   @Test
+  void aFrameThatIsUsedAgainReadsNoStaleCopy() {
+    upstream(
+        """
+        CREATE TABLE rates (cents BIGINT, day INT) USING parquet PARTITIONED BY (day) OPTIONS (compression 'none');
+        INSERT INTO rates VALUES (40, 1), (60, 2)
+        """);
+    String program =
+        """
+        import os, shutil, sys
+        from pyspark.sql import SparkSession
+        rates = SparkSession.builder.getOrCreate().table("rates").where("day = 1")
+        def show():
+            print(*rates.collect()[0], rates.rdd.map(lambda row: row.cents).sum())
+        show()
+        correction, file = sys.argv[1:]
+        shutil.copy(correction, file)
+        os.remove("%s/.%s.crc" % os.path.split(file))
+        show()
+        """;
+    Object[] job = {
+      pool.folder().write("again.py", program),
+      "--",
+      dataFileIn("rates/day=2"),
+      dataFileIn("rates/day=1")
+    };
+
+    assertThat(rowsOf(pool.carpool("run", "--cache", "rates", job).succeeds()))
+        .isEqualTo("40 1 40, 60 1 60");
+    assertThat(cachedRows()).isEqualTo(1);
+  }
+
+  @Test
   void theExecutorsFillALargePartition() {
     upstream(
         """

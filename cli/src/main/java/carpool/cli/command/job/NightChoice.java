@@ -1,5 +1,6 @@
 package carpool.cli.command.job;
 
+import carpool.cli.command.Assignments;
 import carpool.cli.night.ListedJobs;
 import carpool.cli.night.MetastoreChoice;
 import carpool.cli.night.NightFile;
@@ -17,6 +18,7 @@ import picocli.CommandLine.Option;
 final class NightChoice {
   @Option(
       names = "--set",
+      parameterConsumer = Assignments.class,
       paramLabel = "NAME=VALUE",
       description = "A value for one of the night file's parameters, or for $${NAME} in SQL files.")
   private Map<String, String> parameters = Map.of();

@@ -97,8 +97,8 @@ public final class RunCommand extends PoolCommand {
       paramLabel = "SCRIPT=N",
       description =
           "Resume an SQL script with its interrupted statement N, which you have found to have had"
-              + " no effect, or have undone.")
-  private Map<String, Integer> repeat = new HashMap<>();
+              + " no effect, or have undone. If it is interrupted again, give N.2, and so on.")
+  private Map<String, String> repeat = new HashMap<>();
 
   @Option(
       names = "--skip",

@@ -1,5 +1,6 @@
 package carpool.cli.command.job;
 
+import carpool.cli.command.Assignments;
 import carpool.cli.host.LocalPool;
 import carpool.cli.night.JobOrder;
 import carpool.cli.night.MetastoreChoice;
@@ -15,6 +16,7 @@ import picocli.CommandLine.Option;
 final class SettingsOption {
   @Option(
       names = "--conf",
+      parameterConsumer = Assignments.class,
       paramLabel = "KEY=VALUE",
       description =
           "A Spark setting, such as spark.sql.session.timeZone=Europe/Oslo or"

@@ -1,5 +1,6 @@
 package carpool.cli.command.job;
 
+import carpool.cli.command.Assignments;
 import carpool.cli.command.PoolCommand;
 import carpool.cli.host.LocalPool;
 import carpool.cli.job.Statements;
@@ -50,7 +51,11 @@ public final class SqlCommand extends PoolCommand {
   @Option(names = "--header", description = "Print the columns' names before each query's rows.")
   private boolean header;
 
-  @Option(names = "--set", paramLabel = "NAME=VALUE", description = "A value for $${NAME}.")
+  @Option(
+      names = "--set",
+      parameterConsumer = Assignments.class,
+      paramLabel = "NAME=VALUE",
+      description = "A value for $${NAME}.")
   private Map<String, String> parameters = Map.of();
 
   @Option(

@@ -1,5 +1,6 @@
 package carpool.cli.command.job;
 
+import carpool.cli.command.Assignments;
 import carpool.cli.command.PoolCommand;
 import carpool.cli.host.LocalPool;
 import carpool.cli.night.JobOrder;
@@ -70,6 +71,7 @@ public final class StreamCommand extends PoolCommand {
 
   @Option(
       names = {"--env", "--cmdenv"},
+      parameterConsumer = Assignments.class,
       paramLabel = "NAME=VALUE",
       description = "A variable for the commands.")
   private Map<String, String> environment = Map.of();

@@ -82,7 +82,9 @@ private final class Application(inherited: Option[(Job, Workspace)]) {
     (session, hadoop) =>
       FileTables.readersSettings(hadoop) ++
         Shipper.settingsOf(session).filter(setting => LakeCache.mayChangeRows(setting._1)),
-    note => host(Request.Note(note))
+    note => host(Request.Note(note)),
+    // A script runs each plan once, as soon as it has made it.
+    (snapshot, copied) => if (!Extensions.isScript) fileTables.watch(snapshot, copied)
   )
   val shipper = new Shipper(host, job, () => fileTables.standIns())
   val sharedWork: Option[SharedWork] = Option.when(launch.hasPeers)(new SharedWork(host, shipper))

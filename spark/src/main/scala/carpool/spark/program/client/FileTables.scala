@@ -5,10 +5,12 @@ import scala.jdk.CollectionConverters._
 import scala.util.Using
 
 import carpool.link.Digest
+import carpool.metadata.catalog.Table
 import carpool.metadata.common.{Names, UnavailableException, UserError}
 import carpool.metadata.jobs.ApplicationSpec
 import carpool.spark.hadoop.FileContents
 import carpool.spark.hadoop.FileContents.Content
+import carpool.spark.lake.LakeCache
 import carpool.spark.load.{SourceSplits, TableLoad}
 import carpool.spark.load.source.{Source, Workers}
 import carpool.spark.plan.{Snapshot, StoredTable}
@@ -54,6 +56,7 @@ private final class FileTables(application: Application) extends PredicateHelper
   private val contents = new FileContents
   private val used = new FileCopies(keepsAll = !ApplicationSpec.isServer(application.job))
   private val origins = mutable.Map.empty[String, Origin]
+  private val ofLake = CacheBuilder.newBuilder.weakKeys.build[Table, Origin]()
   private val texts = CacheBuilder.newBuilder.weakKeys.build[RDD[_], (Snapshot, StoredText)]()
 
   /** Files that are left as they are, each task reads for itself. */
@@ -88,16 +91,25 @@ private final class FileTables(application: Application) extends PredicateHelper
 
   /** Those of the tables that stand for files which have changed since they were loaded. */
   def changesTo(tables: Seq[Snapshot]): Changes = tables
-    .map(_.table.name)
-    .distinct
-    .flatMap { name =>
-      for {
-        origin <- synchronized(origins.get(name))
-        now = contentsOf(origin.paths, origin.conf).map(_.map(_.digest))
-        if !now.contains(origin.digests)
-      } yield name -> now
-    }
+    .flatMap(originOf)
+    .distinctBy(_.name)
+    .map(origin => origin -> origin.current())
+    .collect { case (origin, now) if !now.contains(origin.digests) => origin.name -> now }
     .toMap
+
+  /** Watches the files of a copy in the lake's cache too, for as long as a plan reads it. */
+  def watch(snapshot: Snapshot, copied: LakeCache.Copied): Unit = {
+    import copied._
+    val name = s"${snapshot.table.name} $version"
+    ofLake.put(
+      snapshot.table,
+      Origin(name, scan, onPartitions, Seq(version), () => Some(Seq(currentVersion())))
+    )
+  }
+
+  private def originOf(snapshot: Snapshot): Option[Origin] =
+    Option(ofLake.getIfPresent(snapshot.table))
+      .orElse(synchronized(origins.get(snapshot.table.name)))
 
   /** Drops what earlier runs of the job loaded and this one did not need. */
   def dropUnused(): Unit = synchronized {
@@ -139,7 +151,7 @@ private final class FileTables(application: Application) extends PredicateHelper
       chunk.table
     }
     if changesTo(Seq(table)).nonEmpty
-    origin = synchronized(origins(table.table.name))
+    origin <- originOf(table)
   } yield new ChangedFiles(origin.read(scan.columns.toSeq), scan.getNumPartitions)
 
   /**
@@ -215,9 +227,8 @@ private final class FileTables(application: Application) extends PredicateHelper
         if (withPaths) load.run(new SourceSplits(source)) else load.run(source)
       }
     } yield {
-      synchronized(origins(name) =
-        Origin(scan, onFolders, now.map(_.path), now.map(_.digest), conf)
-      )
+      val current = () => contentsOf(now.map(_.path), conf).map(_.map(_.digest))
+      synchronized(origins(name) = Origin(name, scan, onFolders, now.map(_.digest), current))
       table
     }
   }
@@ -275,13 +286,18 @@ private object FileTables {
   private val Places: Seq[() => Expression] =
     Seq(() => InputFileName(), () => InputFileBlockStart(), () => InputFileBlockLength())
 
-  /** The scan that a table stands for, and its files as they were loaded. */
+  /**
+   * The scan that a table stands for.
+   *
+   * @param digests of its files as they were loaded
+   * @param current gives those that they have now
+   */
   private final case class Origin(
+      name: String,
       scan: LogicalRelation,
       onFolders: Seq[Expression],
-      paths: Seq[Path],
       digests: Seq[Digest],
-      conf: Configuration
+      current: () => Option[Seq[Digest]]
   ) {
 
     /** Those of the table's columns, from Spark's own readers. */
