@@ -4,7 +4,13 @@ import org.apache.spark.sql.catalyst.catalog.ExternalCatalogUtils.DEFAULT_PARTIT
 import org.apache.spark.sql.catalyst.expressions.{Cast, EvalMode, Literal}
 import org.apache.spark.sql.catalyst.types.DataTypeUtils
 import org.apache.spark.sql.catalyst.util.TypeUtils
-import org.apache.spark.sql.types.{DateType, StringType, StructField}
+import org.apache.spark.sql.types.{
+  DateType,
+  StringType,
+  StructField,
+  TimestampNTZType,
+  TimestampType
+}
 
 import carpool.metadata.catalog.Table
 import carpool.metadata.common.UserError
@@ -82,12 +88,16 @@ private[load] final class PartitionFilter(
     val parsed = Cast(Literal(value), column.dataType, Some("UTC"), EvalMode.TRY).eval()
     // Spark reads 2026-03 as its first day, and cuts a time of day off.
     val isWhole = column.dataType != DateType || value.matches("""\d{4}-\d\d?-\d\d?""")
-    if (
-      parsed == null || !isWhole || new ExactValues(Map.empty, isChosen = true)
-        .changes(value, column.dataType)
-    )
+    def isRounded = new ExactValues(Map.empty, isChosen = true).changes(value, column.dataType)
+    if (parsed == null || !isWhole || isRounded)
       throw new UserError(
         s"'$value' is not a value of ${column.name}, which is a ${column.dataType.sql}"
+      )
+    val isTime = Seq(TimestampType, TimestampNTZType).contains(column.dataType)
+    if (isTime && !isUpperBound && !value.contains(':'))
+      throw new UserError(
+        s"'$value' would name only the first instant of that period, because ${column.name} is a " +
+          s"${column.dataType.sql}. Give the whole time, as in '2026-03-01 00:00:00', or use --before"
       )
     parsed
   }

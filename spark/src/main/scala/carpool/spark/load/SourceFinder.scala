@@ -12,7 +12,7 @@ import org.apache.spark.sql.execution.datasources.{
 }
 import org.apache.spark.sql.execution.datasources.parquet.ParquetFileFormat
 import org.apache.spark.sql.internal.SQLConf
-import org.apache.spark.sql.types.{Metadata, StringType, StructType}
+import org.apache.spark.sql.types.{Metadata, StringType, StructType, TimeType}
 
 import carpool.metadata.catalog.FileConventions
 import carpool.metadata.common.UserError
@@ -78,6 +78,7 @@ final class SourceFinder(spark: SparkSession, origin: Origin) {
       Using.resource(newWorkers)(listing.requireClosedFiles)
       val all = new Source(listed, found, listed.schema, listing = Some(listing))
       val fresh = selection.fold(all)(_.newIn(all)).paths.toSet
+      listing.requireWholeLines(fresh)
       val unread =
         found.map(folder => folder.copy(files = folder.files.filter(f => fresh(f.getPath))))
       FolderValues.requireExact(listed.partitionSchema, unread, found, wanted)
@@ -138,7 +139,11 @@ final class SourceFinder(spark: SparkSession, origin: Origin) {
     val (relation, found) = listWith(known)
     listing.requireNoneMissed(found, wanted.table)
     val inferred = relation.partitionSchema.filter(column => named(known, column.name).isEmpty)
-    val codes = inferred.filter(FolderValues.changedBy(_, found, found, isChosen = false).nonEmpty)
+    // Spark takes 10:30:00 for a TIME, though it does not support that type yet.
+    val codes = inferred.filter { column =>
+      column.dataType.isInstanceOf[TimeType] ||
+      FolderValues.changedBy(column, found, found, isChosen = false).nonEmpty
+    }
     if (codes.isEmpty) (relation, found)
     else listWith(StructType(known ++ codes.map(_.copy(dataType = StringType))))
   }

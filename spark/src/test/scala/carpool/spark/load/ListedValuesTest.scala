@@ -1,6 +1,8 @@
 package carpool.spark.load
 
-import java.nio.file.Files
+import java.nio.file.{Files, Path}
+
+import scala.util.Using
 
 import org.apache.spark.sql.streaming.Trigger
 import org.junit.jupiter.api.Assertions.assertEquals
@@ -80,6 +82,45 @@ class ListedValuesTest extends SourceChanges {
     assertRefused(append("logs"), "firmware", "--schema")
     append("logs", "--schema", "id INT, firmware DOUBLE, price DOUBLE")
     assertIds(1, 2, 3, 4)
+  }
+
+  @Test def foldersWithTimesOfDayGiveText(): Unit = {
+    write("logs/slot=10%3A30%3A00/a.csv", 1)
+    assertEquals("id INT,slot STRING", commands.loads(Origin(s"$dir/logs")).columns.toDDL)
+    assertEquals(Seq("1|10:30:00"), lines("logs"))
+  }
+
+  /** pandas wrote the file from a frame with the column v, whose index id is 101, 102 and 103. */
+  @Test def anIndexThatPandasDidNotStoreIsNotLostUnasked(): Unit = {
+    val file = Path.of(getClass.getResource("format/range-index.parquet").toURI)
+    Files.copy(file, dir.resolve("a.parquet"))
+    commands.load("t", s"$dir/a.parquet", "--schema", "v STRING")
+    for (options <- Seq(Nil, Seq("--schema", "id BIGINT, v STRING")))
+      assertRefused(commands.load("t", s"$dir/a.parquet", options: _*), "index id", "index=True")
+  }
+
+  @Test def aFileWhoseWriterIsInTheMiddleOfALineIsRefused(): Unit =
+    Using.resource(Files.newOutputStream(dir.resolve("a.csv"))) { out =>
+      out.write("id\n1\n".getBytes)
+      sync("a.csv")
+      out.write("23".getBytes)
+      assertRefused(sync("a.csv"), "a.csv is still being written")
+      out.write("45".getBytes)
+      out.close()
+      Using.resource(Files.newInputStream(dir.resolve("a.csv")))(_ => sync("a.csv"))
+      assertIds(1, 2345)
+    }
+
+  @Test def linesDoNotKeepTheirCarriageReturnsUnasked(): Unit = {
+    text("mixed.txt", "a\rb\r", "c")
+    assertEquals(Seq("a\rb\r", "c"), lines("mixed.txt"))
+    append("mixed.txt")
+    for ((ending, typed) <- Seq("\r\n" -> "\\r\\n", "\r" -> "\\r")) {
+      val file = commands.loads.write(dir.resolve("a.txt"), s"a${ending}b$ending".getBytes)
+      assertRefused(append("a.txt"), s"lineSep=$$'$typed'")
+      val origin = Origin(s"$file", options = Map("lineSep" -> ending))
+      assertEquals(Seq("a", "b"), commands.loads(origin).lines)
+    }
   }
 
   private def text(name: String, lines: String*): Unit =

@@ -109,5 +109,15 @@ class PartitionDropTest extends SourceChanges {
     assertRefused(commands.drop("t", "rate=1.25"), "not a value of rate")
   }
 
+  @Test def aDayDoesNotNameItsFirstHour(): Unit = {
+    for (hour <- 0 to 1) write(s"logs/h=2026-03-01 0$hour%3A00%3A00/a.csv", hour)
+    append("logs")
+    assertRefused(commands.drop("t", "h=2026-03-01"), "whole time")
+    commands.drop("t", "h=2026-03-01 00:00:00")
+    assertIds(1)
+    dropBefore("h=2026-03-02")
+    assertIds()
+  }
+
   private def dropBefore(filter: String) = commands.drop("t", filter, isUpperBound = true)
 }

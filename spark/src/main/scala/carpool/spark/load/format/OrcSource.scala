@@ -3,7 +3,6 @@ package carpool.spark.load.format
 import java.time.LocalDate
 import java.util.concurrent.TimeUnit
 
-import scala.jdk.CollectionConverters._
 import scala.util.Using
 
 import org.apache.hadoop.fs.Path
@@ -35,6 +34,7 @@ private[load] object OrcSource extends SourceFormat {
     val footers = files.map { file =>
       val settings = OrcFile.readerOptions(files.conf).filesystem(file.getFileSystem(files.conf))
       Using.resource(OrcFile.createReader(file, settings)) { orc =>
+        requireNoZonedTimes(file, orc)
         if (!wanted.isChosen) requireWholeMicroseconds(file, orc)
         requireKnownCalendar(file, orc, wanted)
         val columns = OrcUtils.toCatalystSchema(orc.getSchema)
@@ -78,8 +78,17 @@ private[load] object OrcSource extends SourceFormat {
     case _ => from == to
   }
 
+  /** Spark cannot open a file that has this type, whichever of its columns are read. */
+  private def requireNoZonedTimes(file: Path, orc: Reader): Unit =
+    for (index <- columnsWith(orc, Set(Category.TIMESTAMP_INSTANT)).headOption)
+      throw new UserError(
+        s"${ReadErrors.shown(file.toString)} has times with a zone in " +
+          s"${orc.getSchema.getFieldNames.get(index)}, which Spark cannot read from ORC; write " +
+          "them without their zone, or write the file as Parquet"
+      )
+
   private def requireWholeMicroseconds(file: Path, orc: Reader): Unit = {
-    val column = firstColumnWith(orc, Times, _ => true) { case times: TimestampColumnVector =>
+    val column = firstColumnWith(file, orc, Times, _ => true) { case times: TimestampColumnVector =>
       times.nanos.exists(_ % 1000 != 0)
     }
     for (name <- column)
@@ -98,7 +107,7 @@ private[load] object OrcSource extends SourceFormat {
     if (footer.getWriter != OrcFile.WriterImplementation.ORC_JAVA.getId && !footer.hasCalendar) {
       def isRead(name: String) =
         name.startsWith("_col") || wanted.schema.forall(named(_, name).nonEmpty)
-      val column = firstColumnWith(orc, Times + Category.DATE, isRead) {
+      val column = firstColumnWith(file, orc, Times + Category.DATE, isRead) {
         case days: DateColumnVector => days.vector.exists(_ < FirstGregorianDay)
         case times: TimestampColumnVector =>
           times.time.exists(_ < TimeUnit.DAYS.toMillis(FirstGregorianDay))
@@ -111,11 +120,27 @@ private[load] object OrcSource extends SourceFormat {
     }
   }
 
-  private val Times = Set(Category.TIMESTAMP, Category.TIMESTAMP_INSTANT)
+  private val Times = Set(Category.TIMESTAMP)
   private val FirstGregorianDay = LocalDate.of(1582, 10, 15).toEpochDay
 
+  /** The ids of a column's type, and of all the types in it. */
+  private def typeIdsOf(orc: Reader, column: Int): Seq[Int] = {
+    val kind = orc.getSchema.getChildren.get(column)
+    kind.getId to kind.getMaximumId
+  }
+
+  private def columnsWith(orc: Reader, kinds: Set[Category]): Seq[Int] =
+    (0 until orc.getSchema.getChildren.size).filter {
+      typeIdsOf(orc, _).exists(id => kinds(orc.getSchema.findSubtype(id).getCategory))
+    }
+
   /** Tests the values of these kinds, at any depth of the columns that are read. */
-  private def firstColumnWith(orc: Reader, kinds: Set[Category], isRead: String => Boolean)(
+  private def firstColumnWith(
+      file: Path,
+      orc: Reader,
+      kinds: Set[Category],
+      isRead: String => Boolean
+  )(
       test: PartialFunction[ColumnVector, Boolean]
   ): Option[String] = {
     // A slot that a batch does not use is zero, or has a value of an earlier batch.
@@ -126,17 +151,24 @@ private[load] object OrcSource extends SourceFormat {
       case leaf => test.lift(leaf).contains(true)
     }
     val (schema, names) = (orc.getSchema, orc.getSchema.getFieldNames)
-    val ids = schema.getChildren.asScala.toSeq.map(column => column.getId to column.getMaximumId)
-    val tested = ids.indices.filter { index =>
-      isRead(names.get(index)) && ids(index).exists(id => kinds(schema.findSubtype(id).getCategory))
-    }
-    val included = Array.tabulate(schema.getMaximumId + 1)(tested.flatMap(ids).toSet + 0)
+    val tested = columnsWith(orc, kinds).filter(index => isRead(names.get(index)))
+    val included =
+      Array.tabulate(schema.getMaximumId + 1)(tested.flatMap(typeIdsOf(orc, _)).toSet + 0)
     if (tested.isEmpty) None
     else
       Using.resource(orc.rows(orc.options.include(included))) { rows =>
         val batch = schema.createRowBatch()
+        def readsBatch() =
+          try rows.nextBatch(batch)
+          catch {
+            case e: IllegalArgumentException if String.valueOf(e.getMessage).startsWith("nanos") =>
+              throw new UserError(
+                s"${ReadErrors.shown(file.toString)} has fractions of a second that Spark cannot " +
+                  "read, as Arrow writes them for times before 1970; write the file as Parquet"
+              )
+          }
         Iterator
-          .continually(rows.nextBatch(batch))
+          .continually(readsBatch())
           .takeWhile(identity)
           .flatMap(_ => tested.find(index => isFoundIn(batch.cols(index))))
           .nextOption()

@@ -33,12 +33,14 @@ import carpool.spark.load.format.Columns.{lower, named, zipLeaves}
  *
  * @param writtenBySpark the columns as Spark noted them in the footer, if it did
  * @param durationUnits see [[DurationUnits]]
+ * @param unstoredIndex see [[PandasIndex]]
  * @param valueless the paths of the leaves that have nothing but nulls
  */
 private[load] final case class ParquetColumns(
     stored: MessageType,
     writtenBySpark: Option[StructType],
     durationUnits: Map[String, String],
+    unstoredIndex: Option[String],
     valueless: Set[Seq[String]]
 ) {
   import ParquetColumns.{isUntyped, pathOf}
@@ -178,7 +180,8 @@ private[load] object ParquetColumns {
     val note = Option(footer.getKeyValueMetaData.get(ParquetReadSupport.SPARK_METADATA_KEY))
     val noted = note.flatMap(json => Try(DataType.fromJson(json).asInstanceOf[StructType]).toOption)
     val units = DurationUnits.in(footer.getKeyValueMetaData)
-    ParquetColumns(footer.getSchema, noted, units, valueless.toSet)
+    val index = PandasIndex.unstoredIn(footer.getKeyValueMetaData)
+    ParquetColumns(footer.getSchema, noted, units, index, valueless.toSet)
   }
 
   private def hasOnlyNulls(chunk: ColumnChunkMetaData) = {

@@ -62,6 +62,7 @@ private[load] object ParquetSource extends SourceFormat {
     val distinct = TrieMap.empty[ParquetColumns, ParquetColumns]
     val footers = files.map { file =>
       val found = ParquetColumns.of(file, files.conf)
+      PandasIndex.requireStored(file, found, wanted)
       if (!wanted.isChosen) Int96Times.requireWholeMicroseconds(file, found, files.conf)
       val kind = found.copy(valueless = Set.empty)
       (distinct.getOrElseUpdate(kind, kind), file, found.valueless)

@@ -50,6 +50,17 @@ private[load] final class TextFile(file: Path, charset: Charset, conf: Configura
       .exists(head.startsWith) && head.take(4).contains(0.toChar)
   }
 
+  /** As it is typed in a shell, what all of its first lines end with, unless that is a bare newline. */
+  def otherLineEnding: Option[String] = {
+    val start = open(in => new String(in.readNBytes(FirstLinesBytes), ISO_8859_1))
+    // The newline after a last carriage return may have been cut off.
+    "\r\n|\r|\n".r.findAllIn(start.stripSuffix("\r")).distinct.toSeq match {
+      case Seq("\r\n") => Some("\\r\\n")
+      case Seq("\r") => Some("\\r")
+      case _ => None
+    }
+  }
+
   /** Refuses a file that the charset decodes, but that is plainly in another. */
   def requireCharset(): Unit =
     if (isWide(charset)) {
@@ -105,6 +116,7 @@ private[load] final class TextFile(file: Path, charset: Charset, conf: Configura
 
 private[load] object TextFile {
   private val HeadBytes = 512
+  private val FirstLinesBytes = 64 << 10
   private val TarSignatureAt = 257
   private val ByteOrderMark = 0xfeff
   private val Replacement = 0xfffd.toChar

@@ -15,8 +15,7 @@ private[load] object TextSource extends SourceFormat {
 
   def reader: FileFormat = new TextFileFormat
 
-  // Or a carriage return would end a line too, and be lost.
-  val defaults: Map[String, String] = Map("linesep" -> "\n")
+  val defaults: Map[String, String] = Map.empty
 
   protected def optionNames: Iterable[String] =
     Seq("wholeText", "lineSep", "encoding", "compression")
@@ -32,8 +31,15 @@ private[load] object TextSource extends SourceFormat {
       text.requireUnpacked()
       if (text.isUtf16Text)
         throw new UserError(s"${ReadErrors.shown(file.toString)} is in UTF-16; $advice")
+      for (ending <- text.otherLineEnding if !options.contains("linesep"))
+        throw new UserError(
+          s"${ReadErrors.shown(file.toString)} ends its lines with $ending; give --option " +
+            s"lineSep=$$'$ending', or lineSep=$$'\\n' to keep the carriage returns in the values"
+        )
     }
-    val reading = Reading(options, wanted.schema.filter(_.nonEmpty).getOrElse(columnsOfNoFiles))
+    // Or a carriage return within a line would end it, and be lost.
+    val exact = Map("linesep" -> "\n") ++ options
+    val reading = Reading(exact, wanted.schema.filter(_.nonEmpty).getOrElse(columnsOfNoFiles))
     FolderValues.requireRepeated(files, reading, hasNulls = true)
     reading
   }

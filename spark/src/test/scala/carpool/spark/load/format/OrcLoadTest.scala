@@ -71,15 +71,21 @@ class OrcLoadTest {
     assertThat(lines(dir, Some("at TIMESTAMP")).head).endsWith(":00.123456")
   }
 
-  /** The files are from pyarrow.orc.write_table, and each has one value. */
   @Test def earlyDatesAreRefusedUnlessTheirCalendarIsKnown(@TempDir dir: Path): Unit = {
-    def fromArrow(name: String) = Path.of(getClass.getResource(s"$name.orc").toURI)
     for (name <- Seq("date-0001", "times-1500"); schema <- Seq(None, Some("v DATE")))
       assertThat(refusal(lines(fromArrow(name), schema))).contains("before 1582-10-15 in v")
     assertEquals(Seq("1582-10-15"), lines(fromArrow("date-1582")))
     save(dir, "DATE '0001-01-01' v")
     assertEquals(Seq("0001-01-01"), lines(dir))
   }
+
+  @Test def timesThatSparkCannotReadAreRefusedWithTheCause(): Unit = {
+    assertThat(refusal(lines(fromArrow("time-zoned")))).contains("times with a zone in v")
+    assertThat(refusal(lines(fromArrow("time-1969")))).contains("times before 1970")
+  }
+
+  /** These files are from pyarrow.orc.write_table, and each has one row. */
+  private def fromArrow(name: String) = Path.of(getClass.getResource(s"$name.orc").toURI)
 
   private def save(folder: Path, columns: String): Unit =
     loads.spark.sql(s"SELECT $columns").write.mode("append").orc(folder.toString)
