@@ -1,4 +1,4 @@
-# Open: A notebook's statement with several INSERTs fails if its server's session expires while it runs
+# A notebook's statement with several INSERTs failed if its server's session expired while it ran
 
 **How it shows.** The notebook's server is paused for 9 s during the second INSERT. The statement runs to its end and fails with "no node has row-0 any more". No table has changed, so it can be run again.
 
@@ -6,6 +6,10 @@
 
 **Cause.** The first INSERT's chunks wait under a lease, which ends with the session. Nodes keep a program's chunks for as long as its job is unfinished, but a server is no such job.
 
-**State.** Open, and no fix has been tried. A server runs for days, so it cannot simply keep all that it has claimed.
+**Fix.** The driver that hosts the server now holds its leases, one for each query and one for the whole of such a statement. It ends them when the server asks it to, or when the server ends.
 
-**Test.** `known-bugs/run notebooks-joint-inserts-fail-if-their-session-ends` is expected to fail.
+**Tried or rejected.** A server runs for days, so it cannot keep all that it has claimed, as a job does.
+
+**Cost.** Each query sends its host two more requests. A drain waits for the query of a paused server, as it does for a paused program.
+
+**Test.** `PausedNotebookTest`.

@@ -11,4 +11,13 @@
 And no watchdog helps where a whole machine is paused, since it wakes together with the writer. A check before each write only moves the gap to between the check and the write. Only the store that is written to can refuse a stale writer,
 as Carpool's tables and its saves to paths do. Stock Spark has the same limit.
 
+**Why no fix is complete.** Take a task whose next instruction writes to a store that Carpool does not control, such as a share or a database. In one run its machine loses power at that instant.
+In another the whole machine is frozen there, as a suspended virtual machine is. The other nodes see the same silence in both runs, so they act alike.
+
+- If they run the task again, the frozen machine can wake afterwards. Its next instruction is the write, so no code of Carpool's can run before it, and the store has no reason to refuse it.
+- If they do not, no restartable program survives the loss of a machine, which is what `--restartable` asks for. Failing the job only leaves the second run to the user, and that run can be overwritten in the same way.
+
+So it takes either a store that checks a token, or the power to switch the machine off. The script stops only the node's processes, and a watchdog outside them could pass it.
+That was not built: it would do nothing for a frozen machine, and has the costs above.
+
 **Script.** `known-bugs/paused-task-writes-after-it-wakes`.

@@ -17,4 +17,4 @@ That also mends [a worse fault](joint-inserts-commit-chunks-that-no-node-has.md)
 **Test.** `ExpiredSessionTest`, `ShippingTest` and `DurabilityTest.aCommitWhoseSessionExpiresAtTheLastMomentIsMadeOnceUnderAnotherLease`, which all expire a real session.
 
 **Cost.** The holders read the chunks of a statement with several `INSERT`s twice more. If it fails, its chunks stay until the jobs that were unfinished then have ended.
-A notebook is no such job. If its session expires during such a statement, the statement [can still fail](notebooks-joint-inserts-fail-if-their-session-ends.md), with nothing changed.
+A notebook is no such job, so [its host holds a lease for it](notebooks-joint-inserts-fail-if-their-session-ends.md).

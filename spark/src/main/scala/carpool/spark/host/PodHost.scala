@@ -131,6 +131,8 @@ private[spark] final class PodHost(
       new Fetch(podContext, done.exchange, from, Request.StretchBytes).blocks()
     })
 
+  override def lease(): AutoCloseable = podContext.pool.catalog.lease()
+
   override def stow(bytes: Array[Byte]): BlockSource =
     ChunkSource(
       Using.resource(new Uploader(podContext.pool))(

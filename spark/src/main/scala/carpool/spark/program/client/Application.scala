@@ -4,7 +4,6 @@ import java.nio.file.{Files, Path}
 import java.nio.file.StandardOpenOption.DELETE_ON_CLOSE
 
 import scala.jdk.CollectionConverters._
-import scala.util.Using
 
 import carpool.metadata.Pool
 import carpool.metadata.common.Json
@@ -104,9 +103,17 @@ private final class Application(inherited: Option[(Job, Workspace)]) {
   lazy val initialSettings: Map[String, String] =
     sys.props.toMap.filter { case (key, _) => key.startsWith("spark.") } ++ Plugin.settings(this)
 
-  /** Meanwhile the nodes keep what it reads and stores. For any but a server they do so anyway. */
+  /**
+   * Meanwhile the nodes keep what it reads and stores. For any but a server they do so anyway. The host
+   * holds the lease, since a server outlives its own session with ZooKeeper, but not its host's.
+   */
   def holdingFiles[T](body: => T): T =
-    if (ApplicationSpec.isServer(job)) Using.resource(pool.catalog.lease())(_ => body) else body
+    if (!ApplicationSpec.isServer(job)) body
+    else {
+      val lease = host.uninterruptibly(Request.TakeLease)
+      try body
+      finally host.uninterruptibly(Request.EndLease(lease))
+    }
 
   /** What the program has read from its own files must change nothing if they are damaged. */
   def requireIntactFiles(): Unit = {

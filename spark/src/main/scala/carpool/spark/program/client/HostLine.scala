@@ -29,6 +29,9 @@ private final class HostLine {
   /** Blocks. From any thread. */
   def apply[A](request: Request[A]): A = valueOf[A](send(request)._2.get())
 
+  /** Like [[apply]], for a request whose answer must not be lost if this thread is interrupted. */
+  def uninterruptibly[A](request: Request[A]): A = valueOf[A](send(request)._2.join())
+
   /**
    * Like [[apply]], but the host is told to give up if the action is cancelled or this thread is
    * interrupted. Its answer is awaited even so, for it may have finished, and published files.

@@ -55,10 +55,12 @@ private final class Writes(application: Application) {
       tables.together { batch =>
         val running = new Statement(session, batch)
         statement.set(Some(running))
-        try {
-          body
-          running.commit()
-        } finally {
+        try
+          holdingFiles {
+            body
+            running.commit()
+          }
+        finally {
           statement.remove()
           running.waiting.foreach(withdraw)
         }

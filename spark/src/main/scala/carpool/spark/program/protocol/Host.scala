@@ -26,6 +26,9 @@ trait Host {
   def stow(bytes: Array[Byte]): BlockSource
   def publish(stage: Stage, cancelled: Future[Unit]): Seq[StoredFile]
 
+  /** See [[Request.TakeLease]]. Closing it does not block. */
+  def lease(): AutoCloseable
+
   /** By input, the memos of a stage that has run. None if it left no map outputs. */
   def memos(stage: Stage): Seq[Array[Byte]]
 

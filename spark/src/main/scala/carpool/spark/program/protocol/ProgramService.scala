@@ -45,6 +45,7 @@ final class ProgramService(
   /** The numbers of the stages that are held until the job ends, since later statements may read them. */
   private val sharedNumbers = ConcurrentHashMap.newKeySet[Long]
   private val localData = new LocalData(ProgramService.MaxHeldBytes)
+  private val leases = new HeldLeases
   private val stowed = TrieMap.empty[Digest, BlockSource]
   private val stowedSizes = TrieMap.empty[Digest, Long]
   private val written = mutable.SortedMap.empty[String, (Stage, Seq[StoredFile])]
@@ -82,6 +83,8 @@ final class ProgramService(
       val published = done(stage)(host.publish(_, cancelled))
       if (!ApplicationSpec.isServer(job)) synchronized(written(name) = stage -> published.value)
       published
+    case TakeLease => leases.add(host.lease())
+    case EndLease(number) => leases.end(number)
     case Cancel(_) | Finish => ()
     case Withdraw(name) => synchronized[Unit](written -= name)
     case Forget(number) =>
@@ -137,6 +140,7 @@ final class ProgramService(
 
   /** Call it once the application has ended. */
   def close(): Unit = {
+    leases.close()
     localData.close()
     // Otherwise executors keep the program's broadcasts until the driver next collects its garbage.
     if (!sc.isStopped) shared.asMap.values.forEach {

@@ -72,6 +72,11 @@ object Request {
   /** Takes what was published under that name out of the job's output. Its files can still be read. */
   final case class Withdraw(name: String) extends Request[Unit]
 
+  /** The nodes keep all files that are read or stored until [[EndLease]] of the number that this gives. */
+  case object TakeLease extends Request[Long]
+
+  final case class EndLease(number: Long) extends Request[Unit]
+
   /** Makes a [[Run]] or [[Publish]] of the channel's number `request` fail, unless it has ended. */
   final case class Cancel(request: Long) extends Request[Unit]
 
