@@ -36,7 +36,7 @@ private[load] object OrcSource extends SourceFormat {
       Using.resource(OrcFile.createReader(file, settings)) { orc =>
         requireNoZonedTimes(file, orc)
         if (!wanted.isChosen) requireWholeMicroseconds(file, orc)
-        requireKnownCalendar(file, orc, wanted)
+        requireReadableEarlyTimes(file, orc, wanted)
         val columns = OrcUtils.toCatalystSchema(orc.getSchema)
         StructType(columns.map(_.copy(metadata = Metadata.empty))) -> file
       }
@@ -88,7 +88,7 @@ private[load] object OrcSource extends SourceFormat {
       )
 
   private def requireWholeMicroseconds(file: Path, orc: Reader): Unit = {
-    val column = firstColumnWith(file, orc, Times, _ => true) { case times: TimestampColumnVector =>
+    val column = firstColumnWith(orc, Times, _ => true) { case times: TimestampColumnVector =>
       times.nanos.exists(_ % 1000 != 0)
     }
     for (name <- column)
@@ -100,14 +100,15 @@ private[load] object OrcSource extends SourceFormat {
 
   /**
    * Spark takes the early days of a file that names no calendar for Julian ones, as ORC's Java writer
-   * means them. Other writers, such as Arrow's, mean Gregorian ones.
+   * means them. Other writers, such as Arrow's, mean Gregorian ones. They also write negative
+   * fractions of a second, which Spark rejects.
    */
-  private def requireKnownCalendar(file: Path, orc: Reader, wanted: Wanted): Unit = {
+  private def requireReadableEarlyTimes(file: Path, orc: Reader, wanted: Wanted): Unit = {
     val footer = orc.getFileTail.getFooter
     if (footer.getWriter != OrcFile.WriterImplementation.ORC_JAVA.getId && !footer.hasCalendar) {
       def isRead(name: String) =
         name.startsWith("_col") || wanted.schema.forall(named(_, name).nonEmpty)
-      val column = firstColumnWith(file, orc, Times + Category.DATE, isRead) {
+      val column = firstColumnWith(orc, Times + Category.DATE, isRead) {
         case days: DateColumnVector => days.vector.exists(_ < FirstGregorianDay)
         case times: TimestampColumnVector =>
           times.time.exists(_ < TimeUnit.DAYS.toMillis(FirstGregorianDay))
@@ -116,6 +117,14 @@ private[load] object OrcSource extends SourceFormat {
         throw new UserError(
           s"${ReadErrors.shown(file.toString)} has days before 1582-10-15 in $name, and does not " +
             "name their calendar, so they would be shifted; write the file as Parquet"
+        )
+      val withNegative = firstColumnWith(orc, Times, isRead) { case times: TimestampColumnVector =>
+        times.nanos.exists(_ < 0)
+      }
+      for (name <- withNegative)
+        throw new UserError(
+          s"${ReadErrors.shown(file.toString)} has times before 1970 in $name, whose fractions of " +
+            "a second Spark cannot read; write the file as Parquet"
         )
     }
   }
@@ -135,12 +144,7 @@ private[load] object OrcSource extends SourceFormat {
     }
 
   /** Tests the values of these kinds, at any depth of the columns that are read. */
-  private def firstColumnWith(
-      file: Path,
-      orc: Reader,
-      kinds: Set[Category],
-      isRead: String => Boolean
-  )(
+  private def firstColumnWith(orc: Reader, kinds: Set[Category], isRead: String => Boolean)(
       test: PartialFunction[ColumnVector, Boolean]
   ): Option[String] = {
     // A slot that a batch does not use is zero, or has a value of an earlier batch.
@@ -158,17 +162,8 @@ private[load] object OrcSource extends SourceFormat {
     else
       Using.resource(orc.rows(orc.options.include(included))) { rows =>
         val batch = schema.createRowBatch()
-        def readsBatch() =
-          try rows.nextBatch(batch)
-          catch {
-            case e: IllegalArgumentException if String.valueOf(e.getMessage).startsWith("nanos") =>
-              throw new UserError(
-                s"${ReadErrors.shown(file.toString)} has fractions of a second that Spark cannot " +
-                  "read, as Arrow writes them for times before 1970; write the file as Parquet"
-              )
-          }
         Iterator
-          .continually(readsBatch())
+          .continually(rows.nextBatch(batch))
           .takeWhile(identity)
           .flatMap(_ => tested.find(index => isFoundIn(batch.cols(index))))
           .nextOption()
