@@ -28,7 +28,9 @@ This list comes from reading Carpool's code and from what is known of these libr
 | Generated code | Class loader and text | Each program has its own loader |
 | The registry of SQL settings | The setting's name | `SettingsTurns` |
 | The current input file | The thread | `EnterFile.reset` before each input |
-| Added files | The file's name | `AddedFiles.lookIn` the program's folder |
+| Added files, and the folder of a `TRANSFORM` or `pipe` | The file's name | `OwnFolder` |
+| The default time zone and locale, system properties, and JDBC dialects | The JVM | `OwnStatics`. A script's process is not reused after its user's code has run there |
+| A default that a shared class reads only once, such as the JDK's trust store | The JVM | **Nothing.** See [the limits of `OwnStatics`](one-jobs-default-time-zone-reaches-later-jobs.md) |
 | Hive's object inspectors | The type | They hold nothing of a job |
 | Spark's registry of JDBC drivers | The class's name | `OwnJdbcDrivers` |
 | Hadoop's `GlobalStorageStatistics` | The scheme | `OwnFileSystems` keeps a program's counters out of it |

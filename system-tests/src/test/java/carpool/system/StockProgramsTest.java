@@ -169,6 +169,26 @@ class StockProgramsTest {
     assertThat(run.succeeds().out()).isEqualTo("7\n");
   }
 
+  @Test
+  void theJvmDefaultsThatAJarsTasksSetAreItsOwn() {
+    Path jar = Jars.build(PROGRAMS.resolve("JvmDefaults.java"), pool.folder());
+
+    assertThat(pool.carpool("run", jar, "--", "set").succeeds().out())
+        .isEqualTo("[Asia/Tokyo 1,5 oslo 7 Depot]\n");
+    assertThat(pool.carpool("run", jar, "--", "get").succeeds().out())
+        .isEqualTo("[UTC 1.5 null null NoopDialect$]\n");
+  }
+
+  @Test
+  void aTasksCommandStartsAmongTheShippedFiles() {
+    Path jar = Jars.build(PROGRAMS.resolve("ShippedCommand.java"), pool.folder());
+    Path label = pool.folder().write("label.sh", "#!/bin/sh\nsed 's/^/parcel /'\n");
+
+    Outcome run = pool.carpool("run", "--files", label, jar);
+
+    assertThat(run.succeeds().out()).isEqualTo("[parcel 0]\n".repeat(5) + "true\n");
+  }
+
   /** Stock Spark is no measure here, since in local mode its tasks share the program's copy. */
   @Test
   void aProgramMayChangeItsCopyOfAnAddedFileAndItsTasksGetTheOriginal() throws IOException {

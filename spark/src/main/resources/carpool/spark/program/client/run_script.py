@@ -23,10 +23,10 @@ from pyspark.sql.conf import RuntimeConfig
 
 
 class Location(str):
-    """A path that is pickled as its last part. Workers run among the job's files, so it holds."""
+    """The path of one of the job's files. It is pickled without its folder, which each process has its own copy of."""
 
     def __reduce__(self):
-        return str, (os.path.basename(self),)
+        return carpool_checks.shipped, (os.path.basename(self),)
 
 
 def text_file(context, name, minPartitions=None, use_unicode=True, stock=SparkContext.textFile):
@@ -35,10 +35,11 @@ def text_file(context, name, minPartitions=None, use_unicode=True, stock=SparkCo
 
 
 class Zone:
-    """Keeps this process and its functions in one time zone: the session's, or else its own TZ."""
+    """Keeps this process and its functions in one time zone: the default session's, or else its own TZ."""
 
     def __init__(self):
-        self.own, self.is_following, self.process = None, False, os.getpid()
+        self.own, self.followed = None, os.environ["TZ"]
+        self.is_following, self.process = False, os.getpid()
         self.lock = threading.Lock()
 
     def notice(self, event, arguments):
@@ -46,20 +47,31 @@ class Zone:
             self.own = os.fsdecode(arguments[1])
             self.agree()
 
+    def unsetenv(self, name, stock=os.unsetenv):
+        """Without TZ this process would be in its machine's zone. The variable only leaves os.environ."""
+        if os.fsdecode(name) != "TZ":
+            return stock(name)
+        self.own = None
+        with self.lock:
+            self.follow(self.followed)
+        if os.getpid() == self.process:
+            self.agree()
+
+    def follow(self, name):
+        self.is_following = True
+        os.environ["TZ"] = self.followed = name
+        self.is_following = False
+        time.tzset()
+
     def agree(self):
         context = SparkContext._active_spark_context
         if context is None or context._jsc is None:
             return
         zones = context._jvm.org.apache.spark.carpool.PythonZone
-        if self.own is not None:
-            zones.choose(self.own)
-            return
-        name = zones.known(zones.current(context._jsc.sc()))
         with self.lock:
-            self.is_following = True
-            os.environ["TZ"] = name
-            self.is_following = False
-        time.tzset()
+            if self.own is None:
+                self.follow(zones.known(zones.ofDefaultSession(context._jsc.sc())))
+            zones.choose(self.followed if self.own is None else self.own)
 
     def agree_after(self, owner, name):
         """For a method that can set the session's time zone."""
@@ -144,6 +156,7 @@ JavaPackage.__call__ = refuse_missing_class
 SparkContext.textFile = text_file
 zone = Zone()
 sys.addaudithook(zone.notice)
+os.unsetenv = zone.unsetenv
 zone.agree_after(SparkContext, "_do_init")
 zone.agree_after(SparkSession.Builder, "getOrCreate")
 zone.agree_after(SparkSession, "sql")

@@ -17,6 +17,11 @@ FOLDER = os.path.dirname(os.path.abspath(__file__))
 TRAILER = struct.Struct(">QI")
 
 
+def shipped(name):
+    """The path of this process's copy of one of the job's files."""
+    return os.path.join(FOLDER, name)
+
+
 class DamagedFile(BaseException):
     """Not an Exception, since a program must not take it for an error in one of its records."""
 
@@ -24,7 +29,7 @@ class DamagedFile(BaseException):
 def damaged(what):
     """Also leaves word for the JVM, which then blames the node whatever the program catches."""
     try:
-        open(os.path.join(FOLDER, ".damaged"), "w").close()
+        open(shipped(".damaged"), "w").close()
     except OSError:
         pass
     return DamagedFile(f"a temporary file was damaged on the disk: {what}")

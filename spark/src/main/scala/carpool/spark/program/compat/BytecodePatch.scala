@@ -10,6 +10,7 @@ import org.apache.spark.sql.catalyst.catalog.ExternalCatalog
  * Methods of one class that [[Interception]] changes. All patches are listed in the companion.
  *
  * @param reason what would go wrong without the patch
+ * @param isStatic whether it changes static methods, and not those of instances
  * @param loaded the class, if it is not on Spark's own class path
  */
 final class BytecodePatch private (
@@ -17,20 +18,23 @@ final class BytecodePatch private (
     val reason: String,
     isPatched: Method => Boolean,
     withConstructors: Boolean,
+    isStatic: Boolean,
     loaded: Option[Class[_]] = None
 ) {
   def owner: Class[_] = loaded.getOrElse(Class.forName(className, false, getClass.getClassLoader))
 
-  /** The instance methods and constructors that are changed. */
+  /** The methods and constructors that are changed. */
   def members: Seq[Executable] = {
     val methods =
-      owner.getDeclaredMethods.filter(it => !Modifier.isStatic(it.getModifiers) && isPatched(it))
+      owner.getDeclaredMethods.filter(it =>
+        Modifier.isStatic(it.getModifiers) == isStatic && isPatched(it)
+      )
     methods.toSeq ++ (if (withConstructors) owner.getDeclaredConstructors.toSeq else Nil)
   }
 
   /** The same patch for a class that a program has loaded. */
   def on(kind: Class[_]): BytecodePatch =
-    new BytecodePatch(kind.getName, reason, isPatched, withConstructors, Some(kind))
+    new BytecodePatch(kind.getName, reason, isPatched, withConstructors, isStatic, Some(kind))
 }
 
 /**
@@ -202,6 +206,33 @@ object BytecodePatch {
       "A task would connect with an earlier program's version of its JDBC driver."
     )
 
+  val JdbcDialects: BytecodePatch =
+    patch(s"$Sql.jdbc.JdbcDialects$$", "get", "registerDialect", "unregisterDialect")(
+      "A task would read or write a database with the dialect that another program has registered."
+    )
+
+  val DefaultTimeZone: BytecodePatch =
+    patchStatic("java.util.TimeZone", "getDefaultRef", "setDefault", "setDefaultZone")(
+      "One program's default time zone would shift the timestamps of other jobs."
+    )
+
+  val DefaultLocale: BytecodePatch = patchStatic("java.util.Locale", "getDefault", "setDefault")(
+    "One program's default locale would change how other jobs format numbers and compare text."
+  )
+
+  val SystemProperties: BytecodePatch =
+    patchWhere("java.lang.System", isStatic = true)(_.getName.matches("(get|set|clear)Propert.*"))(
+      "The system properties that one program sets, which may be credentials, would reach other jobs."
+    )
+
+  val TaskFiles: BytecodePatch = patch("org.apache.spark.SparkFiles$", "get", "getRootDirectory")(
+    "A task and its TRANSFORM would look for the program's files in the folder of the shared executor."
+  )
+
+  val PipeFolder: BytecodePatch = patch("org.apache.spark.rdd.PipedRDD", "compute")(
+    "The command of pipe would not start among the program's files."
+  )
+
   val HdfsSync: BytecodePatch = patch("org.apache.hadoop.hdfs.DFSOutputStream", Constructor)(
     "A file could be lost in a power cut after its save was confirmed."
   )
@@ -217,8 +248,15 @@ object BytecodePatch {
   private def patch(className: String, names: String*)(reason: String) =
     patchWhere(className, names.contains(Constructor))(it => names.contains(it.getName))(reason)
 
-  private def patchWhere(className: String, withConstructors: Boolean = false)(
+  private def patchStatic(className: String, names: String*)(reason: String) =
+    patchWhere(className, isStatic = true)(it => names.contains(it.getName))(reason)
+
+  private def patchWhere(
+      className: String,
+      withConstructors: Boolean = false,
+      isStatic: Boolean = false
+  )(
       isPatched: Method => Boolean
   )(reason: String) =
-    listed.addOne(new BytecodePatch(className, reason, isPatched, withConstructors)).last
+    listed.addOne(new BytecodePatch(className, reason, isPatched, withConstructors, isStatic)).last
 }

@@ -2,6 +2,7 @@ package carpool.spark.program.compat
 
 import java.net.{URL, URLClassLoader}
 import java.nio.charset.StandardCharsets.ISO_8859_1
+import java.nio.file.Path
 
 import scala.util.Using
 
@@ -11,10 +12,11 @@ import org.apache.spark.carpool.{ProgramEnvironment, SettingsRegistry}
 final class ProgramClassLoader(
     path: Seq[URL],
     parent: ClassLoader,
-    taskSettings: Seq[(String, String)]
+    taskSettings: Seq[(String, String)],
+    folder: Path
 ) extends URLClassLoader(path.toArray, parent) {
 
-  val environment = new ProgramEnvironment(taskSettings, this)
+  val environment = new ProgramEnvironment(taskSettings, this, folder)
 
   val fileSystems = new OwnFileSystems
 

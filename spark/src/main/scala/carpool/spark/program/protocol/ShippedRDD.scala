@@ -19,7 +19,6 @@ import carpool.spark.task.{OutOfHeap, ReadsBlocks, Router, RowSource, RowsWithMe
 import org.apache.spark.{Partition, SparkContext, TaskContext, TaskKilledException}
 import org.apache.spark.broadcast.Broadcast
 import org.apache.spark.carpool.{
-  AddedFiles,
   AttachedBroadcast,
   CheckedRowQueues,
   EnterFile,
@@ -91,7 +90,6 @@ private final class ShippedRDD(
     thread.setContextClassLoader(cargo.current.classLoader)
     cargo.current.classLoader.environment.enter(task)
     AttachedBroadcast.offer(cargo.values, cargo.current, task)
-    AddedFiles.lookIn(cargo.current.folder, task)
     RedactedConsole.hide(cargo.current.redactor)
     task.addTaskCompletionListener[Unit](_ => SettingsTurns.leave(thread))
     SettingsTurns.enter(cargo.current.classLoader, thread)

@@ -83,7 +83,8 @@ final class Workspace(
     val loader = new ProgramClassLoader(
       (searchPath(".jar") ++ nodeJars.locate()).map(_.toUri.toURL),
       getClass.getClassLoader,
-      settings
+      settings,
+      folder
     )
     Workspace.cleaner.register(this, CodegenCache.evictionOf(loader))
     Workspace.closeAfter(this, loader.fileSystems)

@@ -15,7 +15,7 @@ import carpool.shuffle.worker.storage.Folders
 import carpool.spark.program.compat.{BytecodePatch, Interception}
 import org.apache.commons.lang3.reflect.FieldUtils
 import org.apache.spark.sql.SparkSession
-import org.apache.spark.{JobArtifactSet, JobArtifactState, SparkContext, SparkFiles, TaskContext}
+import org.apache.spark.{JobArtifactSet, SparkContext, SparkFiles}
 import org.apache.spark.util.Utils
 
 /** The files, folders, archives and jars that a program or a notebook's session adds as it runs. */
@@ -146,19 +146,4 @@ object AddedFiles {
       case file if Files.isRegularFile(file) => s"${folder.relativize(file)}" -> file
       case file if Files.isDirectory(file) => s"${folder.relativize(file)}/" -> file
     }
-
-  /**
-   * Until the task ends, `SparkFiles.get` on its thread looks in this folder. Spark joins its root,
-   * the id of the thread's session and the name, so the way to the folder stands in for that id.
-   */
-  def lookIn(folder: Path, task: TaskContext): Unit = {
-    val way = Path.of(SparkFiles.getRootDirectory()).toRealPath().relativize(folder.toRealPath())
-    val before = SessionOfThread.get
-    task.addTaskCompletionListener[Unit](_ => SessionOfThread.set(before))
-    SessionOfThread.set(Some(JobArtifactState(s"$way", None)))
-  }
-
-  private val SessionOfThread = FieldUtils
-    .readField(JobArtifactSet, "currentClientSessionState", true)
-    .asInstanceOf[ThreadLocal[Option[JobArtifactState]]]
 }

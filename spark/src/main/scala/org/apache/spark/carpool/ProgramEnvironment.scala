@@ -1,5 +1,7 @@
 package org.apache.spark.carpool
 
+import java.nio.file.Path
+
 import scala.collection.concurrent.TrieMap
 import scala.jdk.OptionConverters._
 
@@ -14,9 +16,18 @@ import org.apache.spark.{SparkConf, SparkEnv, TaskContext}
  * that it shares with others. Spark's own operators ask there too, as `sortByKey` and `foldByKey` do.
  *
  * @param settings those of the program that prevail over the pool's
+ * @param folder holds the program's files
  */
-final class ProgramEnvironment(settings: Seq[(String, String)], loader: ClassLoader) {
+final class ProgramEnvironment(
+    settings: Seq[(String, String)],
+    val loader: ClassLoader,
+    val folder: Path
+) {
   import ProgramEnvironment._
+
+  val statics = new OwnStatics
+
+  if (runsTasks) separatePrograms
 
   private lazy val conf: SparkConf = choosing(None)(SparkEnv.get.conf).clone.setAll(settings)
 
@@ -36,7 +47,6 @@ final class ProgramEnvironment(settings: Seq[(String, String)], loader: ClassLoa
     val id = task.taskAttemptId()
     if (ofTask.putIfAbsent(id, this).isEmpty)
       task.addTaskCompletionListener[Unit](_ => ofTask -= id)
-    hasHadProgram = true
   }
 }
 
@@ -48,6 +58,7 @@ object ProgramEnvironment {
   /** By the attempt's id. `pipe` and `TRANSFORM` compute their input in threads of their own. */
   private val ofTask = TrieMap.empty[Long, ProgramEnvironment]
   @volatile private var hasHadProgram = false
+  @volatile private var runsTasks = false
 
   private val Stack = StackWalker.getInstance(StackWalker.Option.RETAIN_CLASS_REFERENCE)
 
@@ -61,6 +72,16 @@ object ProgramEnvironment {
     Interception.around(BytecodePatch.PoolsBroadcasts) { call =>
       choosing(None)(call.proceed())
     }
+    runsTasks = true
+  }
+
+  /** These patches wait for the first program, since SQL jobs need none of them. */
+  private lazy val separatePrograms: Unit = Utils.withContextClassLoader(getClass.getClassLoader) {
+    // The JDK will soon call this while it holds locks, and it must then have no classes to load.
+    ofCallingCode
+    hasHadProgram = true
+    OwnStatics.install()
+    OwnFolder.install()
   }
 
   /** For the intercepted methods. */
@@ -68,17 +89,18 @@ object ProgramEnvironment {
   def serializerOrNull(): AnyRef = current.map(_.serializer).orNull
 
   /** A thread that is not a task's may serve several programs, so there the calling code decides. */
-  private def current: Option[ProgramEnvironment] = Option(chosen.get).getOrElse {
+  def current: Option[ProgramEnvironment] = Option(chosen.get).getOrElse {
     if (!hasHadProgram) None
     else if (TaskContext.get() != null) ofTask.get(TaskContext.get().taskAttemptId())
-    else
-      Stack.walk[Option[ProgramEnvironment]] {
-        _.map[ClassLoader](_.getDeclaringClass.getClassLoader)
-          .filter(_.isInstanceOf[ProgramClassLoader])
-          .findFirst()
-          .toScala
-          .map(_.asInstanceOf[ProgramClassLoader].environment)
-      }
+    else ofCallingCode
+  }
+
+  private def ofCallingCode = Stack.walk[Option[ProgramEnvironment]] {
+    _.map[ClassLoader](_.getDeclaringClass.getClassLoader)
+      .filter(_.isInstanceOf[ProgramClassLoader])
+      .findFirst()
+      .toScala
+      .map(_.asInstanceOf[ProgramClassLoader].environment)
   }
 
   private def choosing[T](environment: Option[ProgramEnvironment])(body: => T): T = {

@@ -26,17 +26,18 @@ object PythonZone {
 
   @volatile private var chosen = Option.empty[String]
 
-  /** For a script that has set `TZ` itself. Its functions then get that value too. */
+  /** A script reports the zone of its own process here, so that its functions get the same. */
   def choose(variable: String): Unit = chosen = Some(variable)
 
-  def current(sc: SparkContext): String = chosen.getOrElse(ofSession(sc))
+  /** The zone of the functions that are shipped now. A notebook's follow their own session. */
+  def current(sc: SparkContext): String =
+    chosen.orElse(SparkSession.getActiveSession.map(of)).getOrElse(ofDefaultSession(sc))
 
-  /** For the calling thread's session, or for the context if there is none. */
-  private def ofSession(sc: SparkContext) = variable(
-    SparkSession.getActiveSession
-      .orElse(SparkSession.getDefaultSession)
-      .fold(sc.conf.get(Settings.TimeZoneKey, "UTC"))(_.conf.get(Settings.TimeZoneKey))
-  )
+  /** A script follows this one, because Spark changes the active session as a side effect of calls. */
+  def ofDefaultSession(sc: SparkContext): String =
+    SparkSession.getDefaultSession.fold(variable(sc.conf.get(Settings.TimeZoneKey, "UTC")))(of)
+
+  private def of(session: SparkSession) = variable(session.conf.get(Settings.TimeZoneKey))
 
   /** Gives back a value of `TZ` that this machine knows. The C library takes any other for UTC. */
   def known(variable: String): String = {

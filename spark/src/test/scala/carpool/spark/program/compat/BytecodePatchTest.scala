@@ -24,7 +24,7 @@ class BytecodePatchTest {
   /** The JDK is left out, because Carpool runs on several. */
   @Test def thePatchedMethodsAreThoseThatThePatchesWereWrittenFor(): Unit = {
     val found = for {
-      patch <- onClassPath if patch != BytecodePatch.EnumHashCode
+      patch <- onClassPath if !patch.className.startsWith("java.")
       code <- patch.members.map(Interception.codeOf(_, classes.get(patch.className)))
     } yield s"${code.getLongName.replaceAll("""(?<=[(,])[\w.]+\.""", "")} ${digestOf(code)}"
     val now = Files.write(Path.of("target/patched-methods.txt"), found.sorted.asJava)

@@ -1,6 +1,7 @@
 package carpool.spark.program.compat
 
 import java.io.{ByteArrayInputStream, ByteArrayOutputStream}
+import java.nio.file.Path
 
 import scala.util.Using
 
@@ -67,7 +68,8 @@ class WholeObjectsTest {
           if (name.startsWith(classOf[Weights].getName)) throw new ClassNotFoundException(name)
           else super.loadClass(name, resolve)
       },
-      Nil
+      Nil,
+      Path.of(".")
     )
     private val program = loader.loadClass(classOf[Weights].getName)
 

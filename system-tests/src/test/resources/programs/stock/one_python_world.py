@@ -1,0 +1,39 @@
+"""A script and its functions agree about the time zone and about the script's own file."""
+
+import copy
+import glob
+import os
+import time
+from datetime import datetime
+
+from pyspark.sql import SparkSession, functions as F
+
+NOON = datetime(2027, 1, 4, 12)
+spark = SparkSession.builder.getOrCreate()
+
+
+def own_files(_):
+    os.chdir("/")
+    return len(glob.glob(os.path.dirname(__file__) + "/one_python_*.py"))
+
+
+def show_noon(session):
+    frame = session.createDataFrame([(NOON,)], "at timestamp")
+    for _ in range(2):
+        print(frame.select("at", F.udf(str)("at")).first()[:])
+        session.sql("SELECT 1")
+
+
+print(spark.sparkContext.parallelize(range(4), 4).map(own_files).collect(), copy.deepcopy(__file__) == __file__)
+print(os.path.basename(spark.createDataFrame([(__file__,)], "source string").first().source))
+
+other = spark.newSession()
+other.conf.set("spark.sql.session.timeZone", "Asia/Tokyo")
+show_noon(other)
+
+os.environ["TZ"] = "Asia/Tokyo"
+time.tzset()
+del os.environ["TZ"]
+time.tzset()
+print("TZ" in os.environ)
+show_noon(spark)
