@@ -28,7 +28,8 @@ class IcebergTest {
           .isEqualTo(stock.join().succeeds().out())
           .contains("copy-on-write UPDATE rewrote 1 of 9 files")
           .contains("copy-on-write MERGE rewrote 2 of 9 files")
-          .contains("merge-on-read MERGE rewrote 0 of 10 files");
+          .contains("merge-on-read MERGE rewrote 0 of 10 files")
+          .contains("shuffled by partition values: True");
     }
   }
 }

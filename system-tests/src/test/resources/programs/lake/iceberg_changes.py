@@ -37,3 +37,14 @@ for mode in ["copy-on-write", "merge-on-read"]:
         print(f"{mode} {change.split()[0]} rewrote {len(before - after)} of {len(before)} files")
         print(sorted((row.id, row.v) for row in spark.table(table).collect()))
         before = after
+
+# With these settings Spark shuffles only the other side of a join, into the table's own partitions.
+spark.conf.set("spark.sql.sources.v2.bucketing.shuffle.enabled", True)
+spark.conf.set("spark.sql.iceberg.planning.preserve-data-grouping", True)
+spark.conf.set("spark.sql.autoBroadcastJoinThreshold", -1)
+for name, layout in [("by_depot", "depot"), ("by_bucket", "bucket(8, depot)")]:
+    depots = "SELECT 'depot ' || nullif(id % 7, 3) AS depot, id FROM range({}, {})"
+    spark.sql(f"CREATE TABLE ice.d.{name} USING iceberg PARTITIONED BY ({layout}) AS {depots.format(0, 5)}")
+    joined = spark.table(f"ice.d.{name}").join(spark.sql(depots.format(1, 14)), "depot", "full")
+    print(name, sorted(str(tuple(row)) for row in joined.collect()))
+    print("shuffled by partition values:", "Exchange keygrouped" in joined._jdf.queryExecution().toString())

@@ -282,6 +282,9 @@ class Stage(
       case Some(range: RangePartitioning) =>
         val order = BindReferences.bindReferences(range.ordering, plan.output)
         Router.byRange(partitions, order, samples.get)
+      case Some(grouped: KeyGroupedPartitioning) =>
+        val bound = BindReferences.bindReferences(grouped.expressions, plan.output)
+        Router.ByValues(partitions, bound, grouped.uniquePartitionValues)
       case Some(striped: ByStripes) =>
         val id = BindReferences.bindReference(striped.partitionId(samples.get), plan.output)
         Router.ByExpression(partitions, id)

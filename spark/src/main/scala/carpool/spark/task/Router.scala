@@ -1,5 +1,6 @@
 package carpool.spark.task
 
+import scala.collection.immutable.TreeMap
 import scala.jdk.CollectionConverters._
 
 import carpool.spark.columnar.ColumnRouter
@@ -7,6 +8,7 @@ import carpool.spark.columnar.ColumnRouter.{HashRouter, RangeRouter}
 import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.expressions.codegen.GenerateOrdering
+import org.apache.spark.sql.catalyst.plans.physical.HashPartitioning
 
 /** Says which partition a row goes to. The answer depends only on the input and its rows. */
 sealed trait Router extends Serializable {
@@ -54,6 +56,20 @@ object Router {
         last = if (last + 1 == partitions) 0 else last + 1
         last
       }
+    }
+  }
+
+  /** Partition p takes the rows whose keys equal value p. Any other row goes by its keys' hash. */
+  final case class ByValues(partitions: Int, keys: Seq[Expression], values: Seq[InternalRow])
+      extends Router {
+    override def open(): Route = new Route {
+      private val types = keys.map(_.dataType)
+      private val ordering = RowOrdering.createNaturalAscendingOrdering(types)
+      private val places = TreeMap.from(values.zipWithIndex)(ordering)
+      private val keyOf = new InterpretedProjection(keys)
+      private val byHash = HashPartitioning(keys, partitions).partitionIdExpression
+      override def apply(row: InternalRow): Int =
+        places.getOrElse(keyOf(row), byHash.eval(row).asInstanceOf[Int])
     }
   }
 
