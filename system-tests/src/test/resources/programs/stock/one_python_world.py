@@ -20,7 +20,7 @@ def own_files(_):
 def show_noon(session):
     frame = session.createDataFrame([(NOON,)], "at timestamp")
     for _ in range(2):
-        print(frame.select("at", F.udf(str)("at")).first()[:])
+        print(frame.select("at", F.udf(lambda at: str(at))("at")).first()[:])
         session.sql("SELECT 1")
 
 
