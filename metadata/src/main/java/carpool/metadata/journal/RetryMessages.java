@@ -67,7 +67,7 @@ final class RetryMessages {
   }
 
   static String replacedAfterWriting(WriteLog writes) {
-    return "it was not started, because it has completed under this run id, and a later run has replaced its output. "
+    return "it was not started, because it has completed under this run id, and a later run has taken its place. "
         + describe(writes)
         + HOW_TO_REPEAT;
   }

@@ -112,6 +112,9 @@ public final class RetryRules {
           earlier.identity().ranInAnEarlierRelease()
               ? forgetsCompleteRuns()
               : run.writes().isEmpty() || mayRepeat(job, run);
+      if (mayRunAnew && night.runId() != null) {
+        remembered.put(job.name(), runsBeside(job, run));
+      }
       return KeptProgram.keptOrPending(shared(earlier), records::get, mayRunAnew);
     }
     if (repeated == null) {
@@ -191,7 +194,10 @@ public final class RetryRules {
   /** For a program that completed under this run id, but has changed or has been replaced. */
   private JobRecord retriedButNotKept(SubmittedJob job, EarlierRun run) {
     boolean isLatest = job.isRetry() && job.earlier().hasCompleted();
-    if (run.writes().isEmpty() || (isLatest ? mayRepeat(job, run) : forgetsCompleteRuns())) {
+    boolean isAskedFor = options.forgetWrites() && job.isRetry() && run.restartable();
+    if (run.writes().isEmpty()
+        || isAskedFor
+        || (isLatest ? mayRepeat(job, run) : forgetsCompleteRuns())) {
       return started(job, run, WriteLog.EMPTY);
     }
     if (isLatest) {
@@ -234,10 +240,7 @@ public final class RetryRules {
    * @param writes those that the new run inherits
    */
   private JobRecord started(SubmittedJob job, EarlierRun continued, WriteLog writes) {
-    List<EarlierRun> runs = new ArrayList<>(job.runs());
-    runs.removeIf(run -> run.equals(continued) && job.hasArgumentsOf(run));
-    runs.replaceAll(run -> job.hasArgumentsOf(run) ? run.asSettled() : run);
-    remembered.put(job.name(), runs);
+    remembered.put(job.name(), runsBeside(job, continued));
 
     RunIdentity inherited = continued == null ? null : continued.identity();
     if (inherited == null && (job.isRetry() || finishesFailedRun(job))) {
@@ -251,6 +254,23 @@ public final class RetryRules {
     String owner = keepsOwner ? inherited.submitter() : night.submitter();
     return queued(
         job, inherited.sharedWith(night).withRequest(options.parameters(), owner), writes);
+  }
+
+  /**
+   * The runs to remember once a new one has taken the place of {@code continued}. A complete run of
+   * this id stays among them, because the new one may fail before it writes.
+   */
+  private List<EarlierRun> runsBeside(SubmittedJob job, EarlierRun continued) {
+    List<EarlierRun> runs = new ArrayList<>(job.runs());
+    runs.removeIf(run -> run.equals(continued) && job.hasArgumentsOf(run));
+    if (continued != null && night.runId() != null) {
+      runs.removeIf(run -> run.hasRunId(night.runId()) && job.hasArgumentsOf(run));
+      if (continued.completed() && job.hasArgumentsOf(continued) && !options.forgetWrites()) {
+        runs.add(continued);
+      }
+    }
+    runs.replaceAll(run -> job.hasArgumentsOf(run) ? run.asSettled() : run);
+    return runs;
   }
 
   /**

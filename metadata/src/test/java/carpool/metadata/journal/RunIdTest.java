@@ -380,6 +380,32 @@ class RunIdTest extends OneKeeper {
   }
 
   @Test
+  void aRetryThatEndsBeforeItWritesDoesNotForgetTheCompleteRun() {
+    nights.run("monday").restartable("billing").submit(billing);
+    nights.writeAndComplete(billing);
+    nights.run("monday").restartable("billing").submit(edited(billing));
+    nights.failThroughAFault(billing);
+    pool.catalog().append("ledger", Samples.SCHEMA, Samples.segment("late", 1));
+
+    assertThat(nights.run("monday").restartable("billing").submit(billing)).containsExactly(FAILED);
+    assertThat(nights.run("monday").restartable("billing").forgetWrites().submit(billing))
+        .containsExactly(QUEUED);
+  }
+
+  @Test
+  void aCorrectedRestartableProgramRunsOnRequestOverADependentThatStoppedHalfway() {
+    Job after = needing(program("after"), billing);
+    nights.run("monday").restartable("billing", "after").submit(billing, after);
+    nights.writeAndComplete(billing);
+    nights.write(after);
+    pool.catalog().append("ledger", Samples.SCHEMA, Samples.segment("of a failed try", 1));
+    nights.failThroughAFault(after);
+
+    var retry = nights.run("monday").restartable("billing", "after").forgetWrites();
+    assertThat(retry.submit(edited(billing), after)).containsOnly(QUEUED);
+  }
+
+  @Test
   void aProgramOfAnotherIdCannotBeKept() {
     nights.run("monday").submit(billing);
     nights.writeAndComplete(billing);

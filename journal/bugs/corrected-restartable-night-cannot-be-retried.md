@@ -1,0 +1,13 @@
+# A corrected night of restartable programs could not be retried
+
+**Found by** the testing of this release's fixes.
+
+**How it showed.** `make` overwrote a table, and `add` appended to it and failed. A retry with a corrected `make` was refused, even with `--forget-writes`. No release had this bug.
+
+**Cause.** The failed try's rows counted as somebody else's, and `--forget-writes` did not apply to complete programs while another had stopped half way.
+
+**Fix.** That option applies to a changed program that was restartable when it completed.
+
+**Test.** `RunIdTest.aCorrectedRestartableProgramRunsOnRequestOverADependentThatStoppedHalfway`.
+
+**Cost.** Such a retry needs the option, which it did not in 0.4.0.
