@@ -22,6 +22,7 @@ One page for each bug. [The README](../../README.md#known-issues) says how to av
 
 ## Stated limits
 
+- [A pipeline fails if its `grep` is behind a function or a variable, and matches nothing](grep-under-another-name-fails-its-pipeline.md)
 - [A program finds that its catalog is called `carpool`, and not `spark_catalog`](default-catalog-is-called-carpool.md)
 - [A jar's cache holds copies of its objects, and not the objects themselves](cached-objects-are-copies.md)
 - [Other tools can see half of a killed save](other-tools-see-half-of-a-killed-save.md)

@@ -65,6 +65,11 @@ class ObjectStoreTest {
     String lines = s3.root() + "/own-settings";
     pool.carpool("run", PROGRAM, "--", "tasks", lines).succeeds();
     pool.carpool("run", PROGRAM, "--", "tasks", lines + "-again").succeeds();
+    // A task's next try would hide a clash between the two programs' metrics.
+    assertThat(pool.folder().resolve("pool/nodes").files())
+        .filteredOn(file -> file.getParent().endsWith("logs"))
+        .isNotEmpty()
+        .allSatisfy(log -> assertThat(log).content().doesNotContain("already exists!"));
     Path reader = pool.folder().write("reader.py", READER);
 
     pool.carpool("run", reader, "--", lines).failsSaying("no.such.Credentials");

@@ -195,7 +195,7 @@ class RunIdTest extends OneKeeper {
     }
 
     assertThat(nights.run("monday").restartable("billing").submit(billing)).containsExactly(FAILED);
-    assertThat(nights.record(billing).error()).contains("a later run has replaced");
+    assertThat(nights.record(billing).error()).contains("a later run has taken");
     assertThat(nights.run("monday").forgetWrites().submit(billing)).containsExactly(QUEUED);
   }
 

@@ -58,11 +58,17 @@ private[spark] final class ScriptRun(
     val tail = script.redact(stderr.tail)
     val said = if (tail.isEmpty) "" else s" Its stderr ended:\n$tail"
     offence.foreach(what => throw new UserError(s"$script $what.$said"))
-    def fail(what: String, status: Int) = {
-      val hint = if (status == NotFound) " Is it shipped, with --files?" else ""
+    def fail(what: String, status: Int, hintForOne: String = "") = {
+      val hint =
+        Map(NotFound -> " Is it shipped, with --files?", 1 -> hintForOne).getOrElse(status, "")
       throw new UserError(s"$what ended with status $status.$hint$said")
     }
-    for ((part, status) <- watched.failure) fail(s"in $script, `${script.redact(part)}`", status)
+    for ((part, status) <- watched.failure)
+      fail(
+        s"in $script, `${script.redact(part)}`",
+        status,
+        " If that only means that nothing matched, write { COMMAND || [ $? = 1 ]; }."
+      )
     if (process.exitValue != 0) fail(s"$script", process.exitValue)
     tail.linesIterator.foreach(line => TaskNotes.print(s"${script.role}: $line"))
   }

@@ -47,6 +47,7 @@ class WatchedCommandTest {
       "grep nothing | sort",
       "cat | LC_ALL=C /bin/grep -v . | wc -l",
       "cat | grep nothing",
+      "f() { grep nothing; }; { f || [ $? = 1 ]; } | sort",
       "set -e; (echo header; cat | grep nothing) | sort",
       "{ false; echo $?; read first; sh -c 'exit 1'; grep nothing; } | cat",
       "cat | head -n 2",

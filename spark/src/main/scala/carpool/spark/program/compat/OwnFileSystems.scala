@@ -5,17 +5,31 @@ import java.util.concurrent.atomic.AtomicLong
 
 import scala.util.Try
 
+import org.apache.commons.lang3.reflect.FieldUtils
 import org.apache.hadoop.conf.Configuration
 import org.apache.hadoop.fs.FileSystem
+import org.apache.hadoop.metrics2.lib.DefaultMetricsSystem
+import org.apache.hadoop.util.ReflectionUtils
 
 /** The file systems that one program's tasks have opened in this process. Thread-safe. */
-final class OwnFileSystems {
+final class OwnFileSystems(loader: ClassLoader) {
 
   /** Hadoop's own numbers, for file systems that it does not share, are positive. */
   private val number = OwnFileSystems.numbers.decrementAndGet()
   private val opened = ConcurrentHashMap.newKeySet[FileSystem]()
 
-  def close(): Unit = opened.forEach(fs => Try(fs.close()))
+  def close(): Unit = {
+    opened.forEach(fs => Try(fs.close()))
+    // Hadoop never empties these two, which would keep the program's classes in memory.
+    classOf[FileSystem].synchronized(removeOwnClasses(classOf[FileSystem], "statisticsTable"))
+    removeOwnClasses(classOf[ReflectionUtils], "CONSTRUCTOR_CACHE")
+  }
+
+  private def removeOwnClasses(owner: Class[_], field: String): Unit = FieldUtils
+    .readStaticField(owner, field, true)
+    .asInstanceOf[java.util.Map[Class[_], _]]
+    .keySet
+    .removeIf(_.getClassLoader eq loader)
 }
 
 /**
@@ -29,6 +43,8 @@ object OwnFileSystems {
 
   /** For a process that runs tasks. The JVM must have the agent of [[Interception]]. */
   lazy val inTasks: Unit = {
+    // Each program's S3 classes number their metrics from 1, and Hadoop would refuse a name twice.
+    DefaultMetricsSystem.setMiniClusterMode(true)
     Interception.change(BytecodePatch.FileSystemCache) {
       val key = s"new ${BytecodePatch.FileSystemCache.className}$$Key($$1, $$2, number)"
       _.insertBefore(

@@ -18,7 +18,7 @@ final class ProgramClassLoader(
 
   val environment = new ProgramEnvironment(taskSettings, this, folder)
 
-  val fileSystems = new OwnFileSystems
+  val fileSystems = new OwnFileSystems(this)
 
   /**
    * None until it loads such a class, and then the settings that were taken out of the registry when
