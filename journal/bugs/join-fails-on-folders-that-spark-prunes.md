@@ -12,11 +12,9 @@
 
 A program or a script that reads a lake's files in place failed in the same way. The planner does not know those folders, and may not fetch a side that reads files or runs users' code ahead of its join. There `FolderSemiJoins` puts a semi-join with a broadcast of that side right above the scan.
 
-The side's rows were fetched before the other rules had run, and those could then lay the side out in another way. A `LIMIT` or a tie in it could thus give the join other keys than those by which folders had been left out. No rule now changes a side by which folders were pruned.
+The same code could also [lose rows](join-gets-other-keys-than-those-it-pruned-by.md).
 
 **What is left.** A small side that runs users' code, or reads a Hive SerDe table or a database, cannot be computed twice. It drops folders only if it is broadcast, and joined on one key. Iceberg's scans get no such semi-join. Neither case was tried.
-
-**Not taken.** A first version did not prune by a side whose rows might depend on its layout. That would have failed jobs that had passed.
 
 **Test.** `RejectedFoldersTest`.
 
