@@ -6,10 +6,10 @@
 
 **Cause.** Each text was judged alone, and trailing zeros were allowed, as prices need.
 
-**Fix.** `NumberSpellings` finds a column that has one number with and without trailing zeros, which then stays a `STRING`. The table remembers how many decimals each column's numbers had, and how many of those were significant. An append or a shard that could spell one of them in another way is refused unless it has `--schema`. A table of 0.4.0 has no such record of the files that it already has.
+**Fix.** `NumberSpellings` finds a column that has one number with and without trailing zeros, and the load then asks for `--schema`. The table remembers how many decimals each column's numbers had, and how many of those were significant. An append or a shard that could spell one of them in another way is refused unless it has `--schema`. A table of 0.4.0 has no such record of the files that it already has.
 
-**Test.** `ListedValuesTest`: `aColumnThatSpellsOneNumberInTwoWaysIsText` and `anAppendDoesNotSpellTheTablesNumbersInAnotherWay`.
+**Test.** `ListedValuesTest`: `aColumnThatSpellsOneNumberInTwoWaysNeedsAType` and `anAppendDoesNotSpellTheTablesNumbersInAnotherWay`.
 
-**Tried or rejected.** Counting `5` and `5.0` as different would make text of pandas's exports, which write a column of whole numbers in both ways, depending on whether it has a null.
+**Tried or rejected.** Making such a column a `STRING` [gave wrong answers for prices](one-short-price-makes-its-column-a-string.md). Counting `5` and `5.0` as different would make text of pandas's exports, which write a column of whole numbers in both ways, depending on whether it has a null.
 
-**Cost.** A column whose trailing zeros vary takes one more pass, and its appends need `--schema`. With over 50,000 distinct padded numbers, such a column is a `STRING` without proof that two are equal.
+**Cost.** A column whose trailing zeros vary takes one more pass, and its appends need `--schema`.

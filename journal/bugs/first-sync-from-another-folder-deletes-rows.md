@@ -6,10 +6,10 @@
 
 **Cause.** `SyncPlan` took a folder that the table had never had for a new version of its partitions.
 
-**Fix.** Without `--delete`, a sync removes a file's rows only if `PATH` would name that file, in a folder that is certainly the source (`MissingFiles.foreignIn`). A folder counts as moved only if it has a file that the table had from the old one, and the old one is gone or empty. This also ends three siblings: a depot that had one file in common with another, a glob that left out a deleted file, and the files of releases before 0.3.0, whose places were not recorded.
+**Fix.** Without `--delete`, a sync removes a file's rows only if `PATH` would name that file, in a folder that is certainly the source (`MissingFiles.foreignIn`). This also ends three siblings: a depot that had one file in common with another, a glob that left out a deleted file, and the files of releases before 0.3.0, whose places were not recorded.
 
-**Test.** `SyncTest`: `aCorrectedDayComesFromAnotherFolderOnlyWithDelete`, `aFileInCommonMakesAFolderTheSourceOnlyOnceTheOtherIsGone`, `theRowsOfADeletedFileThatThePathDoesNotNameStay` and `anotherHostsRowsAreReplacedOnlyIfItsFolderHasAFileInCommon`.
+**Test.** `SyncTest`: `aCorrectedDayComesFromAnotherFolderOnlyWithDelete`, `aFileInCommonDoesNotMakeAnotherFolderTheSource`, `theRowsOfADeletedFileThatThePathDoesNotNameStay` and `anotherHostsRowsAreReplacedOnlyIfItsFolderHasAFileInCommon`.
 
 **Tried or rejected.** Taking the same path on another host for the source, as an append does, would let one machine's `/data/scans` delete another's rows. A sync therefore also wants the same host, the same inode or a file in common. An inode without its path proves nothing, because a new folder often gets that of a deleted one.
 
-**Cost.** A correction from another folder needs `--delete`. So does a source that has no old file left, if it was moved, or was made anew and is read under another host name.
+**Cost.** A correction from another folder needs `--delete`. So does a day that was rewritten as its source moved, and a source that has no old file left, if it was made anew and is read under another host name.

@@ -8,7 +8,7 @@ import org.apache.hadoop.fs.Path
 import carpool.metadata.catalog.{AppendCondition, LoadHistory, Segment, Table}
 import carpool.metadata.common.UserError
 import carpool.spark.hadoop.ReadErrors
-import carpool.spark.load.MissingFile.{Deleted, DeletedElsewhere, Rewritten}
+import carpool.spark.load.MissingFile.{ClearedAway, Deleted, DeletedElsewhere, Rewritten}
 import carpool.spark.load.format.{Columns, Units}
 import carpool.spark.load.source.{FileIdentity, FilePlace, FileSelection, LoadedFiles, Source}
 
@@ -75,7 +75,7 @@ private[load] final class AppendRules(
         requireNoDoubtfulCopy(fresh, missing)
         requireNoSampledRow(
           fresh,
-          absent.filter(it => it.state == Deleted || it.state == Rewritten),
+          absent.filter(it => Seq(Deleted, Rewritten, ClearedAway).contains(it.state)),
           missing
         )
         val known = added.filter(_.isChanged).map(_.path)

@@ -46,6 +46,9 @@ private[load] object MissingFile {
 
   /** It came from another source, which no longer has it. */
   case object DeletedElsewhere extends State(4)
+
+  /** It came from an unrelated plain folder that no longer has it, as an earlier delivery's may not. */
+  case object ClearedAway extends State(5)
 }
 
 /**
@@ -105,17 +108,14 @@ private[load] final class MissingFiles(loaded: LoadedFiles, source: Source) {
 
   /**
    * The roots whose rows a sync may replace. Beside those that are certainly this source, they are
-   * those that have had one of its files, and either had the same path or have been vacated.
+   * those that had its path and one of its files. A folder at another path may be another depot's.
    */
   private lazy val replaceableRoots: Set[Int] = {
     val certain = sourceRoots.flatMap(recorded.certain).toSet
-    val paths = sourceRoots.map(_.path).toSet
     val sharing = loaded.sightings.toSeq.flatMap { case (stamp, places) =>
       places.map(_._1).filter(_ => namedStamps(stamp) || places.exists(it => certain(it._1)))
     }
-    val same = sharing.distinct.filterNot(certain).filter { index =>
-      pathOfRoot(index).exists(paths) || reachable(index).exists(visibleIn(_).isEmpty)
-    }
+    val same = sharing.distinct.filterNot(certain).filter(pathOfRoot(_).exists(sourcePaths))
     certain ++ same ++ same.flatMap(recorded.namesakesOf)
   }
 
@@ -217,11 +217,19 @@ private[load] final class MissingFiles(loaded: LoadedFiles, source: Source) {
     ownRoots.get(rootIndex).map(findIn) match {
       case Some(Some((below, now))) => if (isUnchanged(seen, below, now)) Unnamed else Rewritten
       case Some(None) => Deleted
-      case None if partition.nonEmpty && reachable(rootIndex).exists(findIn(_).isEmpty) =>
+      case None if reachable(rootIndex).forall(findIn(_).nonEmpty) => Elsewhere
+      case None if partition.nonEmpty =>
         if (formerRoots.contains(rootIndex)) Deleted else DeletedElsewhere
-      case None => Elsewhere
+      case None =>
+        if (reachable(rootIndex).exists(isAboveOrBelow)) DeletedElsewhere else ClearedAway
     }
   }
+
+  private lazy val sourcePaths = sourceRoots.map(_.path).toSet
+  private lazy val foldersAbove = sourcePaths.flatMap(FilePlace.lineageOf)
+
+  private def isAboveOrBelow(root: Path): Boolean =
+    foldersAbove(root) || FilePlace.lineageOf(root).exists(sourcePaths)
 
   private def isUnchanged(seen: SeenFile, below: String, now: FileStatus): Boolean =
     !source.identities

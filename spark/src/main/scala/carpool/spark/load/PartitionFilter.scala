@@ -6,6 +6,7 @@ import org.apache.spark.sql.catalyst.types.DataTypeUtils
 import org.apache.spark.sql.catalyst.util.TypeUtils
 import org.apache.spark.sql.types.{
   DateType,
+  DoubleType,
   StringType,
   StructField,
   TimestampNTZType,
@@ -14,7 +15,7 @@ import org.apache.spark.sql.types.{
 
 import carpool.metadata.catalog.Table
 import carpool.metadata.common.UserError
-import carpool.spark.load.format.{Columns, ExactValues}
+import carpool.spark.load.format.{Columns, ExactValues, FolderValues}
 import carpool.spark.load.source.FolderNames
 import carpool.spark.plan.FolderPaths
 
@@ -60,12 +61,15 @@ private[load] final class PartitionFilter(
   private def compare(column: StructField, value: Any, bound: Any): Option[Int] =
     if (value == null || bound == null) Option.when(value == bound)(0)
     else {
-      val isOrdered = !isUpperBound || !column.dataType.isInstanceOf[StringType] ||
-        value == bound || PartitionFilter.sortAsText(value.toString, bound.toString)
+      val isOrdered = !isUpperBound || value == bound || (column.dataType match {
+        case _: StringType => PartitionFilter.sortAsText(value.toString, bound.toString)
+        case DoubleType => PartitionFilter.sortAsFractions(value.toString, bound.toString)
+        case _ => true
+      })
       if (!isOrdered)
         throw new UserError(
-          s"${column.name} is a STRING, and the order of '$value' and '$bound' as text may not be " +
-            "the one that you mean. Name the partitions to drop with --partition"
+          s"${column.name} is a ${column.dataType.sql}, and its order of '$value' and '$bound' " +
+            "may not be the one that you mean. Name the partitions to drop with --partition"
         )
       Some(TypeUtils.getInterpretedOrdering(column.dataType).compare(value, bound))
     }
@@ -93,6 +97,10 @@ private[load] final class PartitionFilter(
       throw new UserError(
         s"'$value' is not a value of ${column.name}, which is a ${column.dataType.sql}"
       )
+    if (column.dataType == DoubleType && FolderValues.TrailingZero.matches(value))
+      throw new UserError(
+        s"${column.name} is a DOUBLE, so '$value' would mean $parsed. Write that if you mean it"
+      )
     val isTime = Seq(TimestampType, TimestampNTZType).contains(column.dataType)
     if (isTime && !isUpperBound && !value.contains(':'))
       throw new UserError(
@@ -108,6 +116,15 @@ private object PartitionFilter {
   /** After an optional word: a short padded number, or a year and then padded numbers. */
   private val Sortable =
     """(\p{L}+[-_ ]?)?(\d{1,3}|(\d{4}(?=\D)|(19|2\d)\d\d)([-_/.: TWQHM]{0,2}\d)*Z?)""".r
+
+  private val Dotted = """(\d+)\.(\d+)""".r
+
+  /** As a fraction, the month 2026.11 comes before 2026.9. */
+  private def sortAsFractions(one: String, other: String): Boolean = (one, other) match {
+    case (Dotted(whole, part), Dotted(otherWhole, otherPart)) if whole == otherWhole =>
+      (BigInt(part) < BigInt(otherPart)) == (one.toDouble < other.toDouble)
+    case _ => true
+  }
 
   /** As text, 9 comes after 10, 01-03-2026 before 28-02-2026, and 2026-Apr before 2026-Mar. */
   private def sortAsText(one: String, other: String): Boolean =

@@ -5,6 +5,7 @@ import java.nio.file.{Files, Path}
 import scala.util.Using
 
 import org.apache.spark.sql.streaming.Trigger
+import org.assertj.core.api.Assertions.assertThatThrownBy
 import org.junit.jupiter.api.Assertions.assertEquals
 import org.junit.jupiter.api.Test
 
@@ -67,10 +68,23 @@ class ListedValuesTest extends SourceChanges {
     assertIds(0, 1, 2)
   }
 
-  @Test def aColumnThatSpellsOneNumberInTwoWaysIsText(): Unit = {
+  @Test def aColumnThatSpellsOneNumberInTwoWaysNeedsAType(): Unit = {
     text("logs/a.csv", "id,firmware,price,kg", "1,1.1,1.10,5", "2,1.2,2.5,0.50")
     text("logs/b.csv", "id,firmware,price,kg", "3,1.10,1.10,5.0")
-    assertEquals(Seq("1|1.1|1.1|5.0", "2|1.2|2.5|0.5", "3|1.10|1.1|5.0"), lines("logs"))
+    assertThatThrownBy(() => lines("logs")).hasMessageContainingAll("firmware", "--schema")
+    text("logs/c.csv", "id,firmware,price,kg", "4,01.5,1.10,5")
+    assertEquals(
+      Seq("1|1.1|1.1|5.0", "2|1.2|2.5|0.5", "3|1.10|1.1|5.0", "4|01.5|1.1|5.0"),
+      lines("logs")
+    )
+  }
+
+  @Test def oneShortPriceAmongManyIsComparedWithThemAll(): Unit = {
+    text("logs/a.csv", "price" +: (1 to 60000).map(it => s"$it.50"): _*)
+    text("logs/b.csv", "price", "70000.5")
+    assertEquals("price DOUBLE", commands.loads(Origin(s"$dir/logs")).columns.toDDL)
+    text("logs/b.csv", "price", "59999.5")
+    assertThatThrownBy(() => lines("logs")).hasMessageContainingAll("59999.50", "--schema")
   }
 
   @Test def anAppendDoesNotSpellTheTablesNumbersInAnotherWay(): Unit = {

@@ -119,5 +119,16 @@ class PartitionDropTest extends SourceChanges {
     assertIds()
   }
 
+  @Test def dottedMonthsAreNotTakenForFractions(): Unit = {
+    for (month <- Seq(1, 2, 11)) write(s"logs/month=2026.$month/a.csv", month)
+    append("logs")
+    assertRefused(dropBefore("month=2026.2"), "2026.11", "--partition")
+    assertRefused(commands.drop("t", "month=2026.10"), "would mean 2026.1")
+    delete("logs/month=2026.11")
+    commands.load("t", s"$dir/logs")
+    dropBefore("month=2026.2")
+    assertIds(2)
+  }
+
   private def dropBefore(filter: String) = commands.drop("t", filter, isUpperBound = true)
 }

@@ -141,6 +141,19 @@ class SafeAppendTest extends SourceChanges {
     assertIds(1, 11, 12)
   }
 
+  @Test def aCompactionIntoAnotherPlainFolderIsRefused(): Unit = {
+    for (id <- 1 to 2) write(s"exports/2026/01/$id.csv", id)
+    append("exports")
+    delete("exports/2026/01")
+    write("exports/2026/january.csv", 11, 12)
+    assertRefused(append("exports/2026/january.csv"), "01/1.csv", "--confirm-new")
+    write("compacted/january.csv", 1, 2)
+    assertRefused(append("compacted"), "repeats rows", "--confirm-new")
+    write("exports/2026/02/3.csv", 3)
+    append("exports/2026/02")
+    assertIds(1, 2, 3)
+  }
+
   @Test def aSourceThatAnotherHostHasReadIsTheSameSource(): Unit = {
     write("logs/day=1/a.csv", 1)
     append("logs")

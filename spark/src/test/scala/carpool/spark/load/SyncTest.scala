@@ -127,14 +127,15 @@ class SyncTest extends SourceChanges {
     assertIds(1, 20)
   }
 
-  @Test def aFileInCommonMakesAFolderTheSourceOnlyOnceTheOtherIsGone(): Unit = {
+  @Test def aFileInCommonDoesNotMakeAnotherFolderTheSource(): Unit = {
     for (depot <- Seq("oslo", "rome")) write(s"$depot/day=0/fees.csv", 5)
     write("oslo/day=1/a.csv", 1)
     write("rome/day=1/b.csv", 2)
     sync("oslo")
     assertRefused(sync("rome"), "oslo/day=1/a.csv", "--delete")
     delete("oslo")
-    sync("rome")
+    assertRefused(sync("rome"), "oslo/day=1/a.csv", "--delete")
+    sync("rome", "--delete")
     assertIds(2, 5)
   }
 

@@ -254,9 +254,21 @@ private[load] object CsvSource extends SourceFormat {
           exact.changes(text, types(i))
         }
       }
-      changed ++ firstIn(types.indices.filter(spellings(_).isInDoubt)) { () => (text, i) =>
-        spellings(i).isSecondSpelling(text)
+      requireOneSpelling(types.indices.diff(changed.map(_.column)))
+      changed
+    }
+
+    /** Versions that differ so would become one as numbers, and prices would sort wrongly as text. */
+    private def requireOneSpelling(indexes: Seq[Int]): Unit = {
+      val found = firstIn(indexes.filter(spellings(_).isInDoubt)) { () => (text, i) =>
+        spellings(i).mayHaveOtherSpelling(text)
       }
+      for (Change(file, index, text) <- found.headOption)
+        throw new UserError(
+          s"the column ${columns(index).name} has numbers with and without trailing zeros, such " +
+            s"as '$text' in ${ReadErrors.shown(file.toString)}. Give --schema: with a number " +
+            "type if 1.1 and 1.10 are the same, or with STRING if they differ, as versions do"
+        )
     }
 
     /** In each of these columns of each slice, the first value that the slice's test finds. */

@@ -1,6 +1,7 @@
 package carpool.spark.load.format
 
 import scala.util.Try
+import scala.util.matching.Regex
 
 import org.apache.hadoop.fs.Path
 import org.apache.spark.sql.catalyst.InternalRow
@@ -20,7 +21,7 @@ private[load] object FolderValues {
   private val TwoDigits = """\d\d""".r
 
   /** The version 1.10 is not 1.1, and no program writes the `DOUBLE` so. */
-  private val TrailingZero = """.*\.\d+0([eE].*)?""".r
+  val TrailingZero: Regex = """.*\.\d+0([eE].*)?""".r
 
   /** Refuses a folder whose value the wanted type of its column would change. */
   def requireExact(

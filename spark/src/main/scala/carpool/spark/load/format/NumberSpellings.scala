@@ -14,33 +14,32 @@ import carpool.metadata.catalog.FileConventions.Decimals
 private[load] final class NumberSpellings {
   import NumberSpellings._
 
-  private val ways = ConcurrentHashMap.newKeySet[Decimals]
-
-  /** For the numbers that have trailing zeros, how many decimals they were first seen with. */
-  private val padded = new ConcurrentHashMap[Double, Int]
+  /** Some of the numbers that are written in each way: all of them, unless there are over `MaxKept`. */
+  private val kept = new ConcurrentHashMap[Decimals, java.util.Set[Double]]
 
   def add(text: String): Unit = for (way <- decimalsOf(text)) {
-    if (!ways.contains(way)) ways.add(way)
-    if (way.written > way.significant && !isFull)
-      text.toDoubleOption.foreach(padded.putIfAbsent(_, way.written))
+    val numbers = kept.computeIfAbsent(way, _ => ConcurrentHashMap.newKeySet[Double])
+    if (numbers.size <= MaxKept) text.toDoubleOption.foreach(numbers.add)
   }
 
-  def decimals: Seq[Decimals] = ways.asScala.toSeq.sortBy(it => (it.significant, it.written))
+  def decimals: Seq[Decimals] = kept.keySet.asScala.toSeq.sortBy(it => (it.significant, it.written))
 
-  /** Whether it takes a pass with [[isSecondSpelling]] to tell. With fixed decimals it never does. */
+  /** Whether it takes a pass with [[mayHaveOtherSpelling]] to tell. With fixed decimals it never does. */
   def isInDoubt: Boolean = decimals.exists(one => decimals.exists(one.clashesWith))
 
-  /** Once all texts have been added. Where there were too many to keep, any clash counts. */
-  def isSecondSpelling(text: String): Boolean = decimalsOf(text).exists { way =>
-    if (isFull) ways.asScala.exists(way.clashesWith)
-    else text.toDoubleOption.exists(padded.getOrDefault(_, way.written) != way.written)
+  /** Once all texts have been added. Where two ways both had too many numbers to keep, it is true. */
+  def mayHaveOtherSpelling(text: String): Boolean = decimalsOf(text).exists { way =>
+    kept.keySet.asScala.exists { other =>
+      way.clashesWith(other) &&
+      (isFull(way) && isFull(other) || text.toDoubleOption.exists(kept.get(other).contains))
+    }
   }
 
-  private def isFull = padded.size > MaxKept
+  private def isFull(way: Decimals) = Option(kept.get(way)).exists(_.size > MaxKept)
 }
 
 private object NumberSpellings {
-  private val MaxKept = 50000
+  private val MaxKept = 2000
 
   /** None for a whole number, and for one with an exponent. */
   private def decimalsOf(text: String): Option[Decimals] = {
