@@ -1,6 +1,6 @@
 # A password with a double quote was printed by the command line
 
-**Found by** `AwkwardValuesTest`, in its first run.
+**Found by** drawing awkward values for parameters.
 
 **How it showed.** With `--set 'db_password=a"b'`, the command warned of unbalanced quotes, and showed the whole value.
 
@@ -8,6 +8,6 @@
 
 **Fix.** `Assignments` splits the values of `--set`, `--conf` and `--env` at their first `=`.
 
-**Test.** `AwkwardValuesTest`.
+**Test.** `SqlGuardsTest.noCommandLetsAValueAddToTheSql`.
 
 **Cost.** None.

@@ -8,7 +8,8 @@
 
 **Fix.** `Script` redacts before it shortens. `Redactor` also knows each escaped form, and a password that Spark's excerpt of the SQL has cut. An SQL job carries the passwords
 in its text as settings. Scripts preview each other's queries only if they have the same passwords.
+Drawing awkward values found one more form: Spark doubles the backticks in a name.
 
-**Test.** `SqlCommandTest.noPartOfAPasswordIsShown` and `AwkwardValuesTest`.
+**Test.** `SqlCommandTest.noPartOfAPasswordIsShown`. The nodes' own logs [are still open](../../known-bugs/failed-sql-job-logs-a-password-from-set/README.md).
 
 **Cost.** Scripts with different passwords share no shuffles.

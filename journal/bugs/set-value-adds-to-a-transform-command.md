@@ -8,7 +8,8 @@
 
 **Fix.** `StringUses` finds what the script does with the string. In a whole command or statement, the value is first quoted for its place there. A string that becomes only a part
 of one, or a name, or that gets there through a variable, takes only a name or numbers. A value that a script stores in a table and later runs is not followed.
+Testing of this fix found two more routes, which are closed too: nested calls inside `IDENTIFIER`, and a variable that `EXECUTE IMMEDIATE ... INTO` sets.
 
-**Test.** `GivenValuesTest` has the rules. `AwkwardValuesTest` draws values for each place, and checks on a pool what arrives.
+**Test.** `GivenValuesTest`.
 
 **Cost.** Some harmless values are refused in those places.

@@ -85,7 +85,11 @@ final class SqlQuoting implements Parameters.Quoting {
 
   private static String inQuotes(
       Value value, String before, String after, SqlOutline outline, ParserSettings parser) {
-    Use use = new StringUses(before + STAND_IN + after).of(outline.openedAt());
+    var uses = new StringUses(before + STAND_IN + after);
+    if (value.text().contains(";") && uses.isInASetting(outline.openedAt())) {
+      throw value.refusal("Spark takes no semicolon in the value of a SET. Use DECLARE.");
+    }
+    Use use = uses.of(outline.openedAt());
     String text =
         switch (use) {
           case DATA, VERBATIM -> value.text();

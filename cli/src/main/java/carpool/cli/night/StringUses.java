@@ -35,7 +35,9 @@ final class StringUses {
   private static final Pattern BINDING = pattern("\\b(?:INTO|USING)\\b");
   private static final Pattern IN_COMMAND =
       pattern("\\bUSING\\s*((?:" + STRING_OR_VARIABLE + "\\s*)*+)r?$");
-  private static final Pattern IN_NAME = pattern("\\bIDENTIFIER\\s*\\((?:[^()]|\\([^()]*+\\)?)*+$");
+  private static final Pattern NAME_CLAUSE = pattern("\\bIDENTIFIER\\s*\\(");
+  private static final Pattern INTO =
+      pattern("\\bEXECUTE\\s+IMMEDIATE\\b.*?\\bINTO\\b(.*?)(?:\\bUSING\\b|$)");
   private static final Pattern OPTIONS = pattern("\\b(?:OPTIONS|WITH)\\s*\\(");
   private static final Pattern QUERY_OPTION =
       pattern("\\b(?:query|dbtable|prepareQuery|sessionInitStatement)['\"`]?\\s*=?\\s*r?$");
@@ -69,6 +71,10 @@ final class StringUses {
     return found.get(at);
   }
 
+  boolean isInASetting(int at) {
+    return SETTING.matcher(headOfStatement(at)).lookingAt();
+  }
+
   private Use directUse(int at) {
     String head = headOfStatement(at);
     var dynamic = DYNAMIC.matcher(head);
@@ -85,10 +91,19 @@ final class StringUses {
       return Use.REMOTE_SQL;
     }
     // A name may be that of a file, as text.`/etc/passwd` is.
-    if (IN_NAME.matcher(head).find()) {
+    if (NAME_CLAUSE.matcher(head).results().anyMatch(clause -> staysOpen(head, clause.end()))) {
       return Use.UNKNOWN;
     }
     return RESOURCE.matcher(head).lookingAt() ? Use.VERBATIM : Use.DATA;
+  }
+
+  /** Whether the bracket before {@code start} is not closed. */
+  private static boolean staysOpen(String code, int start) {
+    int depth = 1;
+    for (int at = start; at < code.length() && depth > 0; at++) {
+      depth += code.charAt(at) == '(' ? 1 : code.charAt(at) == ')' ? -1 : 0;
+    }
+    return depth > 0;
   }
 
   /** If the statement puts the string in a variable, this follows the variable. */
@@ -98,8 +113,9 @@ final class StringUses {
     if (setting.lookingAt()) {
       return useOfSetting(setting.group(1), at);
     }
+    var into = INTO.matcher(head + code.substring(at).split(";", 2)[0]);
     boolean staysData =
-        variablesAssignedIn(head)
+        variablesAssignedIn(into.find() ? "SET VAR " + into.group(1) + "=" : head)
             .flatMap(
                 name ->
                     placesAfterStatement(at, code, "\\b" + Pattern.quote(name) + "\\b").stream())

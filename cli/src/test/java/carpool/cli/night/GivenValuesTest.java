@@ -61,6 +61,7 @@ class GivenValuesTest {
           sql = "MAP a USING 'sort ${v}'"       | --compress-program=id
           sql = "MAP a USING 'echo ' '${v}'"    | ; id
           sql = "FROM IDENTIFIER('${v}')"       | text.`/etc/passwd`
+          sql = "SET a='${v}'"                  | b;c
           sql = "r'${v}'"                       | ' OR '
           sql = "'\\\\${v}'"                    | ' OR '
           mapper = "awk '$1 < ${v}'"            | 1 { system("id") }
@@ -145,6 +146,8 @@ class GivenValuesTest {
       strings = {
         "SET c='echo ${v}'; SELECT TRANSFORM(a) USING ${c}",
         "SET c='${v}'; SELECT '${c}'",
+        "FROM IDENTIFIER(concat(lower(trim('a')), '${v}'))",
+        "EXECUTE IMMEDIATE 'SELECT ?' INTO q USING '${v}'; EXECUTE IMMEDIATE q",
         "DECLARE q = 'SELECT ${v}'; EXECUTE IMMEDIATE q",
         "DECLARE a = '${v}'; SET VAR q = 'SELECT ' || a; EXECUTE IMMEDIATE q",
         "CREATE TEMP VIEW r USING jdbc OPTIONS (query 'SELECT ${v}')",

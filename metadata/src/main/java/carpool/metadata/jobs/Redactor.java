@@ -47,11 +47,14 @@ public record Redactor(List<String> secrets) implements Serializable {
 
   public static final Redactor NONE = new Redactor(List.of());
 
-  /** Carpool's escapes, that of Spark's messages, and the one that JSON shares with most others. */
+  /**
+   * Carpool's escapes, those of Spark's messages, and the one that JSON shares with most others.
+   */
   private static final List<UnaryOperator<String>> ESCAPES =
       List.of(
           Escapes::inSqlString,
           Escapes::inSingleQuotes,
+          text -> text.replace("`", "``"),
           text -> text.replace("\\", "\\\\").replace("'", "\\'"),
           text -> text.replace("\\", "\\\\").replace("\"", "\\\""));
 

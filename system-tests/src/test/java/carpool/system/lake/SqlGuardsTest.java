@@ -88,6 +88,8 @@ class SqlGuardsTest {
     Path file = pool.folder().write("one.toml", "parameters.id = 1\ninclude = ['one.sql']");
     String value = "--set=id=1 OR true";
     pool.carpool("sql", catalog, value, "-f", query).failsSaying("cannot --set id");
+    Outcome quoted = pool.carpool("sql", catalog, "--set=id=\"hunter2", "-f", query);
+    assertNoEffect(quoted.failsSaying("cannot --set id"));
     for (String command : List.of("run", "prepare", "explain")) {
       Stream.of(query, file)
           .forEach(
