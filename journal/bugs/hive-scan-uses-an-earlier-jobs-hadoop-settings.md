@@ -34,5 +34,5 @@ This list comes from reading Carpool's code and from what is known of these libr
 | Hive's object inspectors | The type | They hold nothing of a job |
 | Spark's registry of JDBC drivers | The class's name | `OwnJdbcDrivers` |
 | Hadoop's `GlobalStorageStatistics` | The scheme | `OwnFileSystems` keeps a program's counters out of it |
-| `JdbcDialects` and `ConnectionProvider` | The JVM | **Nothing.** They load their services once, so a dialect in one program's jar can reach another's tasks |
+| Spark's JDBC `ConnectionProvider` | The JVM | **Nothing.** It loads its services once, so a provider in one program's jar can reach another's tasks |
 | Hadoop's Kerberos login | The JVM | **Nothing.** All jobs of a pool are one user |
