@@ -81,7 +81,7 @@ private[plan] object ScanUse extends PredicateHelper {
     } yield {
       val filters = rowByRow.collect { case filter: FilterExec => filter }
       val (safe, rest) = filters.flatMap(f => splitConjunctivePredicates(f.condition)).partition {
-        test => Total(test) && filters.forall(_.child == scan)
+        test => Total(test) && comparesColumns(test) && filters.forall(_.child == scan)
       }
       val condition = safe.map(_.transform { case column: Attribute =>
         BoundReference(columnOf(column, scan, scan).get, column.dataType, nullable = true)
@@ -143,5 +143,12 @@ private[plan] object ScanUse extends PredicateHelper {
       case _ => false
     }
     scan.columns.lift(scan.output.indexWhere(isSame)).filterNot(_ => isBlanked)
+  }
+
+  /** Only such a test goes into a shared scan. Any other is made after the shuffle. */
+  private def comparesColumns(test: Expression): Boolean = !test.exists {
+    case _: AttributeReference | _: Literal | _: BinaryComparison | _: In | _: InSet => false
+    case _: IsNull | _: IsNotNull | _: And | _: Or | _: Not | _: StringPredicate => false
+    case _ => true
   }
 }
