@@ -45,7 +45,9 @@ def insert_through_a_pause(session: SparkSession) -> None:
     session.range(0, 100, 1, 1).createOrReplaceTempView("source")
     statement = "FROM source INSERT INTO a SELECT id INSERT INTO b SELECT held(id) + 1000"
     inserts = ThreadPoolExecutor().submit(session.sql, statement)
+    deadline = time.monotonic() + 120
     while not os.path.exists(BEGUN) and not inserts.done():
+        assert time.monotonic() < deadline, "the second INSERT did not start"
         time.sleep(0.1)
     server = server_process()
     os.kill(server, signal.SIGSTOP)
@@ -53,7 +55,7 @@ def insert_through_a_pause(session: SparkSession) -> None:
     os.kill(server, signal.SIGCONT)
     time.sleep(SECONDS_TO_COLLECT_A_BLOB)
     Path(MAY_END).touch()
-    inserts.result()
+    inserts.result(240)
     print([session.table(table).count() for table in "ab"])
 
 

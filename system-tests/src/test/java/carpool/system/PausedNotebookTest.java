@@ -14,7 +14,7 @@ class PausedNotebookTest {
   @Test
   void theInsertsOfOneStatementOutliveTheServersSession() {
     try (var pool = new TestPool("paused-notebook")) {
-      pool.up("--nodes", "0,3,0", "--share-executors");
+      pool.up("--nodes", "0,3,0");
       Path script = Path.of("src/test/resources/programs/paused_notebook.py").toAbsolutePath();
       Path root = pool.folder().root();
 

@@ -126,9 +126,9 @@ public final class Client {
   /** Writes the rows, and returns the command. */
   private List<String> prepareLoad(String table, Ledger rows, boolean append, String coding)
       throws IOException {
-    // An append refuses a path that the table has had with other rows, so each load has its own.
+    // An append refuses a path that the table has had with other rows, so each has its own.
     Folders.delete(folder.resolve("rows"));
-    Path source = folder.resolve("rows").resolve(UUID.randomUUID().toString());
+    Path source = folder.resolve("rows").resolve(append ? UUID.randomUUID().toString() : "whole");
     rows.write(source);
     List<String> command = new ArrayList<>(List.of("load", "--format", "json"));
     command.addAll(List.of(coding.equals(Workload.MIRRORED) ? "--code" : "--coding", coding));
