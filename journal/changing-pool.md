@@ -46,7 +46,7 @@ Those two drains showed a mistake. A move was recorded only if the chunk's holde
 
 A job is planned on a snapshot of its tables, perhaps hours before it starts. Waiting for all unfinished jobs would make a drain last the night, and waiting for none would
 lose the files that a running job has yet to commit. So a stage looks up its chunks' holders when it starts, and a drain waits only for the jobs that are running when its moves end.
-Not handled: a queued job's own scripts are looked up when it is planned, so if both their holders drain before it starts, it may fail and must be run again.
+A queued job's own scripts [are looked up again too](bugs/queued-job-whose-scripts-have-moved.md).
 
 ## A node that returns
 

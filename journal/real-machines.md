@@ -96,8 +96,8 @@ and sharing took 30.2 s, and sent 198 MB for 561 MB uncoded.
 - A link that forty machines share has not been tried. [One pod across 214 machines](fleet.md) since has.
 - The driver ran on a large node in only 14 of 40 pods, probably because a node's wait for better candidates counts from its own joining.
 - Multicast between real machines is untried, and so is a probe that finds it working anywhere but on loopback.
-- When no executor can start, `up` still calls the pool ready. Jobs fail only after minutes, a few at a time, and their message
-  blames nodes that are up ("no node that can read row-0 ... is up").
+- When no executor could start, `up` called the pool ready, and jobs failed after minutes. A driver now waits for its first executor (`PodStartup`).
+  With an unknown JVM flag in `CARPOOL_EXECUTOR_OPTS`, the `up` of 0.5.0 was still "waiting for the drivers and their executors" when it was stopped after 80 s.
 - Map outputs are not synced. After the power loss in mid-night none was reused.
 - While a keeper or a holder is silent, a command can take 6 s longer (`get`: 7.5 s against 1.7 s). `get` now asks live holders
   first, but four timings showed no gain; we suspect the wait for the silent keeper.
