@@ -257,6 +257,7 @@ class RunIdTest extends OneKeeper {
     nights.writeAndComplete(after);
     assertThat(nights.run("monday").restartable("billing").submit(billing, after))
         .containsOnly(FAILED);
+    assertThat(nights.record(billing).error()).contains("a later run has taken");
   }
 
   @Test
