@@ -62,10 +62,13 @@ object Internals {
   }
 
   /** From now on the context's jobs go `elsewhere`. Its `submitJob` then blocks. */
-  def divert(sc: SparkContext, elsewhere: Elsewhere): Unit = sc.dagScheduler =
-    new CancellingScheduler(
-      sc
-    ) {
+  def divert(sc: SparkContext, elsewhere: Elsewhere): Unit =
+    // A DAG scheduler enrols with the task scheduler before its event loop runs, and stops the
+    // context if it gets an event meanwhile. The task scheduler sends those under this lock.
+    sc.taskScheduler.synchronized { sc.dagScheduler = diverting(sc, elsewhere) }
+
+  private def diverting(sc: SparkContext, elsewhere: Elsewhere): CancellingScheduler =
+    new CancellingScheduler(sc) {
       override def submitJob[T, U](
           rdd: RDD[T],
           function: (TaskContext, Iterator[T]) => U,
