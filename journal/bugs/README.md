@@ -7,10 +7,8 @@ One page for each bug. [The README](../../README.md#known-issues) says how to av
 - [Open: A cache cannot be read on another node if its constant has a field that is computed on first use](cache-of-a-constant-with-a-lazy-field-is-refused.md)
 - [Open: A cache cannot be read on another node if it refers to a singleton that differs there](cache-that-refers-to-a-lazy-table-or-a-singleton-is-refused.md)
 - [Open: A checkpoint does not free the stages before it](checkpoints-do-not-free-earlier-stages.md)
-- [Open: A job that crashes executors can fail a sound job that cannot be kept apart from it](job-that-crashes-executors-fails-its-neighbours.md)
 - [Open: A job that shared a scan maps again when it is run again by itself](job-that-shared-a-scan-maps-again-alone.md)
-- [Open: A large aggregation of objects on a partitioned RDD runs out of memory](large-aggregate-of-objects-on-a-partitioned-rdd-does-not-spill.md)
-- [Open: A notebook's statement with several INSERTs fails if its server's session expires while it runs](notebooks-joint-inserts-fail-if-their-session-ends.md)
+- [The reference of a program that an earlier release ran can have other bytes](old-program-differs-from-its-reference.md)
 - [Open: A program fails if it changes exactly one byte of its copy of an added file](one-changed-byte-of-an-added-file-passes-for-damage.md)
 - [Open: a task on a paused node can write after it wakes](paused-task-writes-after-it-wakes.md)
 - [Open: A random script or function that runs only once gets no note that P1 cannot apply](random-script-that-runs-once-gets-no-note.md)
@@ -30,6 +28,37 @@ One page for each bug. [The README](../../README.md#known-issues) says how to av
 
 ## Fixed
 
+- [Two sums of doubles that differed only in their brackets got one value](aggregates-ignore-the-brackets-of-doubles.md)
+- [An append that named only a compacted file doubled its rows](append-of-a-subfolder-doubles-a-compaction.md)
+- [A corrected night of restartable programs could not be retried](corrected-restartable-night-cannot-be-retried.md)
+- [`drop` took dotted months and versions for fractions](drop-before-takes-dotted-months-for-fractions.md)
+- [`drop --partition` removed a partition that its value only came close to](drop-rounds-the-partitions-value.md)
+- [After one failed retry, a complete program ran again over later rows](failed-retry-lets-a-complete-program-overwrite-later-rows.md)
+- [Folders with times of day got a type that Spark does not support](folders-with-times-of-day-get-an-unsupported-type.md)
+- [A DataFrame that was used again read a stale copy of a lake's table](frame-reads-a-stale-copy-of-a-lake-table.md)
+- [A function found no files beside its script](function-finds-no-files-beside-its-script.md)
+- [The half of a line that a paused writer had flushed was loaded as a row](half-written-line-is-loaded.md)
+- [An Iceberg join could not shuffle only one side](iceberg-join-cannot-shuffle-one-side.md)
+- [A job that crashed executors failed a sound job that could not be kept apart from it](job-that-crashes-executors-fails-its-neighbours.md)
+- [A join got other keys than those by which its folders were pruned](join-gets-other-keys-than-those-it-pruned-by.md)
+- [A large aggregation of objects on a partitioned RDD ran out of memory](large-aggregate-of-objects-on-a-partitioned-rdd-does-not-spill.md)
+- [After a few jobs on S3, later ones could not open the bucket](later-jobs-cannot-open-an-s3-bucket.md)
+- [A mapper that died in a group with `read`, `grep` or `test` lost lines](mapper-that-dies-in-a-group-loses-lines.md)
+- [A notebook's statement with several INSERTs failed if its server's session expired while it ran](notebooks-joint-inserts-fail-if-their-session-ends.md)
+- [One jar's default time zone reached later jobs](one-jobs-default-time-zone-reaches-later-jobs.md)
+- [One price without its trailing zero made its column a `STRING`](one-short-price-makes-its-column-a-string.md)
+- [Some times in Arrow's ORC files were refused without their cause](orc-times-of-arrow-are-refused-without-a-cause.md)
+- [A pandas index of consecutive ids vanished from a Parquet file](pandas-index-of-consecutive-ids-vanishes.md)
+- [A password with a double quote was printed by the command line](password-with-a-double-quote-is-printed.md)
+- [A program's new Spark context could stop by itself](program-finds-its-new-context-stopped.md)
+- [A script and its Python functions disagreed about the time zone](python-times-shift-in-a-second-session.md)
+- [A queued job was thought to fail if both holders of its scripts were drained](queued-job-whose-scripts-have-moved.md)
+- [A program that ran again for its lost output deleted its saved files](remade-program-deletes-and-does-not-write-again.md)
+- [A scheduler's retry applied `--repeat` to a second interruption](repeat-applies-to-a-second-interruption.md)
+- [A script hung after the local metastore was started again](script-hangs-after-the-local-metastore-restarts.md)
+- [A sync deleted another depot's rows if the two had one equal file](sync-deletes-a-depot-that-shares-one-file.md)
+- [`TRANSFORM` could not open a shipped script](transform-cannot-open-a-shipped-script.md)
+- [The lines of a Windows text file kept their carriage returns](windows-text-keeps-its-carriage-returns.md)
 - [An aggregate's FILTER clause failed on rows that its own guard excludes](aggregate-filter-clause-ignores-its-guard.md)
 - [An aggregate with a lambda and a long argument did not compile](aggregate-with-a-lambda-and-a-common-part-does-not-compile.md)
 - [After a load in shards, an append doubled a source that was rewritten](append-after-a-sharded-load-doubles-a-rewritten-source.md)
