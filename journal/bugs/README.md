@@ -7,13 +7,16 @@ One page for each bug. [The README](../../README.md#known-issues) says how to av
 - [Open: A cache cannot be read on another node if its constant has a field that is computed on first use](cache-of-a-constant-with-a-lazy-field-is-refused.md)
 - [Open: A cache cannot be read on another node if it refers to a singleton that differs there](cache-that-refers-to-a-lazy-table-or-a-singleton-is-refused.md)
 - [Open: A checkpoint does not free the stages before it](checkpoints-do-not-free-earlier-stages.md)
+- [A failed SQL job leaves a password from `--set` in the nodes' logs](failed-sql-job-logs-a-password-from-set.md)
 - [Open: A job that shared a scan maps again when it is run again by itself](job-that-shared-a-scan-maps-again-alone.md)
 - [The reference of a program that an earlier release ran can have other bytes](old-program-differs-from-its-reference.md)
 - [Open: A program fails if it changes exactly one byte of its copy of an added file](one-changed-byte-of-an-added-file-passes-for-damage.md)
 - [Open: a task on a paused node can write after it wakes](paused-task-writes-after-it-wakes.md)
 - [Open: A random script or function that runs only once gets no note that P1 cannot apply](random-script-that-runs-once-gets-no-note.md)
+- [The `datetime` values of an RDD shift if the session's zone is set later](rdd-datetimes-shift-when-the-zone-is-set-later.md)
 - [Open: A program that is run again after a cancel, or after its own failure, maps again whatever parses a timestamp](rerun-maps-again-whatever-parses-a-timestamp.md)
 - [Open: A restarted program maps again after `rand()` or a sample without a seed](restarted-program-maps-again-with-bad-lines-or-rand.md)
+- [On a slow link, a wide pod repeats frames beyond its load](slow-link-repeats-frames-beyond-the-load.md)
 - [Open: Small shuffles send more than 1.5 times their computed load](small-shuffles-exceed-their-load.md)
 - [Open: `carpool reference` fails for a program that has removed the rows which it read](some-programs-have-no-reference.md)
 - [Open: A stuck task that may have side effects is awaited for ever](stuck-task-with-side-effects-is-awaited-for-ever.md)

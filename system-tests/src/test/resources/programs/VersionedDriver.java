@@ -9,6 +9,10 @@ import org.apache.spark.sql.SparkSession;
 public class VersionedDriver extends EmbeddedDriver {
   private static final int VERSION = 0;
 
+  static {
+    System.setProperty("derby.stream.error.file", "/dev/null");
+  }
+
   @Override
   public Connection connect(String url, Properties settings) throws SQLException {
     Connection made = super.connect("jdbc:derby:memory:" + UUID.randomUUID() + ";create=true", null);
