@@ -10,6 +10,6 @@
 in its text as settings. Scripts preview each other's queries only if they have the same passwords.
 Drawing awkward values found one more form: Spark doubles the backticks in a name.
 
-**Test.** `SqlCommandTest.noPartOfAPasswordIsShown`. The nodes' own logs [are still open](../../known-bugs/failed-sql-job-logs-a-password-from-set/README.md).
+**Test.** `SqlCommandTest.noPartOfAPasswordIsShown`. The nodes' own logs were [another bug](failed-sql-job-logs-a-password-from-set.md).
 
 **Cost.** Scripts with different passwords share no shuffles.

@@ -6,9 +6,10 @@ import scala.concurrent.duration.Duration
 import scala.jdk.CollectionConverters._
 import scala.util.{Failure, Success}
 
-import carpool.metadata.jobs.{Decisions, JobRecord, Night, Preparation}
+import carpool.metadata.jobs.{Decisions, JobRecord, Night, Preparation, Redactor}
 import carpool.metadata.journal.CrashMarkers.Phase
 import carpool.planner.Prices
+import carpool.spark.common.RedactedConsole
 import carpool.spark.host.{ApplicationRun, ProgramTries, ScriptGroup}
 import carpool.spark.kept.DroppedTables
 import carpool.spark.plan.JobPlan
@@ -126,7 +127,7 @@ final class NightRunner(podContext: NightContext) {
           val (programs, planned) = fresh
             .map(new Submission(podContext, planner, _, night))
             .partition(_.record.job.isProgram)
-          programs.foreach(job => inCare(job.name) = job)
+          takeCareOf(programs)
           val (startable, stopped) = programs.partition(job => ProgramTries.mayStart(job.record))
           stopped.foreach(job => until(job, job.failUnrestarted()))
           if (startable.nonEmpty) beginApplications(night, startable)
@@ -139,9 +140,17 @@ final class NightRunner(podContext: NightContext) {
     hasReadTheJournal = true
   }
 
+  private def takeCareOf(jobs: Seq[Submission]): Unit = if (jobs.nonEmpty) {
+    jobs.foreach(job => inCare(job.name) = job)
+    val secrets = inCare.values.toSeq.flatMap(_.passwords.secrets.asScala)
+    podContext.passwords = new Redactor(secrets.asJava)
+    RedactedConsole.hide(podContext.passwords)
+  }
+
   /** Finished jobs are planned too, so that a resumed night has the stages that it began with. */
   private def begin(night: Night, all: Seq[JobRecord], fresh: Seq[Submission]): Unit = {
-    fresh.foreach(job => inCare(job.name) = job)
+    all.filter(_.runState.finished).foreach(its => RedactedConsole.hide(Redactor.of(its.job)))
+    takeCareOf(fresh)
     measureDisks()
     val isInherited = !hasReadTheJournal
     val roomBytes = podContext.background(JobAdmission.roomBytes(podContext))

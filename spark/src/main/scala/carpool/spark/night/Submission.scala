@@ -38,6 +38,8 @@ private[spark] final class Submission(
   private var faults = Seq.empty[FaultCost]
   private val isResumed = record.runState == State.RUNNING && !ApplicationSpec.isServer(record.job)
 
+  val passwords: Redactor = Redactor.of(record.job)
+
   def name: String = record.job.name
 
   def priority: Int = night.priority(name)
@@ -260,7 +262,7 @@ private[spark] final class Submission(
     if (lines.nonEmpty) inOrder(append(lines))
 
   private def append(lines: Seq[String]) =
-    podContext.pool.journal.logs.append(name, Redactor.of(record.job).redact(lines.mkString("\n")))
+    podContext.pool.journal.logs.append(name, passwords.redact(lines.mkString("\n")))
 
   private def inOrder(body: => Unit): Future[Unit] = {
     val done = lastWrite.transformWith(_ => podContext.background(body))

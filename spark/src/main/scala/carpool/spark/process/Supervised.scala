@@ -1,16 +1,18 @@
 package carpool.spark.process
 
-import carpool.spark.common.{Settings, ZstdLibrary}
+import carpool.spark.common.{RedactedConsole, Settings, ZstdLibrary}
 import org.apache.spark.carpool.TransportGuard
 
 /** The duties of a daemon's child: to say that it is alive, and to end with the daemon. */
 private[spark] object Supervised {
   def begin(): Unit = {
+    val toDaemon = System.out // Not redacted, for a password may be a part of the word.
+    RedactedConsole.install()
     Settings.neutraliseJvm()
     ZstdLibrary.load()
     inBackground("alive") {
       while (true) {
-        System.out.println("alive")
+        toDaemon.println("alive")
         Thread.sleep(1000)
       }
     }

@@ -207,7 +207,8 @@ private[spark] final class SparkWork[W, R](
       }
       val holders = stage.latestHolders(inputs.flatMap(_._2).map(_._1))
       val sc = podContext.session.sparkContext
-      val rdd = new TaskRDD(sc, stage.bound.rows, writer, stage.codebooksRead, holders, inputs)
+      val (rows, passwords) = (stage.bound.rows, podContext.passwords)
+      val rdd = new TaskRDD(sc, rows, writer, stage.codebooksRead, holders, passwords, inputs)
       val job = podContext.tasks.launch(title, rdd, pins(tasks, isSupplied)) { (index, outcome) =>
         // Decoding a large stage's results takes seconds in all, which the loop cannot spare.
         val decoded = outcome.copy(results = outcome.results.map(read))

@@ -1,6 +1,7 @@
 package carpool.spark.stage
 
 import carpool.metadata.catalog.Table
+import carpool.metadata.jobs.Redactor
 import carpool.metadata.spec.{NodeSpec, PoolSpec}
 import carpool.shuffle.health.NodeTracker
 import org.apache.spark.sql.SparkSession
@@ -45,6 +46,9 @@ trait StageContext extends Timers {
 
   /** For planning. Tasks are started through [[tasks]]. */
   def session: SparkSession
+
+  /** Those of the pod's unfinished jobs. Tasks carry them, so that executors can hide them. */
+  @volatile var passwords: Redactor = Redactor.NONE
 
   def tasks: TaskLauncher
   def stageJournal: StageJournal

@@ -10,12 +10,13 @@ import scala.collection.concurrent.TrieMap
 import scala.util.Using
 
 import carpool.link.Digest
+import carpool.metadata.jobs.Redactor
 import carpool.shuffle.health.StageFailure
 import carpool.shuffle.health.StageFailure.FailureKind
 import carpool.shuffle.worker.MissingPieceException
 import carpool.spark.columnar.BlockSizeSample
 import carpool.spark.columnar.codebook.Codebook
-import carpool.spark.common.Failures
+import carpool.spark.common.{Failures, RedactedConsole}
 import com.fasterxml.jackson.core.JsonProcessingException
 import org.apache.spark.{Partition, SparkContext, SparkThrowable, TaskContext, TaskKilledException}
 import org.apache.spark.scheduler.carpool.{Subtask, Tasks}
@@ -44,6 +45,7 @@ final case class Outcome[R](
  * @param assigned for each task its node, and its inputs with how often each has failed before
  * @param codebooks those of the shuffles that it reads. Blocks find them by id while they are held.
  * @param latestHolders of files that may have moved since `rows` was made
+ * @param passwords those of all the jobs that the stage may serve
  */
 final class TaskRDD[R](
     sc: SparkContext,
@@ -51,6 +53,7 @@ final class TaskRDD[R](
     writer: InputWriter[R],
     codebooks: Seq[Codebook],
     latestHolders: Map[Digest, Seq[Int]],
+    passwords: Redactor,
     @transient private val assigned: Seq[(Int, Seq[(Int, Int)])]
 ) extends RDD[Outcome[R]](sc, Nil) {
   private val inputs = rows.getNumPartitions
@@ -63,6 +66,7 @@ final class TaskRDD[R](
     }.toArray
 
   override def compute(split: Partition, task: TaskContext): Iterator[Outcome[R]] = {
+    RedactedConsole.hide(passwords)
     val fetched = TrieMap.empty[Digest, Long]
     val outcome = LocalNode.fetching(latestHolders, fetched)(run(split, task))
     Iterator(outcome.copy(fetchedChunks = fetched.toMap))

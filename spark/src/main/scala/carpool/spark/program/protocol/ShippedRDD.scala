@@ -90,7 +90,6 @@ private final class ShippedRDD(
     thread.setContextClassLoader(cargo.current.classLoader)
     cargo.current.classLoader.environment.enter(task)
     AttachedBroadcast.offer(cargo.values, cargo.current, task)
-    RedactedConsole.hide(cargo.current.redactor)
     task.addTaskCompletionListener[Unit](_ => SettingsTurns.leave(thread))
     SettingsTurns.enter(cargo.current.classLoader, thread)
     EnterFile.reset()
