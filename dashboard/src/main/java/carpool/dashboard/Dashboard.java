@@ -34,7 +34,8 @@ public final class Dashboard implements Closeable {
                 pool.spec().id(),
                 sites,
                 this::snapshot,
-                snapshotCollector::sparkPage));
+                snapshotCollector::sparkPage),
+            LocalViewers.ofThisProcess());
     try {
       server.listen(
           new InetSocketAddress(self.address(), self.dashboardPort()),

@@ -5,6 +5,7 @@ import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.EventLoopGroup;
@@ -31,6 +32,7 @@ import io.netty.handler.timeout.ReadTimeoutHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.Closeable;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.net.SocketAddress;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -55,9 +57,11 @@ final class WebServer implements Closeable {
   private final PendingConnections pending = new PendingConnections(MAX_PENDING);
   private final ChannelGroup signedIn = new DefaultChannelGroup(loop.next());
   private final Routes routes;
+  private final LocalViewers viewers;
 
-  WebServer(Routes routes) {
+  WebServer(Routes routes, LocalViewers viewers) {
     this.routes = routes;
+    this.viewers = viewers;
   }
 
   /**
@@ -105,11 +109,10 @@ final class WebServer implements Closeable {
             new HttpServerCodec(),
             new HttpServerKeepAliveHandler(),
             new HttpContentCompressor(),
-            new Conversation(pending.add(channel)));
+            new Conversation(pending.add(channel), tls != null));
   }
 
-  private FullHttpResponse respond(HttpRequest request) {
-    Reply reply = answer(request);
+  private static FullHttpResponse respond(Reply reply) {
     FullHttpResponse response =
         new DefaultFullHttpResponse(
             HttpVersion.HTTP_1_1,
@@ -139,10 +142,12 @@ final class WebServer implements Closeable {
   /** One request at a time, which bounds what a stranger can queue. Bodies are dropped unread. */
   private final class Conversation extends SimpleChannelInboundHandler<HttpObject> {
     private final PendingConnections.Ticket ticket;
+    private boolean mayUseToken;
     private boolean isAnswering;
 
-    Conversation(PendingConnections.Ticket ticket) {
+    Conversation(PendingConnections.Ticket ticket, boolean hasTls) {
       this.ticket = ticket;
+      this.mayUseToken = hasTls;
     }
 
     @Override
@@ -152,6 +157,12 @@ final class WebServer implements Closeable {
       } else if (message instanceof HttpRequest request) {
         isAnswering = true;
         boolean hasToken = routes.hasToken(request);
+        if (hasToken && !mayUseToken(context.channel())) {
+          context
+              .writeAndFlush(respond(Reply.text(403, LocalViewers.REFUSAL)))
+              .addListener(ChannelFutureListener.CLOSE);
+          return;
+        }
         if (hasToken && ticket.release()) {
           signedIn.add(context.channel());
           if (signedIn.size() > MAX_SIGNED_IN) {
@@ -160,12 +171,22 @@ final class WebServer implements Closeable {
           }
         }
         // A refusal is made at once, so that strangers take no thread from those who signed in.
-        CompletableFuture.supplyAsync(() -> respond(request), hasToken ? threads : Runnable::run)
+        CompletableFuture.supplyAsync(
+                () -> respond(answer(request)), hasToken ? threads : Runnable::run)
             .thenAcceptAsync(
                 response ->
                     context.writeAndFlush(response).addListener(sent -> isAnswering = false),
                 context.executor());
       }
+    }
+
+    /** Only the pool's user can open its Unix socket. */
+    private boolean mayUseToken(Channel channel) {
+      mayUseToken =
+          mayUseToken
+              || !(channel.remoteAddress() instanceof InetSocketAddress peer)
+              || viewers.made(peer, (InetSocketAddress) channel.localAddress());
+      return mayUseToken;
     }
 
     @Override

@@ -14,10 +14,15 @@ final class TestSite implements AutoCloseable {
   private final WebServer server;
 
   TestSite(Supplier<Snapshot> snapshots) throws IOException {
+    this(snapshots, LocalViewers.ofThisProcess());
+  }
+
+  TestSite(Supplier<Snapshot> snapshots, LocalViewers viewers) throws IOException {
     server =
         new WebServer(
             new Routes(
-                TOKEN, "pool", List::of, snapshots, (pod, path) -> Reply.text(200, pod + path)));
+                TOKEN, "pool", List::of, snapshots, (pod, path) -> Reply.text(200, pod + path)),
+            viewers);
     var bound = (InetSocketAddress) server.listen(new InetSocketAddress("127.0.0.1", 0), null);
     address = URI.create("http://127.0.0.1:" + bound.getPort() + "/");
   }

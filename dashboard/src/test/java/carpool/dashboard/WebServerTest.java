@@ -44,6 +44,23 @@ class WebServerTest {
     assertThat(snapshotsTaken).hasValue(0);
   }
 
+  /** Whoever listened on the port of a node that was down may have the token. */
+  @Test
+  void theTokenIsWorthlessToAnotherUserOfTheHost() throws Exception {
+    String me = System.getProperty("user.name");
+    try (var others = new TestSite(Samples::larkspur, new LocalViewers(List.of("54321", "?")));
+        var shared = new TestSite(Samples::larkspur, new LocalViewers(List.of("?", me)))) {
+      for (String path : List.of("", "?token=sesame", "snapshot.json", "metrics", "spark/3/")) {
+        var request = HttpRequest.newBuilder().header("Authorization", "Bearer sesame");
+        HttpResponse<String> refused = send(request.uri(URI.create(others.address + path)));
+        assertThat(refused.statusCode()).isEqualTo(403);
+        assertThat(refused.body()).contains("CARPOOL_DASHBOARD_USERS");
+        assertThat(send(request.uri(URI.create(shared.address + path))).statusCode())
+            .isLessThan(400);
+      }
+    }
+  }
+
   @Test
   void theLinkGivesACookieThatOpensEveryPage() throws Exception {
     HttpResponse<String> signIn = send(request("?token=sesame"));

@@ -1,5 +1,6 @@
 package carpool.cli.host;
 
+import carpool.dashboard.LocalViewers;
 import carpool.dashboard.Sites;
 import carpool.link.security.PendingConnections;
 import carpool.metadata.spec.NodeSpec;
@@ -27,12 +28,14 @@ import java.util.concurrent.TimeoutException;
 /**
  * {@code DashboardProxy POOLDIR PORT}: listens on that port of the loopback address, or on another
  * if it is taken, and prints which. It joins each connection to the Unix socket of a dashboard that
- * answers. Those bytes stay off the pool's link, and the dashboard itself checks who sent them.
+ * answers. Those bytes stay off the pool's link, and the dashboard itself checks their token.
  */
 public final class DashboardProxy {
   private static final long HEAD_START_MILLIS = 200;
   private static final long PATIENCE_SECONDS = 20;
   private static final int BACKLOG = 1024;
+  private static final int BUFFER_BYTES = 16 << 10;
+  private static final String FORBIDDEN = "HTTP/1.0 403 Forbidden\r\n\r\n" + LocalViewers.REFUSAL;
   private static final byte[] PROBE = "HEAD / HTTP/1.0\r\n\r\n".getBytes(StandardCharsets.US_ASCII);
   private static final ExecutorService THREADS = Executors.newCachedThreadPool();
   private static final PendingConnections PENDING =
@@ -61,8 +64,13 @@ public final class DashboardProxy {
   private static Void admit(SocketChannel browser, PendingConnections.Ticket ticket, Path poolDir)
       throws IOException, InterruptedException, ExecutionException, TimeoutException {
     try (browser) {
-      ByteBuffer first = ByteBuffer.allocate(1);
+      ByteBuffer first = ByteBuffer.allocate(BUFFER_BYTES);
       if (browser.read(first) < 0) {
+        return null;
+      }
+      var peer = (InetSocketAddress) browser.getRemoteAddress();
+      if (!LocalViewers.ofThisProcess().made(peer, (InetSocketAddress) browser.getLocalAddress())) {
+        browser.write(StandardCharsets.US_ASCII.encode(FORBIDDEN));
         return null;
       }
       try (SocketChannel site = SocketChannel.open(answeringSite(poolDir))) {
@@ -112,7 +120,7 @@ public final class DashboardProxy {
 
   private static Void pump(SocketChannel from, SocketChannel to) throws IOException {
     try (to) {
-      for (ByteBuffer buffer = ByteBuffer.allocate(16 << 10); from.read(buffer) >= 0; ) {
+      for (ByteBuffer buffer = ByteBuffer.allocate(BUFFER_BYTES); from.read(buffer) >= 0; ) {
         to.write(buffer.flip());
         buffer.clear();
       }

@@ -17,6 +17,9 @@ public enum Variable {
   CARPOOL_KEEP_RUNS(
       "`0`: the drivers that `up` and `node` start keep no shuffled rows for later nights, and use"
           + " none that were kept."),
+  CARPOOL_DASHBOARD_USERS(
+      "The accounts that may see a dashboard on the loopback address, besides root and the pool's own."
+          + " Separate them by commas, and set it for `up`. Default: `prometheus`."),
   CARPOOL_DAEMON_OPTS(
       "JVM flags for the daemons that `up` and `node` start. With"
           + " `-Dcarpool.shuffle.buffer.bytes=N` each has N bytes of heap for sending large shuffles in passes."
