@@ -8,8 +8,8 @@ import scala.concurrent.Future
 import scala.jdk.CollectionConverters._
 import scala.jdk.FutureConverters._
 import scala.jdk.OptionConverters._
-import scala.ref.SoftReference
 import scala.util.{Failure, Try}
+import scala.util.chaining._
 
 import carpool.link.Digest
 import carpool.metadata.Pool
@@ -27,8 +27,7 @@ private[spark] final class JobPlanner(podContext: NightContext) extends Logging 
   private val journal = podContext.pool.journal
   private val crashLoopGuard = podContext.crashLoopGuard
 
-  /** The latest nights that shared kept scans. Forgetting one costs only a shuffle. */
-  @volatile private var lenders = Seq.empty[SoftReference[NightPlan]]
+  val lenders = new Lenders
 
   /** A job that can't be planned fails alone. */
   def plan(night: Night, records: Seq[JobRecord]): Future[Seq[Try[JobPlan]]] =
@@ -92,11 +91,8 @@ private[spark] final class JobPlanner(podContext: NightContext) extends Logging 
       new NightPlan(night, plans.filter(job => isIn(job._1)), prices, mayShare = false, outputs)
     crashLoopGuard
       .all(Phase.ARRANGING, records) {
-        val together =
-          new NightPlan(night, plans, prices, night.share, outputs, () => lenders.flatMap(_.get))
-        if (together.sharesKeptScans)
-          lenders = (SoftReference(together) +: lenders).take(JobPlanner.MaxLenders)
-        together
+        val offers = () => lenders.offersTo(plans.map(_._1))
+        new NightPlan(night, plans, prices, night.share, outputs, offers).tap(lenders.add)
       }
       .map(_ -> Map.empty[String, Throwable])
       .recoverWith { failure =>
@@ -184,7 +180,6 @@ private[spark] final class JobPlanner(podContext: NightContext) extends Logging 
 }
 
 private[spark] object JobPlanner {
-  private val MaxLenders = 3
 
   /**
    * Blocks. By job, what `convert` makes of the loaded tables that it reads. Most jobs read the same

@@ -13,7 +13,7 @@ import org.slf4j.LoggerFactory
  * How the jobs that were submitted together are run: their stages, in what order, and where.
  *
  * @param earlierOutputs by job, what its last run wrote
- * @param lenders earlier nights, whose shared scans have kept runs that these jobs may read too
+ * @param lenders earlier nights, whose shared scans left rows that these jobs may read too
  */
 private[spark] final class NightPlan(
     night: Night,
@@ -21,7 +21,7 @@ private[spark] final class NightPlan(
     prices: Prices,
     mayShare: Boolean,
     earlierOutputs: Map[String, Output],
-    lenders: () => Seq[NightPlan] = () => Nil
+    lenders: () => Seq[Lenders.Offer] = () => Nil
 ) {
   private def sharedWith(others: Seq[(String, JobPlan)]) =
     try Option.when(mayShare)(new SharedScans((others ++ jobs).map(_._2).filter(_.mayShareStages)))
@@ -44,24 +44,30 @@ private[spark] final class NightPlan(
     val alone = cut(sharedWith(Nil))
     val own = alone.values.flatMap(_.lineage).map(_.id).toSet
     lenders().iterator
-      .filter(lender => mayShare && lender.jobs.size > jobs.size)
-      .map(lender => lender -> cut(sharedWith(lender.jobs)))
+      .filter(offer => mayShare && offer.night.jobs.size > jobs.size)
+      .map(offer => offer -> cut(sharedWith(offer.night.jobs)))
       .collectFirst {
-        case (lender, together) if lender.serves(together, own) => together -> lender.readers
+        case (Lenders.Offer(lender, hasRows), together) if lender.serves(together, own, hasRows) =>
+          together -> lender.readers
       }
       .getOrElse(alone -> Map.empty)
   }
 
   /**
    * Whether the scans that another night's jobs get by joining this one are exactly as it ran them, so
-   * that their kept runs have the same names. A wider scan would have to be shuffled whole.
+   * that their kept runs and map outputs have the same names. A wider scan would have to be shuffled whole.
    *
    * @param own the stages that those jobs have without it
+   * @param hasRows whether the nodes should still have a scan's rows
    */
-  private def serves(together: Map[String, Stage], own: Set[Digest]): Boolean = {
+  private def serves(
+      together: Map[String, Stage],
+      own: Set[Digest],
+      hasRows: Stage => Boolean
+  ): Boolean = {
     val stages = together.values.flatMap(_.lineage).toSeq
     val borrowed = stages.filter(it => it.scans.nonEmpty && it.inputs.isEmpty && !own(it.id))
-    borrowed.exists(KeptStage.isCandidate) && borrowed.forall { scan =>
+    borrowed.exists(hasRows) && borrowed.forall { scan =>
       val before = readers.getOrElse(scan.id, Nil)
       val added = stages.filter(_.inputs.exists(_.id == scan.id))
       users.contains(scan.id) &&
@@ -69,11 +75,9 @@ private[spark] final class NightPlan(
     }
   }
 
-  /** Whether later nights could gain by having it among their lenders. */
-  def sharesKeptScans: Boolean = KeptStage.isOn &&
-    lastStages
-      .flatMap(_._2.lineage)
-      .exists(it => users(it.id).size > 1 && KeptStage.isCandidate(it))
+  /** By job, those of its stages that other jobs of the night use too. */
+  lazy val sharedStages: Map[String, Seq[Stage]] =
+    lastStageOf.view.mapValues(_.lineage.filter(it => users(it.id).size > 1)).toMap
 
   private val order = new NightOrder(jobs.map { case (name, plan) =>
     val stages = lastStageOf(name).lineage

@@ -190,6 +190,7 @@ final class NightRunner(podContext: NightContext) {
             else {
               val run = new JobRun(podContext, runs, plan, last, options)
               latestEfforts(name) = run.effort
+              run.output.onComplete(end => planner.lenders.noteEnd(name, nightPlan, end.isSuccess))
               if (!isInherited) podContext.loop.execute(() => refuseEarly(job, run))
               run
             }

@@ -84,7 +84,7 @@ private[spark] object UnusedStages {
   private val SweepsBetweenListings = 6
 
   /** By default long enough to look into a failure, and to run other jobs meanwhile. */
-  private val KeptFor: FiniteDuration = Variable.CARPOOL_KEEP_STAGES_SECONDS.value.toScala
+  val KeptFor: FiniteDuration = Variable.CARPOOL_KEEP_STAGES_SECONDS.value.toScala
     .flatMap(_.toIntOption)
     .fold(1.day)(_.max(1).seconds)
 

@@ -101,6 +101,28 @@ class NightRunnerTest {
     assertEquals((0L, chunks), (done.figures.mapsRun, done.figures.mapsReused))
   }
 
+  @Test def aFailedJobFindsTheScanThatItSharedWhenItRunsAlone(): Unit = local.withDriver() {
+    driver =>
+      driver.serve()
+      def inverse(offset: Int) =
+        s"SELECT 6 div (rank() OVER (PARTITION BY k ORDER BY id) - $offset) AS n FROM t WHERE id < 7"
+      def alone(offset: Int) = {
+        local.submit("inverse" -> inverse(offset))
+        local.awaitEnd("inverse")
+      }
+      val other = "SELECT lag(id) OVER (PARTITION BY k ORDER BY id) AS n FROM t"
+      local.submit("inverse" -> inverse(1), "other" -> other)
+      assertThat(local.awaitEnd("inverse").error).contains("DIVIDE_BY_ZERO")
+      val shared = local.awaitEnd("other").stages.get(0).id
+
+      assertThat(alone(2).error).contains("DIVIDE_BY_ZERO")
+      val mended = alone(0)
+      assertEquals(Seq("3", "3", "3", "6", "6", "6"), local.rowsOf(mended.output))
+      assertEquals((0L, chunks), (mended.figures.mapsRun, mended.figures.mapsReused))
+      // That stage is gone now, and is not made again for one job.
+      assertThat(alone(-1).stages.get(0).id).isNotEqualTo(shared)
+  }
+
   @Test def theNextDriverReusesTheMapsOfOneThatWasLost(): Unit = {
     // Only the first launch, which is that of the maps, starts its tasks.
     lazy val onlyMaps: LocalTaskLauncher = new LocalTaskLauncher(_ != onlyMaps.titles.head)
