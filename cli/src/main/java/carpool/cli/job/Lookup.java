@@ -5,6 +5,7 @@ import carpool.metadata.jobs.JobRecord;
 import carpool.metadata.jobs.Night;
 import carpool.metadata.journal.Journal;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** Finds the job or the night that the user means, or throws a {@link UserError}. */
@@ -35,16 +36,16 @@ public record Lookup(Journal journal) {
     return among(journal.history().nights(Integer.MAX_VALUE), wanted);
   }
 
-  /** A name such as 7 also begins one id in 16, so names come first and short ids do not count. */
+  /**
+   * A run id names one run, so it prevails over the name of a later night. A name such as 7 also
+   * begins one id in 16, so ids come last, and short ones do not count.
+   */
   static Night among(List<Night> latestFirst, String wanted) {
-    return Stream.concat(
-            latestFirst.stream()
-                .filter(
-                    night ->
-                        !wanted.isEmpty() && night.name().equals(wanted)
-                            || wanted.equals(night.runId())),
-            latestFirst.stream()
-                .filter(night -> wanted.length() >= MIN_ID_CHARS && night.id().startsWith(wanted)))
+    return Stream.<Predicate<Night>>of(
+            night -> wanted.equals(night.runId()),
+            night -> !wanted.isEmpty() && night.name().equals(wanted),
+            night -> wanted.length() >= MIN_ID_CHARS && night.id().startsWith(wanted))
+        .flatMap(isMeant -> latestFirst.stream().filter(isMeant))
         .findFirst()
         .orElseThrow(
             () -> new UserError("there is no night '" + wanted + "'. See `carpool history`."));

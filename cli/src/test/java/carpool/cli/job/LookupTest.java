@@ -23,6 +23,13 @@ class LookupTest {
     assertThat(Lookup.among(List.of(later, earlier), "20c4e7d2")).isEqualTo(earlier);
   }
 
+  @Test
+  void aRunIdPrevailsOverTheNameOfALaterNight() {
+    Night first =
+        new Night("a", List.of(), 0, true, false, 0, "monday", 0, null, false, "monday", null);
+    assertThat(Lookup.among(List.of(night("b", "monday"), first), "monday")).isEqualTo(first);
+  }
+
   private static Night night(String id, String name) {
     return new Night(id, List.of(), 0, true, false, 0, name, 0, Map.of(), false);
   }

@@ -1,6 +1,8 @@
 package carpool.metadata.jobs;
 
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
 
 /**
  * What the journal remembers of a program's run, so that no submission repeats its writes unasked.
@@ -20,13 +22,20 @@ public record EarlierRun(
     boolean settled,
     String retryId) {
 
-  /** The runs under one job name that have written, oldest first. */
+  /** The runs under one job name that have written or completed, oldest first. */
   public record Log(List<EarlierRun> runs) {
+    /** Of those with a recorded write, and as many of those without. */
     private static final int MAX_RUNS = 1000;
 
     public Log {
-      runs =
-          ProgramState.last(MAX_RUNS, runs.stream().filter(run -> !run.writes.isEmpty()).toList());
+      List<EarlierRun> kept = new ArrayList<>(runs);
+      runs.stream()
+          .collect(Collectors.partitioningBy(run -> run.writes.isEmpty()))
+          .values()
+          .forEach(
+              alike ->
+                  alike.subList(0, Math.max(0, alike.size() - MAX_RUNS)).forEach(kept::remove));
+      runs = List.copyOf(kept);
     }
   }
 

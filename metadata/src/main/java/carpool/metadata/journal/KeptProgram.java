@@ -39,6 +39,11 @@ public final class KeptProgram {
     return withoutCosts(program, State.QUEUED, pending).withPosting(program.posting().forRerun());
   }
 
+  static JobRecord failedButIntact(JobRecord program) {
+    PendingKeep pending = program.hasCompleted() ? PendingKeep.OR_REFUSE : PendingKeep.NONE;
+    return withoutCosts(program, State.FAILED, pending);
+  }
+
   /** Keeps, queues or refuses a pending program. It stays pending if a needed job is unfinished. */
   public static JobRecord resolve(JobRecord pending, Function<String, JobRecord> jobs) {
     ProgramState state = pending.program();

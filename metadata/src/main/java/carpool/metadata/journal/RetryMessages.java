@@ -69,7 +69,20 @@ final class RetryMessages {
   static String replacedAfterWriting(WriteLog writes) {
     return "it was not started, because it has completed under this run id, and a later run has taken its place. "
         + describe(writes)
-        + HOW_TO_REPEAT;
+        + (writes.isEmpty()
+            ? "If it is safe to repeat, run it with --restartable."
+            : HOW_TO_REPEAT);
+  }
+
+  static String needsARefusedJob(String needed) {
+    return "it was not started, because it needs %s, which cannot start.".formatted(needed);
+  }
+
+  static UserError startsNothing(List<JobRecord> refused) {
+    return new UserError(
+        refused.stream()
+            .map(it -> "\n%s: %s".formatted(it.job().name(), it.error()))
+            .reduce("nothing was submitted, because no job could start.", String::concat));
   }
 
   static String inputChangedAfterWriting(JobRecord program) {

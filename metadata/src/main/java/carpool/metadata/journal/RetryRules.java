@@ -18,6 +18,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 
 /**
@@ -43,6 +44,11 @@ public final class RetryRules {
   /** The complete programs for which only a run id could tell a retry from new work. */
   private final Map<String, EarlierRun> ambiguous = new LinkedHashMap<>();
 
+  /**
+   * The programs that are refused although another run has their record, and all that need them.
+   */
+  private final Set<String> behindAnotherRun = new HashSet<>();
+
   private RetryRules(Night night, RestartOptions options, List<SubmittedJob> jobs) {
     this.night = night;
     this.options = options;
@@ -59,9 +65,22 @@ public final class RetryRules {
     if (!rules.ambiguous.isEmpty()) {
       throw RetryMessages.needsRunId(rules.ambiguous, night);
     }
+    rules.requireSomeWork();
     rules.protectDependentWrites();
     options.interrupted().forEach(rules::applyVerdict);
     return new Outcome(rules.records, rules.remembered);
+  }
+
+  /**
+   * Otherwise the night would only take the other run's records, and put its outputs out of reach.
+   */
+  private void requireSomeWork() {
+    List<JobRecord> all = jobs.stream().map(job -> records.get(job.name())).toList();
+    if (!behindAnotherRun.isEmpty()
+        && all.stream()
+            .allMatch(it -> it.program().refused() || behindAnotherRun.contains(it.job().name()))) {
+      throw RetryMessages.startsNothing(all.stream().filter(it -> it.program().refused()).toList());
+    }
   }
 
   private void applyVerdict(String name, ScriptProgress.Verdict verdict) {
@@ -99,6 +118,14 @@ public final class RetryRules {
           : joined;
     }
     requireNotMovedWhileRunning(job);
+    Optional<String> blocker =
+        job.job().needs().values().stream().filter(behindAnotherRun::contains).findFirst();
+    if (blocker.isPresent()) {
+      behindAnotherRun.add(job.name());
+      if (job.replacesAProgramOfAnotherRun()) {
+        return setAside(job, RetryMessages.needsARefusedJob(blocker.get()));
+      }
+    }
     EarlierRun repeated = job.repeatedRun(night).orElse(null);
     if (hasCompleted && job.isRetry() && earlier.job().equals(job.job()) && !night.again()) {
       EarlierRun run = job.lastRun().orElseThrow();
@@ -164,7 +191,7 @@ public final class RetryRules {
     }
     String error =
         withProgress.program().explain(RetryMessages.WROTE_AND_FAILED, job.earlier().identity());
-    return refused(job, withProgress, error);
+    return refused(job, run, withProgress, error);
   }
 
   /** Null if a later run has come between, since that may have changed the script's tables. */
@@ -195,9 +222,9 @@ public final class RetryRules {
   private JobRecord retriedButNotKept(SubmittedJob job, EarlierRun run) {
     boolean isLatest = job.isRetry() && job.earlier().hasCompleted();
     boolean isAskedFor = options.forgetWrites() && job.isRetry() && run.restartable();
-    if (run.writes().isEmpty()
-        || isAskedFor
-        || (isLatest ? mayRepeat(job, run) : forgetsCompleteRuns())) {
+    // Carpool cannot see every write, so it takes an edit or the user's word to repeat even these.
+    boolean seemsHarmless = run.writes().isEmpty() && (job.isRetry() || isRestartable(job));
+    if (seemsHarmless || isAskedFor || (isLatest ? mayRepeat(job, run) : forgetsCompleteRuns())) {
       return started(job, run, WriteLog.EMPTY);
     }
     if (isLatest) {
@@ -205,7 +232,7 @@ public final class RetryRules {
     }
     remembered.put(job.name(), job.runs());
     JobRecord unstarted = queued(job, RunIdentity.of(night, options.parameters()), WriteLog.EMPTY);
-    return refused(job, unstarted, RetryMessages.replacedAfterWriting(run.writes()));
+    return refused(job, run, unstarted, RetryMessages.replacedAfterWriting(run.writes()));
   }
 
   /** A restartable program is safe to repeat over its own writes, but not over those of others. */
@@ -312,10 +339,13 @@ public final class RetryRules {
   }
 
   /** Fails this job alone, unless that would stop a run that is better left to finish. */
-  private JobRecord refused(SubmittedJob job, JobRecord unstarted, String error) {
+  private JobRecord refused(SubmittedJob job, EarlierRun run, JobRecord unstarted, String error) {
     JobRecord earlier = job.earlier();
     if (!earlier.state().finished()) {
       throw RetryMessages.wouldStop(job.name(), error);
+    }
+    if (job.replacesAProgramOfAnotherRun() && !earlier.identity().equals(run.identity())) {
+      return setAside(job, error);
     }
     boolean isStillInterrupted = earlier.program().interrupted() && reusesUsersCode(job);
     return unstarted
@@ -324,6 +354,14 @@ public final class RetryRules {
         .withError(error)
         .withPosting(earlier.posting())
         .withStartedAtMillis(earlier.startedAtMillis());
+  }
+
+  /** Fails the job in this night, and leaves the other run in its record for that run's retry. */
+  private JobRecord setAside(SubmittedJob job, String error) {
+    behindAnotherRun.add(job.name());
+    remembered.remove(job.name());
+    JobRecord intact = KeptProgram.failedButIntact(job.earlier()).withNight(night.id());
+    return intact.withProgram(intact.program().withRefused(true)).withError(error);
   }
 
   private void requireNotMovedWhileRunning(SubmittedJob job) {

@@ -58,11 +58,18 @@ public record SubmittedJob(
         .reduce((older, newer) -> newer);
   }
 
+  boolean replacesAProgramOfAnotherRun() {
+    return earlier != null && earlier.job().isProgram() && earlier.state().finished() && !isRetry;
+  }
+
   boolean hasArgumentsOf(EarlierRun run) {
     return isBatchProgram() && run.arguments().equals(ApplicationSpec.of(job()).argumentsDigest());
   }
 
+  /** The earlier record's run if that is complete, or else the latest with a recorded write. */
   Optional<EarlierRun> lastRun() {
-    return runs.stream().reduce((older, newer) -> newer);
+    return runs.stream()
+        .filter(run -> earlier.hasCompleted() || !run.writes().isEmpty())
+        .reduce((older, newer) -> newer);
   }
 }

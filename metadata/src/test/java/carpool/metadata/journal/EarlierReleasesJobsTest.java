@@ -124,7 +124,7 @@ class EarlierReleasesJobsTest extends OneKeeper {
     nights.run().submit(program("billing", "wednesday"));
     nights.complete(billing);
 
-    assertThat(nights.run().submit(stoppedHalfway)).containsExactly(FAILED);
-    assertThat(nights.record(billing).error()).contains("confirmed: delete file:/out");
+    assertThatThrownBy(() -> nights.run().submit(stoppedHalfway))
+        .hasMessageContaining("confirmed: delete file:/out");
   }
 }

@@ -73,11 +73,12 @@ class RunIdTest extends OneKeeper {
       nights.writeAndComplete(billing);
     }
 
-    for (String id : List.of("hour 0", "hour 0", "hour 39")) {
+    for (String id : List.of("hour 0", "hour 0", "hour 38")) {
       assertThat(nights.run(id).submit(billing, query)).containsExactly(FAILED, QUEUED);
       assertThat(nights.record(billing).error()).contains("has completed under this run id");
       nights.complete(query);
     }
+    assertThat(nights.run("hour 39").submit(billing)).containsExactly(COMPLETE);
     assertThat(nights.run("hour 40").submit(billing)).containsExactly(QUEUED);
   }
 
@@ -91,7 +92,8 @@ class RunIdTest extends OneKeeper {
     assertThat(nights.run().submit(billing)).containsExactly(FAILED);
     assertThat(nights.run("tuesday").submit(billing)).containsExactly(QUEUED);
     nights.writeAndComplete(billing);
-    assertThat(nights.run("monday").submit(billing)).containsExactly(FAILED);
+    assertThatThrownBy(() -> nights.run("monday").submit(billing))
+        .hasMessageContaining("--forget-writes");
     assertThat(nights.run("monday").forgetWrites().submit(billing)).containsExactly(QUEUED);
   }
 
@@ -194,9 +196,38 @@ class RunIdTest extends OneKeeper {
       nights.writeAndComplete(billing);
     }
 
-    assertThat(nights.run("monday").restartable("billing").submit(billing)).containsExactly(FAILED);
-    assertThat(nights.record(billing).error()).contains("a later run has taken");
+    JobRecord tuesday = nights.record(billing);
+    assertThatThrownBy(() -> nights.run("monday").restartable("billing").submit(billing))
+        .hasMessageContaining("a later run has taken");
+    assertThat(nights.record(billing)).isEqualTo(tuesday);
     assertThat(nights.run("monday").forgetWrites().submit(billing)).containsExactly(QUEUED);
+  }
+
+  @Test
+  void aRetryOfAnOlderRunRepeatsUnseenWritesOnlyIfTheProgramIsRestartable() {
+    for (String day : List.of("monday", "tuesday")) {
+      nights.run(day).submit(billing);
+      nights.complete(billing);
+    }
+
+    assertThatThrownBy(() -> nights.run("monday").submit(billing))
+        .hasMessageContainingAll("a later run has taken", "--restartable");
+    assertThat(nights.run("monday").restartable("billing").submit(billing)).containsExactly(QUEUED);
+  }
+
+  @Test
+  void aRefusedRetryOfAnOlderRunLeavesTheWritesOfAFailedLaterRun() {
+    nights.run("monday").submit(billing);
+    nights.writeAndComplete(billing);
+    nights.run("tuesday").submit(billing);
+    nights.write(billing);
+    nights.fail(billing);
+    JobRecord tuesday = nights.record(billing);
+
+    assertThat(nights.run("monday").submit(billing, query)).containsExactly(FAILED, QUEUED);
+    assertThat(nights.record(billing).program().withRefused(false)).isEqualTo(tuesday.program());
+    nights.complete(query);
+    assertThat(nights.run("tuesday").submit(billing)).containsExactly(FAILED);
   }
 
   @Test
@@ -255,9 +286,24 @@ class RunIdTest extends OneKeeper {
     nights.run("tuesday").restartable("billing").submit(billing, after);
     nights.writeAndComplete(billing);
     nights.writeAndComplete(after);
-    assertThat(nights.run("monday").restartable("billing").submit(billing, after))
-        .containsOnly(FAILED);
-    assertThat(nights.record(billing).error()).contains("a later run has taken");
+    assertThatThrownBy(() -> nights.run("monday").restartable("billing").submit(billing, after))
+        .hasMessageContaining("a later run has taken");
+  }
+
+  @Test
+  void aRefusedRetryOfAnOlderRunLeavesTheLaterRunOfItsDependents() {
+    Job after = needing(program("after"), billing);
+    nights.run("monday").submit(billing, after);
+    nights.writeAndComplete(billing);
+    nights.fail(after);
+    nights.run("tuesday").submit(billing, after);
+    nights.writeAndComplete(billing);
+    nights.writeAndComplete(after);
+
+    assertThat(nights.run("monday").submit(billing, after, query))
+        .containsExactly(FAILED, FAILED, QUEUED);
+    nights.complete(query);
+    assertThat(nights.run("tuesday").submit(billing, after)).containsOnly(COMPLETE);
   }
 
   @Test

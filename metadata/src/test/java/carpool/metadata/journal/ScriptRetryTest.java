@@ -60,8 +60,10 @@ class ScriptRetryTest extends OneKeeper {
     nights.update(daily, now -> now.withProgram(now.program().withScript(PROGRESS)));
     nights.fail(daily);
 
-    assertThat(nights.run("monday").submit(daily)).containsExactly(FAILED);
-    assertThat(progress()).isNull();
+    assertThatThrownBy(() -> nights.run("monday").submit(daily))
+        .hasMessageContaining("wrote and did not complete");
+    assertThat(nights.run("tuesday").submit(daily)).containsExactly(QUEUED);
+    assertThat(progress()).isEqualTo(PROGRESS);
   }
 
   @Test
