@@ -446,6 +446,7 @@ streaming job. One of them drops, cuts, appends to or reloads a table while a ni
 | `--python` | A DataFrame program; an RDD program with `sc.textFile`, an accumulator and a cache; and a notebook, through Spark Connect |
 | `--jar` | An RDD program in Java. Each program must count once, and the RDDs' results depend on their records' order |
 | `--changes` | An operator who adds, drains and replaces nodes. Only brief faults strike while a keeper hands over |
+| `--nights` | [Another workload](chaos-nights.md), in place of these clients, and the kind `failed_disk` |
 | `--racks 3` | Racks, and faults that take out a whole one. Copies in one rack count as one |
 | `--mirrored` | A main table on mirrored pairs, jobs at r=4, and faults that take out both nodes of a pair |
 | `--share-executors` | One crew for all pods. Its driver and executor are struck, but it is never cut off |

@@ -1,6 +1,8 @@
 package carpool.chaos;
 
 import carpool.chaos.faults.Blackout;
+import carpool.chaos.faults.Drill;
+import carpool.chaos.faults.Drills;
 import carpool.chaos.faults.Nemesis;
 import carpool.chaos.history.Event;
 import carpool.chaos.history.History;
@@ -33,6 +35,7 @@ public final class Chaos {
    * @param storm after which no further fault is begun
    * @param mirrored whether the main table is stored on mirrored pairs
    * @param python an interpreter that has PySpark, or null to run no Python
+   * @param nights whether {@link Drills} take the place of the mixed workload
    */
   public record Settings(
       long seed,
@@ -49,6 +52,7 @@ public final class Chaos {
       boolean jar,
       boolean changes,
       boolean crew,
+      boolean nights,
       LinkRate rate) {}
 
   private final Settings settings;
@@ -66,7 +70,7 @@ public final class Chaos {
       throws IOException, InterruptedException {
     this.settings = settings;
     boolean jumps = settings.kinds().contains(Kind.CLOCK_JUMP);
-    var testbed = new Testbed(folder, settings.nodes(), settings.rate(), jumps);
+    var testbed = new Testbed(folder, settings.nodes(), settings.rate(), jumps, settings.nights());
     if (settings.crew()) {
       testbed.shareExecutors();
     }
@@ -75,12 +79,45 @@ public final class Chaos {
   }
 
   public void run() throws IOException, InterruptedException {
-    chaosContext.history().add(scope());
+    if (settings.nights()) {
+      runNights();
+    } else {
+      runMixed();
+    }
+  }
+
+  private void start(Event.Scope scope) throws IOException, InterruptedException {
+    chaosContext.history().add(scope);
     step(
         "Starting "
             + chaosContext.testbed().nodes().size()
             + " nodes, each as a machine of its own");
     chaosContext.start();
+  }
+
+  private void runNights() throws IOException, InterruptedException {
+    List<Drill> plan =
+        Drill.plan(
+            settings.seed(),
+            settings.faults(),
+            settings.kinds(),
+            settings.roles(),
+            settings.lastingPercent());
+    start(
+        Event.Scope.ofNights(
+            plan.stream()
+                .flatMap(it -> it.subject().paths().stream())
+                .collect(Collectors.toSet())));
+    var drills = new Drills(chaosContext, threads, settings.seed());
+    step("The first nights, without faults");
+    drills.prepare();
+    backUpDisks();
+    step("More nights, each with a fault");
+    drills.carryOut(plan, Deadline.after(settings.storm()));
+  }
+
+  private void runMixed() throws IOException, InterruptedException {
+    start(scope());
     step("A night without faults, and its references");
     calmNight();
     step("Faults, while " + workload.routines().size() + " clients load, run and get");
@@ -123,7 +160,8 @@ public final class Chaos {
         settings.python() != null || settings.jar(),
         settings.python() != null,
         settings.changes(),
-        true);
+        true,
+        null);
   }
 
   private void calmNight() throws IOException, InterruptedException {
@@ -134,14 +172,18 @@ public final class Chaos {
       client.measure(job.getKey());
       references.add(threads.begin(() -> client.reference(job.getKey(), job.getValue())));
     }
-    for (NodeSpec node : chaosContext.testbed().nodes()) {
-      chaosContext.testbed().disk(node).backUp();
-    }
+    backUpDisks();
     for (var routine : workload.routines().entrySet()) {
       var client = new Client(routine.getKey(), chaosContext);
       references.add(threads.begin(() -> requireSuccess(routine.getValue().prepare(client))));
     }
     Threads.await(references);
+  }
+
+  private void backUpDisks() throws IOException, InterruptedException {
+    for (NodeSpec node : chaosContext.testbed().nodes()) {
+      chaosContext.testbed().disk(node).backUp();
+    }
   }
 
   private static void requireSuccess(boolean succeeded) {

@@ -39,6 +39,7 @@ import picocli.CommandLine.Spec;
       "  carpool chaos --nodes 6,6,0 --pods 3 --on pod,leading_pod --lasting 100",
       "  carpool chaos --nodes 3,7,3 --racks 3 --mirrored --share-executors",
       "  carpool chaos --python /opt/venv/bin/python --jar --changes",
+      "  carpool chaos --nights --faults 30",
       "  carpool chaos --check chaos-7/history.jsonl"
     })
 public final class ChaosCommand implements Callable<Integer> {
@@ -51,6 +52,17 @@ public final class ChaosCommand implements Callable<Integer> {
   private static final int MIN_RACKS = 3;
 
   private static final int MIN_ROWS = 10_000;
+
+  private static final List<String> NOT_WITH_NIGHTS =
+      List.of(
+          "--pods",
+          "--mirrored",
+          "--no-night-files",
+          "--python",
+          "--jar",
+          "--changes",
+          "--share-executors",
+          "--rows");
 
   @Option(
       names = "--seed",
@@ -153,6 +165,17 @@ public final class ChaosCommand implements Callable<Integer> {
   @Option(names = "--share-executors", description = "As for `up`: one crew serves all pods.")
   private boolean shareExecutors;
 
+  /**
+   * Checks what only large tables, a metastore or a second disk bring about. It is a run of its
+   * own, because a fault can be aimed only at a night that has the pool to itself. Run it as well
+   * as the default. There is no gain to measure. See journal/chaos-nights.md.
+   */
+  @Option(
+      names = "--nights",
+      description =
+          "Another workload: aim each fault at a night with kept runs, stripes, replies, split keys, a script, a failed disk or a `restart`.")
+  private boolean nights;
+
   @Option(
       names = "--rows",
       paramLabel = "N",
@@ -194,6 +217,15 @@ public final class ChaosCommand implements Callable<Integer> {
           "give --racks %d or more: with fewer, a pool cannot work without one."
               .formatted(MIN_RACKS));
     }
+    for (String option : nights ? NOT_WITH_NIGHTS : List.<String>of()) {
+      if (command.commandLine().getParseResult().hasMatchedOption(option)) {
+        throw new UserError(
+            "--nights has its own tables, clients and pod. Leave out " + option + ".");
+      }
+    }
+    if (!nights && kinds != null && kinds.contains(Kind.FAILED_DISK)) {
+      throw new UserError("failed_disk needs --nights, which gives each node two disks.");
+    }
     return testbed == null ? enterNamespaces() : run();
   }
 
@@ -231,6 +263,7 @@ public final class ChaosCommand implements Callable<Integer> {
             jar,
             changes,
             shareExecutors,
+            nights,
             rate);
     var history = new History(file);
     var chaos = new Chaos(settings, testbed, history, Child.carpool(List.of()));
@@ -241,7 +274,8 @@ public final class ChaosCommand implements Callable<Integer> {
   }
 
   private Set<Kind> availableKinds() {
-    Set<Kind> wanted = kinds == null ? EnumSet.allOf(Kind.class) : EnumSet.copyOf(kinds);
+    Set<Kind> all = nights ? EnumSet.allOf(Kind.class) : Kind.withOneDisk();
+    Set<Kind> wanted = kinds == null ? all : EnumSet.copyOf(kinds);
     if (wanted.contains(Kind.CLOCK_JUMP) && Clocks.findLibrary().isEmpty()) {
       if (kinds != null) {
         throw new UserError("clock_jump needs libfaketime. Install the package of that name.");

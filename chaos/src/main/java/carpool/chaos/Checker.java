@@ -1,5 +1,6 @@
 package carpool.chaos;
 
+import carpool.chaos.history.DefaultPath;
 import carpool.chaos.history.Event;
 import carpool.chaos.history.Event.Answered;
 import carpool.chaos.history.Event.Call;
@@ -20,6 +21,7 @@ import carpool.chaos.history.Event.Resumed;
 import carpool.chaos.history.Event.Retried;
 import carpool.chaos.history.Event.Saved;
 import carpool.chaos.history.Event.Scope;
+import carpool.chaos.history.Event.Struck;
 import carpool.chaos.history.Event.Visited;
 import carpool.chaos.workload.Query;
 import carpool.link.Digest;
@@ -67,6 +69,13 @@ public final class Checker {
   /** A promise that the run should have checked, and did not, has that as its violation. */
   public List<Verdict> verdicts() {
     Scope scope = all(Scope.class).findFirst().orElse(Scope.USUAL);
+    Stream<Verdict> paths =
+        Stream.ofNullable(scope.aimedAt()).flatMap(Set::stream).sorted().map(this::faultsMeet);
+    return Stream.concat(promises(scope).stream(), paths).toList();
+  }
+
+  private List<Verdict> promises(Scope scope) {
+    boolean isMixed = scope.aimedAt() == null;
     return List.of(
         sameBytesAsTheReference().required(),
         outputsSurvive().required(),
@@ -75,7 +84,7 @@ public final class Checker {
                 "P3 a night keeps its tables",
                 all(Outlasted.class),
                 job -> job.state() == JobRecord.State.COMPLETE || job.excused())
-            .required(),
+            .requiredIf(isMixed),
         judge(
                 "P3 programs count once",
                 all(Answered.class),
@@ -96,8 +105,8 @@ public final class Checker {
                 all(Visited.class),
                 visit -> visit.lostSessions().isEmpty() || visit.excused())
             .requiredIf(scope.notebook()),
-        mapsAreReused().required(),
-        shufflesStayNearTheirLoad().required(),
+        mapsAreReused().requiredIf(isMixed),
+        shufflesStayNearTheirLoad().requiredIf(isMixed),
         tablesAreWholeAndKept().required(),
         judge(
                 "a cancelled job stays so",
@@ -125,6 +134,11 @@ public final class Checker {
   /** The commands that failed, and were allowed to. */
   public List<Call> excused() {
     return all(Call.class).filter(call -> call.excuse() != null).toList();
+  }
+
+  private Verdict faultsMeet(DefaultPath path) {
+    int jobs = (int) all(Struck.class).filter(job -> job.paths().contains(path)).count();
+    return new Verdict("a fault meets " + path.words(), jobs, List.of()).required();
   }
 
   private Verdict sameBytesAsTheReference() {

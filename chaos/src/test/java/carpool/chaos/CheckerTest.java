@@ -2,6 +2,7 @@ package carpool.chaos;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import carpool.chaos.history.DefaultPath;
 import carpool.chaos.history.Event;
 import carpool.chaos.history.Event.Answered;
 import carpool.chaos.history.Event.Call;
@@ -183,9 +184,11 @@ class CheckerTest {
 
   @Test
   void aPromiseThatTheRunShouldHaveCheckedAndDidNotIsAViolation() {
-    assertThat(brokenBy(new Scope(true, true, true, true, true, true, true)))
+    assertThat(brokenBy(new Scope(true, true, true, true, true, true, true, null)))
         .isEqualTo("a change can be finished");
-    assertThat(new Checker(List.of(new Scope(true, true, true, true, true, true, true))).verdicts())
+    assertThat(
+            new Checker(List.of(new Scope(true, true, true, true, true, true, true, null)))
+                .verdicts())
         .allSatisfy(verdict -> assertThat(verdict.violations()).hasSize(1));
 
     List<Event> onlyTinyShuffles =
@@ -193,6 +196,16 @@ class CheckerTest {
             .map(event -> event instanceof Measured ? new Measured("job", 9, 9, 1, 5) : event)
             .toList();
     assertThat(Summary.of(onlyTinyShuffles).violations()).isEqualTo(1);
+  }
+
+  @Test
+  void aPathThatFaultsWereAimedAtAndDidNotMeetIsAViolation() {
+    var scope = Scope.ofNights(Set.of(DefaultPath.KEPT_RUNS, DefaultPath.RESTART));
+    var kept = new Event.Struck("job", Set.of(DefaultPath.KEPT_RUNS), List.of());
+    var restarted = new Event.Struck("job", Set.of(DefaultPath.RESTART), List.of());
+
+    assertThat(brokenBy(scope, kept)).isEqualTo("a fault meets restart");
+    assertThat(brokenBy(scope, kept, restarted)).isEmpty();
   }
 
   @Test
@@ -206,7 +219,7 @@ class CheckerTest {
 
   @Test
   void aSeedFixesThePlanAndEveryKindMeetsEveryRoleItCan() {
-    Set<Kind> kinds = EnumSet.allOf(Kind.class);
+    Set<Kind> kinds = Kind.withOneDisk();
     Set<Role> roles = EnumSet.range(Role.CLIENT, Role.KEEPER_LEADER);
     List<PlannedFault> plan = PlannedFault.plan(1, 85, kinds, roles, 20);
 

@@ -1,10 +1,8 @@
 package carpool.chaos.faults;
 
 import carpool.chaos.history.PlannedFault;
-import carpool.chaos.workload.Client;
 import carpool.cli.host.Deadline;
 import java.time.Duration;
-import java.util.List;
 
 /**
  * How long a fault stays in force. A brief one shows that the pool rides it out. A lasting one is
@@ -15,24 +13,34 @@ final class Hold {
   private static final long POLL_MILLIS = 50;
 
   private final boolean lasting;
-  private final List<Client> clients;
+  private final Target target;
   private final long startMillis = System.currentTimeMillis();
   private final Deadline least;
   private final Deadline most = Deadline.after(LASTING_PATIENCE);
+  private boolean begun;
   private boolean stalled;
 
-  Hold(PlannedFault blow, List<Client> clients) {
+  Hold(PlannedFault blow, Target target) {
     this.lasting = blow.lasting();
-    this.clients = clients;
+    this.target = target;
     this.least = Deadline.after(Duration.ofMillis(blow.holdMillis()));
+  }
+
+  /** Tells the target that the fault has taken effect. Only the first call counts. */
+  void begin() {
+    if (!begun) {
+      begun = true;
+      target.onStruck();
+    }
   }
 
   boolean isOver() {
     stalled = most.hasPassed();
-    return stalled || least.hasPassed() && (!lasting || workWentOn());
+    return stalled || least.hasPassed() && (!lasting || target.hasGoneOnSince(startMillis));
   }
 
   void await() throws InterruptedException {
+    begin();
     while (!isOver()) {
       Thread.sleep(POLL_MILLIS);
     }
@@ -41,11 +49,5 @@ final class Hold {
   /** Whether it was given up, because the pool made no progress. */
   boolean stalled() {
     return stalled;
-  }
-
-  /** Every command that was under way has ended, and a later night ran from scratch. */
-  private boolean workWentOn() {
-    return clients.stream().allMatch(client -> client.hasGoneOnSince(startMillis))
-        && clients.stream().anyMatch(client -> client.lastFullNightBeganAtMillis() > startMillis);
   }
 }

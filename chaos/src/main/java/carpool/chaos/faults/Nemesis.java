@@ -29,14 +29,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 
 /** Carries out blows one after another: each in its phase if that comes, and on a healed pool. */
 public final class Nemesis {
-  /** After this, any phase will do. */
-  private static final Duration PHASE_PATIENCE = Duration.ofSeconds(4);
-
-  /** After this, so will none. */
-  private static final Duration IDLE_PATIENCE = Duration.ofSeconds(60);
-
   private static final Duration VICTIM_PATIENCE = Duration.ofMinutes(5);
-  private static final long POLL_MILLIS = 20;
+  private static final long POLL_MILLIS = 200;
   private static final int MAX_TRIES = 5;
 
   private final ChaosContext chaosContext;
@@ -45,6 +39,7 @@ public final class Nemesis {
   private final Observer observer;
   private final ActiveFaults activeFaults;
   private final List<Client> clients;
+  private final Target anyWork;
   private final Victims victims;
   private final History history;
   private final AtomicInteger longLoads = new AtomicInteger();
@@ -56,6 +51,7 @@ public final class Nemesis {
     this.observer = chaosContext.observer();
     this.activeFaults = chaosContext.activeFaults();
     this.clients = clients;
+    this.anyWork = new AnyWork(observer, clients);
     this.victims = new Victims(testbed, observer, clients);
     this.history = chaosContext.history();
   }
@@ -64,42 +60,46 @@ public final class Nemesis {
   public void carryOut(List<PlannedFault> blows, Deadline deadline)
       throws IOException, InterruptedException {
     for (int i = 0; i < blows.size() && !deadline.hasPassed(); i++) {
-      Event.Fault fault = strike(blows.get(i));
+      Event.Fault fault = strike(blows.get(i), anyWork);
       for (int tries = 1; tries < MAX_TRIES && isHarmlessMiss(fault); tries++) {
-        fault = strike(blows.get(i));
+        fault = strike(blows.get(i), anyWork);
       }
-      history.add(fault);
-      System.err.printf(
-          "%tT %s on %s %s, in %s: %s; lifted after %d s%s, healed after %d s%n",
-          fault.startMillis(),
-          fault.kind(),
-          fault.role(),
-          fault.victim(),
-          fault.phases(),
-          fault.evidence(),
-          (fault.liftedMillis() - fault.startMillis()) / 1000,
-          fault.stalled() ? " without progress" : "",
-          (fault.healedMillis() - fault.liftedMillis()) / 1000);
+      record(fault);
       if (fault.unhealed() != null) {
         return;
       }
     }
   }
 
-  private static boolean isHarmlessMiss(Event.Fault fault) {
+  void record(Event.Fault fault) throws IOException {
+    history.add(fault);
+    System.err.printf(
+        "%tT %s on %s %s, in %s: %s; lifted after %d s%s, healed after %d s%n",
+        fault.startMillis(),
+        fault.kind(),
+        fault.role(),
+        fault.victim(),
+        fault.phases(),
+        fault.evidence(),
+        (fault.liftedMillis() - fault.startMillis()) / 1000,
+        fault.stalled() ? " without progress" : "",
+        (fault.healedMillis() - fault.liftedMillis()) / 1000);
+  }
+
+  static boolean isHarmlessMiss(Event.Fault fault) {
     return fault.evidence() == null && fault.unhealed() == null;
   }
 
-  private Event.Fault strike(PlannedFault blow) throws IOException, InterruptedException {
+  Event.Fault strike(PlannedFault blow, Target target) throws IOException, InterruptedException {
     if (blow.kind() == Kind.DISKS_LOST_IN_LOAD) {
       return wipeDisksDuringALoad(blow);
     }
     if (!blow.lasting()) {
-      return strikeAnyone(blow);
+      return strikeAnyone(blow, target, () -> {});
     }
     activeFaults.longAbsence().lockInterruptibly();
     try {
-      return strikeAnyone(blow);
+      return strikeAnyone(blow, target, () -> {});
     } finally {
       activeFaults.longAbsence().unlock();
     }
@@ -116,7 +116,7 @@ public final class Nemesis {
     String unhealed = null;
     for (Role role : List.of(blow.role(), blow.role() == Role.WORKER ? Role.KEEPER : Role.WORKER)) {
       if (unhealed == null) {
-        Event.Fault wipe = strikeAnyone(blow.asWipeOf(role), load::noteLostDisk);
+        Event.Fault wipe = strikeAnyone(blow.asWipeOf(role), anyWork, load::noteLostDisk);
         wiped.add(wipe.victim());
         unhealed = wipe.unhealed();
       }
@@ -144,11 +144,7 @@ public final class Nemesis {
         unhealed);
   }
 
-  private Event.Fault strikeAnyone(PlannedFault blow) throws IOException, InterruptedException {
-    return strikeAnyone(blow, () -> {});
-  }
-
-  private Event.Fault strikeAnyone(PlannedFault blow, Runnable justBefore)
+  private Event.Fault strikeAnyone(PlannedFault blow, Target target, Runnable justBefore)
       throws IOException, InterruptedException {
     var random = new Random(blow.seed());
     var deadline = Deadline.after(VICTIM_PATIENCE);
@@ -157,18 +153,18 @@ public final class Nemesis {
       List<Victim> candidates = victims.of(blow);
       if (!candidates.isEmpty()) {
         Victim victim = candidates.get(random.nextInt(candidates.size()));
-        Set<Phase> phases = await(blow.phase());
+        Set<Phase> phases = target.await(blow.phase());
         if (victims.take(victim)) {
           justBefore.run();
-          return strike(blow, victim, phases);
+          return strike(blow, target, victim, phases);
         }
       }
-      Thread.sleep(10 * POLL_MILLIS);
+      Thread.sleep(POLL_MILLIS);
     }
     throw new UserError("nobody had the role " + blow.role() + ". Try more --nodes.");
   }
 
-  private Event.Fault strike(PlannedFault blow, Victim victim, Set<Phase> phases)
+  private Event.Fault strike(PlannedFault blow, Target target, Victim victim, Set<Phase> phases)
       throws IOException, InterruptedException {
     List<Spell> untilLifted =
         clients.stream()
@@ -186,8 +182,9 @@ public final class Nemesis {
     long startMillis = System.currentTimeMillis();
     untilLifted.forEach(Spell::begin);
     untilHealed.forEach(Spell::begin);
-    var hold = new Hold(blow, clients);
+    var hold = new Hold(blow, target);
     Optional<String> evidence = new Strike(testbed, blow, victim, hold).inflict();
+    hold.begin();
     untilLifted.forEach(Spell::end);
     victims.release(victim);
     long liftedMillis = System.currentTimeMillis();
@@ -218,19 +215,5 @@ public final class Nemesis {
           case KILL, PAUSE -> client.name().equals(victim.name());
           default -> false;
         };
-  }
-
-  private Set<Phase> await(Phase wanted) throws InterruptedException {
-    var anyWillDo = Deadline.after(PHASE_PATIENCE);
-    var noneWillDo = Deadline.after(IDLE_PATIENCE);
-    while (true) {
-      Set<Phase> phases = observer.phases(clients.stream().anyMatch(Client::isLoading));
-      if (phases.contains(wanted)
-          || !phases.isEmpty() && anyWillDo.hasPassed()
-          || noneWillDo.hasPassed()) {
-        return phases;
-      }
-      Thread.sleep(POLL_MILLIS);
-    }
   }
 }

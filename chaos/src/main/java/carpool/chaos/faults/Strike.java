@@ -37,7 +37,8 @@ final class Strike {
   private static final long MIN_CLOCK_HOLD_MILLIS = 2_000;
 
   private static final Duration KEEPER_TIMEOUT = Duration.ofMinutes(1);
-  private static final long KEEPER_POLL_MILLIS = 250;
+  private static final Duration DROP_TIMEOUT = Duration.ofMinutes(2);
+  private static final long POLL_MILLIS = 250;
 
   private final Testbed testbed;
   private final PlannedFault blow;
@@ -90,6 +91,7 @@ final class Strike {
           evidence(whileDown(disk -> disk.flipKeeperBits(random)), "files damaged");
       case WIPED_KEEPER -> {
         int files = disk().wipeKeeper();
+        hold.begin();
         awaitKeeper();
         yield evidence(files, "files deleted");
       }
@@ -99,6 +101,7 @@ final class Strike {
         disk().makeWritable();
         yield evidence(readOnly ? 1 : 0, "write refused as read-only");
       }
+      case FAILED_DISK -> evidence(failSecondDisk(), "files on a disk that its node dropped");
       case DISKS_LOST_IN_LOAD -> throw new IllegalArgumentException("that is two strikes");
     };
   }
@@ -109,12 +112,26 @@ final class Strike {
 
   private long whileDown(DiskChange change) throws IOException, InterruptedException {
     testbed.kill(victim.nodes());
+    hold.begin();
     int files = 0;
     for (NodeSpec node : victim.nodes()) {
       files += change.apply(testbed.disk(node));
     }
     testbed.ensureRunning(victim.nodes());
     return files;
+  }
+
+  /** The disk comes back with its files, once the node has gone on without it. */
+  private int failSecondDisk() throws IOException, InterruptedException {
+    int files = disk().unmountSecond();
+    hold.await();
+    NodeSpec node = victim.nodes().get(0);
+    var deadline = Deadline.after(DROP_TIMEOUT);
+    while (testbed.disksInUse(node) != 1 && !deadline.hasPassed()) {
+      Thread.sleep(POLL_MILLIS);
+    }
+    disk().mountSecondAgain();
+    return deadline.hasPassed() ? 0 : files;
   }
 
   /** The next fault must not strike another keeper while this one has no copy of the catalog. */
@@ -124,7 +141,7 @@ final class Strike {
     var deadline = Deadline.after(KEEPER_TIMEOUT);
     while (!deadline.hasPassed()
         && !(Files.exists(node.zooKeeper()) && ServerCheck.ofKeeper(node, secret).serves())) {
-      Thread.sleep(KEEPER_POLL_MILLIS);
+      Thread.sleep(POLL_MILLIS);
     }
   }
 
@@ -164,6 +181,7 @@ final class Strike {
     long seen = 0;
     while (!hold.isOver() && victim.isAlive()) {
       seen += Long.parseLong(Shell.run(second, pids(victim.processes())));
+      hold.begin();
     }
     return seen;
   }
@@ -200,6 +218,7 @@ final class Strike {
     clocks.set(port(), jump);
     long governed = victim.processes().stream().filter(it -> clocks.governs(port(), it)).count();
     Duration measured = clocks.measureOffset(port());
+    hold.begin();
     Thread.sleep(MIN_CLOCK_HOLD_MILLIS);
     hold.await();
     clocks.set(port(), Duration.ZERO);

@@ -36,11 +36,21 @@ final class Victims {
   }
 
   List<Victim> of(PlannedFault blow) throws IOException, InterruptedException {
-    return in(blow.role()).stream()
-        .filter(
-            victim ->
-                blow.kind() != Kind.OLD_DISK || testbed.disk(victim.nodes().get(0)).isBackedUp())
-        .toList();
+    List<Victim> victims = new ArrayList<>();
+    for (Victim victim : in(blow.role())) {
+      if (isReadyFor(blow.kind(), victim)) {
+        victims.add(victim);
+      }
+    }
+    return victims;
+  }
+
+  private boolean isReadyFor(Kind kind, Victim victim) throws IOException {
+    return switch (kind) {
+      case OLD_DISK -> testbed.disk(victim.nodes().get(0)).isBackedUp();
+      case FAILED_DISK -> testbed.disksInUse(victim.nodes().get(0)) > 1;
+      default -> true;
+    };
   }
 
   private List<Victim> in(Role role) throws IOException, InterruptedException {

@@ -2,6 +2,7 @@ package carpool.chaos.history;
 
 import carpool.link.Digest;
 import carpool.metadata.jobs.JobRecord;
+import carpool.metadata.metrics.FaultCost;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.List;
@@ -28,6 +29,7 @@ import java.util.Set;
   @JsonSubTypes.Type(Event.Visited.class),
   @JsonSubTypes.Type(Event.Cancelled.class),
   @JsonSubTypes.Type(Event.Retried.class),
+  @JsonSubTypes.Type(Event.Struck.class),
   @JsonSubTypes.Type(Event.Changed.class)
 })
 public sealed interface Event {
@@ -57,7 +59,11 @@ public sealed interface Event {
     COPIES_LOST
   }
 
-  /** What a run sets out to do besides the usual, and therefore which promises it must check. */
+  /**
+   * What a run sets out to do besides the usual, and therefore which promises it must check.
+   *
+   * @param aimedAt the paths that faults must meet, or null for the mixed workload
+   */
   record Scope(
       boolean faults,
       boolean lastingFaults,
@@ -65,9 +71,15 @@ public sealed interface Event {
       boolean programs,
       boolean notebook,
       boolean changes,
-      boolean runIds)
+      boolean runIds,
+      Set<DefaultPath> aimedAt)
       implements Event {
-    public static final Scope USUAL = new Scope(false, false, false, false, false, false, false);
+    public static final Scope USUAL =
+        new Scope(false, false, false, false, false, false, false, null);
+
+    public static Scope ofNights(Set<DefaultPath> aimedAt) {
+      return new Scope(true, false, false, false, false, false, false, aimedAt);
+    }
   }
 
   /**
@@ -204,6 +216,13 @@ public sealed interface Event {
    */
   record Outlasted(String job, String change, JobRecord.State state, boolean excused)
       implements Event {}
+
+  /**
+   * A job that was running when a fault took effect, and that then completed.
+   *
+   * @param costs what the pool says that faults cost it
+   */
+  record Struck(String job, Set<DefaultPath> paths, List<FaultCost> costs) implements Event {}
 
   /** Two successive runs of a job that gives a random stamp. */
   record Retried(String job, boolean sameRunId, boolean sameBytes) implements Event {}

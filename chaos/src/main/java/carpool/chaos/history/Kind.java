@@ -1,5 +1,8 @@
 package carpool.chaos.history;
 
+import java.util.EnumSet;
+import java.util.Set;
+
 /** What can go wrong. */
 public enum Kind {
   KILL,
@@ -30,7 +33,14 @@ public enum Kind {
   /** No file can be made, changed or deleted there, except through what is open already. */
   READ_ONLY_DISK,
   /** A worker's and a keeper's disks are wiped, one after the other, during a {@link LongLoad}. */
-  DISKS_LOST_IN_LOAD;
+  DISKS_LOST_IN_LOAD,
+  /** The second of a node's two disks is unmounted. */
+  FAILED_DISK;
+
+  /** Those that can strike a pool whose nodes have one disk each. */
+  public static Set<Kind> withOneDisk() {
+    return EnumSet.complementOf(EnumSet.of(FAILED_DISK));
+  }
 
   /** False for what is over at once, and for a client, whose own commands would have to wait. */
   boolean canLast(Role role) {
@@ -55,7 +65,8 @@ public enum Kind {
       case KILL, PAUSE, SLOW -> true;
       case PARTITION, ONE_WAY, LOSS, PARTIAL_PARTITION, LARGE_PACKET_LOSS, THROTTLE, CLOCK_JUMP ->
           role.isNode() || role == Role.CLIENT;
-      case FULL_DISK, WIPED_DISK, OLD_DISK, FLIPPED_BITS, READ_ONLY_DISK -> role.isNode();
+      case FULL_DISK, WIPED_DISK, OLD_DISK, FLIPPED_BITS, READ_ONLY_DISK, FAILED_DISK ->
+          role.isNode();
       case DISKS_LOST_IN_LOAD -> role == Role.WORKER || role == Role.KEEPER;
       case ROTTEN_KEEPER, WIPED_KEEPER -> role == Role.KEEPER || role == Role.KEEPER_LEADER;
     };

@@ -5,9 +5,9 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import carpool.cli.host.Folders;
 import carpool.link.Digest;
+import carpool.metadata.spec.DataFolder;
 import carpool.metadata.spec.NodeSpec;
 import carpool.metadata.spec.StoredFile;
-import carpool.node.process.Jvm;
 import java.io.File;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -19,17 +19,21 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /**
  * A node's folder, as a file system in memory that only this mount namespace sees. Logs are spared
- * by every fault but a full disk, so that they tell the whole story.
+ * by every fault but a full disk, so that they tell the whole story. A second data folder is
+ * another such file system. Only the first becomes full or read-only.
  */
 public final class NodeDisk {
   private static final int FLIPS_A_FOLDER = 6;
 
   /** Or mount would repeat the owner's outer id, which a user's namespace does not know. */
   private static final String REMOUNT = "mount --options-mode ignore -o remount";
+
+  private static final String MOVE_MOUNT = "mount --bind \"$1\" \"$2\"; umount --lazy \"$1\"";
 
   private final NodeSpec node;
   private final Path oldCopy;
@@ -38,15 +42,21 @@ public final class NodeDisk {
   NodeDisk(NodeSpec node, Path oldCopy) throws IOException, InterruptedException {
     this.node = node;
     this.oldCopy = oldCopy;
-    Shell.run(
-        "mkdir -p \"$1\"; mount -t tmpfs -o size=$2,mode=700 disk \"$1\"; mkdir \"$1/logs\"",
-        node.dir(),
-        node.diskBytes());
+    for (Path root : roots()) {
+      Shell.run(
+          "mkdir -p \"$1\"; mount -t tmpfs -o size=$2,mode=700 disk \"$1\"",
+          root,
+          node.diskBytes());
+    }
+    Files.createDirectory(node.logs());
   }
 
-  /** Copies the folder as a backup program would: file by file, while the node runs. */
+  /** Copies the folders as a backup program would: file by file, while the node runs. */
   public void backUp() throws IOException, InterruptedException {
-    Shell.run("rm -rf \"$2\"; cp -a \"$1\" \"$2\" || true; rm -r \"$2/logs\"", node.dir(), oldCopy);
+    Shell.run("rm -rf \"$1\"; mkdir \"$1\"", oldCopy);
+    for (Path root : roots()) {
+      Shell.run("cp -a \"$1\" \"$2\" || true; rm -rf \"$2/logs\"", root, copyOf(root));
+    }
     backedUp = !files(oldCopy).isEmpty();
   }
 
@@ -57,10 +67,12 @@ public final class NodeDisk {
 
   /** Returns how many files it deleted. */
   public int wipe() throws IOException {
-    int files = files(Path.of(node.dir())).size() - files(node.logs()).size();
-    for (Path entry : Folders.list(Path.of(node.dir()))) {
-      if (!entry.equals(node.logs())) {
-        Folders.delete(entry);
+    int files = filesIn(DataFolder::root).size() - files(node.logs()).size();
+    for (Path root : roots()) {
+      for (Path entry : Folders.list(root)) {
+        if (!entry.equals(node.logs())) {
+          Folders.delete(entry);
+        }
       }
     }
     return files;
@@ -69,8 +81,36 @@ public final class NodeDisk {
   /** Returns how many files it put back. */
   public int restore() throws IOException, InterruptedException {
     wipe();
-    Shell.run("cp -a \"$1/.\" \"$2\"", oldCopy, node.dir());
+    for (Path root : roots()) {
+      Shell.run("cp -a \"$1/.\" \"$2\"", copyOf(root), root);
+    }
     return files(oldCopy).size();
+  }
+
+  /** Returns how many files went with the disk. */
+  public int unmountSecond() throws IOException, InterruptedException {
+    Shell.run(MOVE_MOUNT, roots().get(1), Files.createDirectories(shelf()));
+    return files(shelf()).size();
+  }
+
+  public void mountSecondAgain() throws IOException, InterruptedException {
+    Shell.run(MOVE_MOUNT, shelf(), roots().get(1));
+  }
+
+  private Path shelf() {
+    return Path.of(oldCopy + "-unmounted");
+  }
+
+  private List<Path> roots() {
+    return node.dataFolders().stream().map(DataFolder::root).toList();
+  }
+
+  private Path copyOf(Path root) {
+    return oldCopy.resolve("disk" + roots().indexOf(root));
+  }
+
+  private List<File> filesIn(Function<DataFolder, Path> subfolder) {
+    return node.dataFolders().stream().map(subfolder).flatMap(it -> files(it).stream()).toList();
   }
 
   /** Leaves no free block, and returns whether a write then failed. */
@@ -121,7 +161,8 @@ public final class NodeDisk {
    */
   public int flipBits(Random random) {
     int flipped = 0;
-    for (List<File> kind : List.of(files(node.blobs()), files(node.stages()), filesOfTasks())) {
+    for (List<File> kind :
+        List.of(filesIn(DataFolder::blobs), filesIn(DataFolder::stages), filesOfTasks())) {
       List<File> files = new ArrayList<>(kind);
       Collections.shuffle(files, random);
       for (File file : files.subList(0, Math.min(FLIPS_A_FOLDER, files.size()))) {
@@ -136,10 +177,11 @@ public final class NodeDisk {
    * native libraries that it has unpacked and is running.
    */
   private List<File> filesOfTasks() {
+    List<Path> scratches = node.dataFolders().stream().map(DataFolder::scratch).toList();
     Stream<File> drafts =
-        files(node.scratch()).stream()
-            .filter(file -> file.toPath().getParent().equals(node.scratch()));
-    return Stream.concat(files(Jvm.executorTemp(node)).stream(), drafts)
+        filesIn(DataFolder::scratch).stream()
+            .filter(file -> scratches.contains(file.toPath().getParent()));
+    return Stream.concat(filesIn(DataFolder::executorTemp).stream(), drafts)
         .filter(file -> !file.getName().contains(".so"))
         .toList();
   }
@@ -176,8 +218,12 @@ public final class NodeDisk {
   }
 
   boolean holdsIntact(StoredFile file) {
+    return node.dataFolders().stream().anyMatch(folder -> holdsIntact(folder, file));
+  }
+
+  private static boolean holdsIntact(DataFolder folder, StoredFile file) {
     try {
-      return Digest.of(node.blob(file.digest())).equals(file.digest());
+      return Digest.of(folder.blob(file.digest())).equals(file.digest());
     } catch (IOException absent) {
       return false;
     }

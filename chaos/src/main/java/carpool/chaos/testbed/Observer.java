@@ -12,6 +12,7 @@ import carpool.metadata.common.UserError;
 import carpool.metadata.jobs.JobRecord;
 import carpool.metadata.jobs.ProgramState;
 import carpool.metadata.membership.DriverAddress;
+import carpool.metadata.spec.DataFolder;
 import carpool.metadata.spec.NodeSpec;
 import carpool.metadata.spec.PoolSpec;
 import carpool.metadata.spec.StoredFile;
@@ -57,6 +58,12 @@ public final class Observer {
 
   public JobRecord job(String name) {
     return pool.journal().job(name).orElseThrow();
+  }
+
+  /** When a finished job ended. */
+  public long endedAtMillis(JobRecord job) {
+    long submittedAtMillis = pool.journal().night(job.night()).orElseThrow().submittedAtMillis();
+    return submittedAtMillis + (long) (job.seconds() * 1000);
   }
 
   public ProgramState programState(String job) {
@@ -169,18 +176,21 @@ public final class Observer {
     Set<Phase> phases = EnumSet.noneOf(Phase.class);
     long nowMillis = System.currentTimeMillis();
     Predicate<File> isFresh = file -> nowMillis - file.lastModified() < FRESH_MILLIS;
-    for (NodeSpec node : testbed.nodes()) {
-      if (entries(node.stages().resolve("incoming")).anyMatch(isFresh)) {
+    for (DataFolder folder :
+        testbed.nodes().stream().flatMap(it -> it.dataFolders().stream()).toList()) {
+      if (entries(folder.stages().resolve("incoming")).anyMatch(isFresh)) {
         phases.add(Phase.MAP);
       }
-      if (entries(node.stages()).map(stage -> new File(stage, "inbox")).anyMatch(isFresh)) {
+      if (entries(folder.stages()).map(stage -> new File(stage, "inbox")).anyMatch(isFresh)) {
         phases.add(Phase.SHUFFLE);
       }
-      if (entries(node.scratch()).filter(f -> f.getName().startsWith("part-")).anyMatch(isFresh)) {
+      if (entries(folder.scratch())
+          .filter(f -> f.getName().startsWith("part-"))
+          .anyMatch(isFresh)) {
         phases.add(Phase.REDUCE);
         reducedAtMillis = nowMillis;
       }
-      if (isFresh.test(node.blobs().toFile()) && entries(node.blobs()).anyMatch(isFresh)) {
+      if (isFresh.test(folder.blobs().toFile()) && entries(folder.blobs()).anyMatch(isFresh)) {
         if (nowMillis - reducedAtMillis < COMMIT_FOLLOWS_REDUCE_MILLIS) {
           phases.add(Phase.COMMIT);
         } else if (aClientLoads) {

@@ -2,6 +2,7 @@ package carpool.chaos.testbed;
 
 import carpool.cli.host.LinkRate;
 import carpool.cli.host.LocalPool;
+import carpool.cli.report.DiskReport;
 import carpool.cli.setup.PoolRequest;
 import carpool.cli.setup.SharedExecutors;
 import carpool.cli.setup.StandardNodes;
@@ -10,6 +11,7 @@ import carpool.metadata.spec.NodeSpec;
 import carpool.metadata.spec.PoolSpec;
 import carpool.metadata.spec.SharedExecutor;
 import carpool.metadata.spec.SparkSite;
+import carpool.node.checkup.DiskStatus;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -49,14 +51,16 @@ public final class Testbed {
   private final List<NodeSpec> retired = new ArrayList<>();
   private boolean closed;
 
-  public Testbed(Path folder, PoolRequest request, LinkRate rate, boolean settableClocks)
+  public Testbed(
+      Path folder, PoolRequest request, LinkRate rate, boolean settableClocks, boolean twoDisks)
       throws IOException, InterruptedException {
     this.folder = folder;
     Shell.run("mount -t tmpfs chaos \"$1\"", folder);
     network = new Switch(folder.resolve("network"), rate);
     clocks = new Clocks(folder.resolve("clocks"), settableClocks);
     local = new LocalPool(folder.resolve("pool"));
-    spec = local.create(request.at(Switch::address).toSpec(local.dir(), new Random()));
+    PoolSpec wanted = request.at(Switch::address).toSpec(local.dir(), new Random());
+    spec = local.create(twoDisks ? withSecondDisks(wanted, folder.resolve("disks")) : wanted);
     if (spec.nodes().size() > CREW_PORT) {
       throw new UserError("chaos takes at most " + CREW_PORT + " nodes.");
     }
@@ -67,6 +71,15 @@ public final class Testbed {
     for (NodeSpec node : spec.nodes()) {
       install(node);
     }
+  }
+
+  private static PoolSpec withSecondDisks(PoolSpec pool, Path disks) {
+    List<NodeSpec> nodes = new ArrayList<>();
+    for (NodeSpec node : pool.nodes()) {
+      List<String> dirs = List.of(node.dir(), disks.resolve(node.name()).toString());
+      nodes.add(node.withDisks(dirs, node.diskBytes()));
+    }
+    return pool.with(nodes, pool.keepers(), pool.changes(), pool.pairs());
   }
 
   /** Before the pool starts. The crew is on this process's machine, so it is never cut off. */
@@ -135,6 +148,14 @@ public final class Testbed {
 
   public NodeDisk disk(NodeSpec node) {
     return disks.get(node.id());
+  }
+
+  /** By the node's own word. It is 0 if the node does not answer. */
+  public long disksInUse(NodeSpec node) throws IOException {
+    return DiskReport.ask(poolDir(), List.of(node)).values().stream()
+        .flatMap(List::stream)
+        .filter(DiskStatus::inUse)
+        .count();
   }
 
   public Optional<ProcessHandle> daemon(NodeSpec node) {

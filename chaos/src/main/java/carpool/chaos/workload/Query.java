@@ -87,6 +87,49 @@ public record Query(String name, String text, long rows) {
     return new Query("heavy", text.formatted(table, (HEAVY_ROWS - 1) / rows + 1), 1);
   }
 
+  /** In a night with {@link #audit}, the two share a shuffle by stripes. */
+  static Query sorted(String table, long rows) {
+    return new Query(
+        "sorted", "SELECT id, parcel, seal FROM %s ORDER BY parcel, id".formatted(table), rows);
+  }
+
+  /** Its window does not read the seals, which are most of the bytes, so it gets a reply. */
+  static Query numbered(String table, long rows) {
+    String text =
+        """
+        SELECT id, parcel, seal,
+          CASE WHEN row_number() OVER (PARTITION BY parcel ORDER BY id) = id %% %d + 1 THEN 0
+            ELSE raise_error('%s') END AS misplaced
+        FROM %s""";
+    return new Query("numbered", text.formatted(Ledger.ROWS_A_PARCEL, ALARM, table), rows);
+  }
+
+  /** Each even row is joined to the table's first, and each odd one to the row before it. */
+  static Query hotJoin(String table, long firstId, long rows) {
+    String text =
+        """
+        SELECT a.id, (a.seal - b.seal) %% 1000 AS step
+        FROM (SELECT *, IF(id %% 2 = 0, %2$d, id - 1) AS other FROM %1$s) a
+        JOIN (SELECT * FROM %1$s WHERE id %% 2 = 0) b ON a.other = b.id""";
+    return new Query("hot_join", text.formatted(table, firstId), rows);
+  }
+
+  /**
+   * All even rows have one key. The threshold is lowered, since it would need 5 million of them.
+   */
+  static Query hotWindow(String table, long firstId, long rows) {
+    String text =
+        """
+        SET spark.carpool.hotKeys.minRows = 50000;
+        SELECT id, lag(seal %% 1000) OVER w AS earlier,
+          CASE WHEN row_number() OVER w = IF(key < 0, id - %d, id %% %d) DIV 2 + 1 THEN 0
+            ELSE raise_error('%s') END AS misplaced
+        FROM (SELECT *, IF(id %% 2 = 0, -1, parcel) AS key FROM %s)
+        WINDOW w AS (PARTITION BY key ORDER BY id)""";
+    return new Query(
+        "hot_window", text.formatted(firstId, Ledger.ROWS_A_PARCEL, ALARM, table), rows);
+  }
+
   private static String audited(String table) {
     return """
         SELECT id, parcel,

@@ -11,27 +11,33 @@ public final class ChaosRun {
 
   /** The history and the logs are kept under this name. */
   public static void assertNoViolation(String name, int faults, String... options) {
+    Outcome chaos = run(name, faults, options, "--rows", 200_000, "--no-night-files");
+
+    assertThat(chaos.out()).as(chaos.err()).contains(faults + " faults struck; 0 violations.");
+    chaos.succeeds();
+  }
+
+  /** A run with {@code --nights}, which the caller judges. */
+  public static Outcome ofNights(String name, int faults, String... options) {
+    return run(name, faults, options, "--nights");
+  }
+
+  private static Outcome run(String name, int faults, String[] options, Object... workload) {
     assumeTrue(Host.SWITCHES_NETWORKS, "needs user namespaces, iproute2 and nftables");
     Path results = Host.ROOT.resolve("system-tests/target/logs").resolve(name);
     try (var shell = new TestPool(name + "-shell")) {
-      Outcome chaos =
-          shell.carpool(
-              "chaos",
-              "--seed",
-              3,
-              "--faults",
-              faults,
-              options,
-              "--rows",
-              200_000,
-              "--nodes",
-              "4,1,0",
-              "--no-night-files",
-              "--out",
-              results);
-
-      assertThat(chaos.out()).as(chaos.err()).contains(faults + " faults struck; 0 violations.");
-      chaos.succeeds();
+      return shell.carpool(
+          "chaos",
+          "--seed",
+          3,
+          "--faults",
+          faults,
+          options,
+          workload,
+          "--nodes",
+          "4,1,0",
+          "--out",
+          results);
     }
   }
 }

@@ -1,0 +1,117 @@
+package carpool.chaos.workload;
+
+import carpool.chaos.testbed.ChaosContext;
+import carpool.chaos.testbed.Input;
+import carpool.chaos.testbed.Threads;
+import carpool.cli.host.Folders;
+import carpool.metadata.common.UserError;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.Future;
+
+/**
+ * A table of days that is over the sizes from which runs are kept, joins are split, and stripes and
+ * replies are used, and the nights of SQL jobs that read it.
+ */
+public final class DailyTable {
+  private static final String TABLE = "events";
+  private static final int PARCELS_A_DAY = 100_000;
+  private static final int DAYS = 7;
+  private static final List<String> CODINGS = List.of("auto", "auto", "1", "2", "3");
+
+  private final ChaosContext chaosContext;
+  private final Threads threads;
+  private final Client client;
+  private final Random random;
+  private final TreeMap<Integer, Ledger> days = new TreeMap<>();
+  private int nights;
+
+  public DailyTable(ChaosContext chaosContext, Threads threads, Client client, Random random) {
+    this.chaosContext = chaosContext;
+    this.threads = threads;
+    this.client = client;
+    this.random = random;
+  }
+
+  /** After another day, a sort and a window share a shuffle by stripes. */
+  public Night sharedSort() throws IOException, InterruptedException {
+    addDay();
+    return new SqlNight(Query.sorted(TABLE, rows()), Query.audit("audit", TABLE, rows()));
+  }
+
+  /** A window needs only the narrow columns. Its request is kept from night to night. */
+  public Night reply() {
+    return new SqlNight(Query.numbered(TABLE, rows()));
+  }
+
+  public Night hotKeys() {
+    long firstId = days.firstEntry().getValue().firstParcel() * Ledger.ROWS_A_PARCEL;
+    return new SqlNight(
+        Query.hotJoin(TABLE, firstId, rows()), Query.hotWindow(TABLE, firstId, rows()));
+  }
+
+  private long rows() {
+    return days.values().stream().mapToLong(Ledger::rows).sum();
+  }
+
+  /** The oldest day goes, so the ids have no gaps. */
+  private void addDay() throws IOException, InterruptedException {
+    Path source = client.folder().resolve(TABLE);
+    do {
+      int day = days.isEmpty() ? 0 : days.lastKey() + 1;
+      days.put(day, new Ledger((long) day * PARCELS_A_DAY, PARCELS_A_DAY));
+      days.get(day).write(source.resolve("day=" + day));
+    } while (days.size() < DAYS);
+    if (days.size() > DAYS) {
+      Folders.delete(source.resolve("day=" + days.pollFirstEntry().getKey()));
+    }
+    if (!client.sync(TABLE, source, rows())) {
+      throw new UserError("a load failed although the pool had healed.");
+    }
+    client.rowsOf(TABLE);
+  }
+
+  private final class SqlNight implements Night {
+    private final String runId = "night-" + ++nights;
+    private final String coding = Workload.pick(CODINGS, random);
+    private final Map<String, Query> jobs = new TreeMap<>();
+
+    /** Each night's outputs have references of their own. */
+    SqlNight(Query... queries) {
+      for (Query query : queries) {
+        jobs.put(query.name(), new Query(query.name() + " " + runId, query.text(), query.rows()));
+      }
+    }
+
+    @Override
+    public Set<String> jobs() {
+      return jobs.keySet();
+    }
+
+    @Override
+    public boolean run() throws IOException, InterruptedException {
+      return client.run(jobs, List.of("--run-id", runId, "--coding", coding), Input.NONE);
+    }
+
+    @Override
+    public void collect() throws IOException, InterruptedException {
+      List<Future<?>> fetches = new ArrayList<>();
+      for (var job : jobs.entrySet()) {
+        var reader = new Client(job.getKey(), chaosContext);
+        fetches.add(
+            threads.begin(
+                () -> {
+                  reader.reference(job.getKey(), job.getValue());
+                  reader.get(job.getKey(), job.getValue());
+                }));
+      }
+      Threads.await(fetches);
+    }
+  }
+}
