@@ -55,9 +55,15 @@ class AggregatesFromSamplesTest {
   )
 
   @Test def aLargeGroupIsStillSpreadByItsValues(): Unit = {
-    val result = checked("SELECT hot, count(DISTINCT id), count(DISTINCT price) FROM t GROUP BY 1")
-    val ownProbes = result.probes.filterNot(_.plan.isInstanceOf[ValueStepsExec])
-    assertEquals((1, 3), (ownProbes.size, steps(result).size))
+    val sql = "SELECT hot, count(DISTINCT id), count(DISTINCT price) FROM t GROUP BY 1"
+    val large = jobs.checked(sql, Map(JobSettings.MinRowsToSplitKey -> "1000"))
+    assertEquals((1, 3), (large.probes.size, steps(large).size))
+
+    // From a hundred times the threshold, NeighbourKeys takes its two samples as well.
+    val huge = checked(sql)
+    val areOfNeighbours = huge.probes.map(_.plan.isInstanceOf[ValueStepsExec])
+    assertEquals((Seq(false, true, true), 3), (areOfNeighbours, steps(huge).size))
+    assertEquals(huge.parts, large.parts)
   }
 
   @Test def whatFollowsNeedsNoOtherShuffle(): Unit = {
