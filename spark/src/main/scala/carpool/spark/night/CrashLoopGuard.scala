@@ -1,6 +1,7 @@
 package carpool.spark.night
 
-import scala.concurrent.{Future, Promise}
+import scala.concurrent.duration._
+import scala.concurrent.{ExecutionContext, Future, Promise}
 import scala.jdk.CollectionConverters._
 import scala.util.{Failure, Success, Try}
 
@@ -65,22 +66,24 @@ private[spark] final class CrashLoopGuard(podContext: NightContext) {
     _ <- podContext.background(pen.end(marksOf(phase, jobs)))
   } yield outcome.get
 
-  /** Spark's planner can't be stopped, but the night's other jobs needn't wait for it. */
-  private def inTime[T](body: => T): Future[T] = {
-    val result = Promise[T]().completeWith(podContext.background(body))
-    val tooSlow = new UserError(s"it was still being planned after $MaxMinutes minutes: split it")
-    val deadline = Timer.schedule(
-      (() => result.tryFailure(tooSlow)): Runnable,
-      MaxMinutes,
-      java.util.concurrent.TimeUnit.MINUTES
-    )
-    result.future.andThen(_ => deadline.cancel(false))
-  }
+  private def inTime[T](body: => T): Future[T] =
+    within(MaxPlanningTime, podContext.background(body))
 }
 
 private[spark] object CrashLoopGuard {
-  private val MaxMinutes = 10L
+  private val MaxPlanningTime = 10.minutes
   private val Timer = java.util.concurrent.Executors.newSingleThreadScheduledExecutor()
+
+  /** Spark's planner can't be stopped, but the night's other jobs needn't wait for it. */
+  private[night] def within[T](limit: FiniteDuration, planning: Future[T])(implicit
+      onLoop: ExecutionContext
+  ): Future[T] = {
+    val result = Promise[T]().completeWith(planning)
+    val tooSlow = new UserError(s"it was still being planned after $limit: split it")
+    val deadline =
+      Timer.schedule((() => result.tryFailure(tooSlow)): Runnable, limit.length, limit.unit)
+    result.future.andThen(_ => deadline.cancel(false))
+  }
 
   def deadly(phase: Phase) = new UserError(
     if (phase == Phase.RUNNING)

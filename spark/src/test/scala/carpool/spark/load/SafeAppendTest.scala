@@ -180,6 +180,16 @@ class SafeAppendTest extends SourceChanges {
     assertIds(1, 2, 3)
   }
 
+  @Test def ofTwoAppendsOfTheSameFilesAtOnceOneIsRefused(): Unit = {
+    write("logs/day=1/a.csv", 10)
+    append("logs")
+    write("logs/day=2/a.csv", 20)
+    val slow = commands.begin("t", s"$dir/logs", "--append")
+    append("logs/day=2")
+    assertRefused(slow(), "another load")
+    assertIds(10, 20)
+  }
+
   @Test def ofTwoAppendsAtOnceThatReadTwoVersionsOfADayOneIsRefused(): Unit = {
     write("logs/day=1/a.csv", 10)
     append("logs")
