@@ -15,7 +15,7 @@ import java.util.function.IntSupplier;
  * The senders then act as one.
  */
 final class BurstPause {
-  /** Fewer senders than this fit their least windows into a queue, and so they never pause. */
+  /** Fewer senders than this fit their least windows into a queue, unless the link is slow. */
   private static final int MIN_PEERS = 32;
 
   /** Bounds the pause, so that TCP flows that keep the queue full cannot starve the frames. */
@@ -45,6 +45,7 @@ final class BurstPause {
 
   private final int burstBytes;
   private final IntSupplier peers;
+  private final QueueShare share;
   private final SplittableRandom random;
   private double pauseNanos;
   private double pauseBeforeSlowDownNanos;
@@ -53,7 +54,8 @@ final class BurstPause {
   private long resumeNanos;
   private long lastSentNanos;
 
-  BurstPause(int burstBytes, IntSupplier peers, long nowNanos) {
+  BurstPause(int burstBytes, IntSupplier peers, QueueShare share, long nowNanos) {
+    this.share = share;
     this.peers = peers;
     random = new SplittableRandom(nowNanos);
     this.burstBytes = burstBytes;
@@ -61,7 +63,7 @@ final class BurstPause {
   }
 
   boolean isAllowed() {
-    return peers.getAsInt() >= MIN_PEERS;
+    return peers.getAsInt() >= MIN_PEERS || share.needsPauses();
   }
 
   boolean isInUse() {
@@ -79,7 +81,7 @@ final class BurstPause {
   void onSent(int wireBytes, long nowNanos) {
     bytesInBurst += wireBytes;
     // What was learnt in one stage should not slow down a much later one.
-    double idleNanos = nowNanos - lastSentNanos - pauseNanos - IDLE_HALF_LIFE_NANOS;
+    double idleNanos = overdueNanos(nowNanos) - IDLE_HALF_LIFE_NANOS;
     if (idleNanos > 0) {
       scaleRate(Math.pow(2, idleNanos / IDLE_HALF_LIFE_NANOS));
     }
@@ -89,9 +91,14 @@ final class BurstPause {
   /** Starts the pause if a whole burst has been sent. */
   void onAllAnswered(long nowNanos) {
     if (bytesInBurst >= burstBytes) {
-      bytesInBurst = 0;
-      resumeNanos = nowNanos + (long) (pauseNanos * random.nextDouble(1 - JITTER, 1 + JITTER));
+      start(nowNanos);
     }
+  }
+
+  void start(long nowNanos) {
+    bytesInBurst = 0;
+    double meanNanos = pauseNanos + share.pauseNanos();
+    resumeNanos = nowNanos + (long) (meanNanos * random.nextDouble(1 - JITTER, 1 + JITTER));
   }
 
   void slowDown() {
@@ -117,7 +124,7 @@ final class BurstPause {
 
   /** What to tell the senders whose frames this node acknowledges. */
   int millis(long nowNanos) {
-    boolean isSending = nowNanos - lastSentNanos < pauseNanos + SENDING_NANOS;
+    boolean isSending = overdueNanos(nowNanos) < SENDING_NANOS;
     return isSending ? (int) (pauseNanos / 1e6) : Ack.NOT_SENDING;
   }
 
@@ -125,6 +132,11 @@ final class BurstPause {
   void moveTowards(int peersMillis) {
     double target = Math.min(peersMillis * 1e6, 2 * pauseNanos + ROUND_NANOS);
     pauseNanos = Math.min(maxNanos(), pauseNanos + PEERS_WEIGHT * (target - pauseNanos));
+  }
+
+  /** How long ago the next burst was due. */
+  private double overdueNanos(long nowNanos) {
+    return nowNanos - lastSentNanos - pauseNanos - (1 + JITTER) * share.pauseNanos();
   }
 
   private double maxNanos() {

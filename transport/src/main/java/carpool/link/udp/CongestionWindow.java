@@ -14,7 +14,8 @@ import java.util.function.IntSupplier;
  * little.
  *
  * <p>On a wide pod even the least windows of all senders together overflow the link's queue. So
- * below the least window, a sender slows down further with a {@link BurstPause}.
+ * below the least window, a sender slows down further with a {@link BurstPause}. A {@link
+ * QueueShare} limits both where the link may be slow.
  */
 final class CongestionWindow {
   private static final int MAX_BYTES = 2 << 20;
@@ -45,8 +46,10 @@ final class CongestionWindow {
 
   private static final double LOSS_RATE_GAIN = 1.0 / 256;
   private static final double IDLE_HALF_LIFE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  private static final long RESTART_AFTER_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private final int frameBytes;
+  private final QueueShare share;
   private final BurstPause pause;
   private double bytes;
   private long inFlightBytes;
@@ -55,6 +58,7 @@ final class CongestionWindow {
   private long lastCutNanos;
   private long probingSinceNanos;
   private long lastActiveNanos;
+  private long lastAckedNanos;
   private long framesSinceCut;
   private boolean wasAnsweredSinceCut;
 
@@ -70,12 +74,14 @@ final class CongestionWindow {
   CongestionWindow(int frameBytes, IntSupplier peers, long nowNanos) {
     this.frameBytes = frameBytes;
     bytes = INITIAL_FRAMES * frameBytes;
-    pause = new BurstPause(MIN_FRAMES * frameBytes, peers, nowNanos);
+    share = new QueueShare(MIN_FRAMES * frameBytes, peers);
+    pause = new BurstPause(MIN_FRAMES * frameBytes, peers, share, nowNanos);
     lastCutNanos = probingSinceNanos = lastActiveNanos = roundStartNanos = nowNanos;
+    lastAckedNanos = nowNanos;
   }
 
   boolean hasRoom(long nowNanos) {
-    return inFlightBytes < bytes && pause.allowsSending(nowNanos);
+    return inFlightBytes < Math.min(bytes, share.limitBytes()) && pause.allowsSending(nowNanos);
   }
 
   long pauseLeftNanos(long nowNanos) {
@@ -100,6 +106,10 @@ final class CongestionWindow {
       long idleNanos = nowNanos - lastActiveNanos;
       shrinkUnusedTo(bytes * Math.pow(0.5, idleNanos / IDLE_HALF_LIFE_NANOS));
       probingSinceNanos += idleNanos;
+      if (idleNanos > RESTART_AFTER_NANOS && pause.millis(nowNanos) == Ack.NOT_SENDING) {
+        share.restart();
+        startRound(nowNanos);
+      }
     }
     pause.onSent(wireBytes, nowNanos);
     inFlightBytes += wireBytes;
@@ -110,15 +120,18 @@ final class CongestionWindow {
   void onRoundTrip(long nanos) {
     roundLeastTripNanos = Math.min(roundLeastTripNanos, nanos);
     wasAnsweredSinceCut = true;
+    share.onRoundTrip(nanos);
   }
 
   void onAcked(int wireBytes, long sentNanos, long nowNanos) {
     release(wireBytes, nowNanos);
     lossRate -= lossRate * LOSS_RATE_GAIN;
     framesSinceCut++;
+    lastAckedNanos = nowNanos;
     if (sentNanos - roundStartNanos >= 0 && roundLeastTripNanos != Long.MAX_VALUE) {
       // The least of a round, because busy processors add delays that are not the link's.
       queueIsLong = roundLeastTripNanos > SHORT_ROUND_TRIP_NANOS;
+      share.onRound(roundPeakBytes, roundLeastTripNanos);
       if (pause.isInUse()) {
         framesSinceCut = 0;
         pause.onRound(Math.max(0, 1 - (double) roundLeastTripNanos / SHORT_ROUND_TRIP_NANOS));
@@ -132,12 +145,18 @@ final class CongestionWindow {
   }
 
   void onLost(int wireBytes, long sentNanos, long nowNanos) {
+    if (!pause.isInUse() && sentNanos - lastAckedNanos >= 0) {
+      share.onRoundTrip(nowNanos - sentNanos);
+    }
     release(wireBytes, nowNanos);
     // Without any answer there is no round trip to judge by, and the queue may well be full.
     if (mayPause() && (queueIsLong || !wasAnsweredSinceCut)) {
       if (cut(sentNanos, nowNanos)) {
         bytes = MIN_FRAMES * frameBytes;
         pause.slowDown();
+        if (share.needsPauses()) {
+          pause.start(nowNanos);
+        }
       }
       return;
     }

@@ -81,13 +81,7 @@ final class SimulatedPod {
       return expected.cardinality() - heard.cardinality();
     }
 
-    private void step() {
-      if (nowNanos < stalledUntilNanos) {
-        return;
-      }
-      if (meanStallMillis > 0 && random.nextInt(STEPS_BETWEEN_STALLS) == 0) {
-        stalledUntilNanos = nowNanos + (long) (random.nextExponential() * meanStallMillis * 1e6);
-      }
+    private void readSocket() {
       if (readsInAnyOrder) {
         Collections.shuffle(socket, random);
       }
@@ -96,6 +90,16 @@ final class SimulatedPod {
         endpoint.onDatagram(packet.datagram, packet.datagram.length, source, false, nowNanos);
       }
       socket.clear();
+    }
+
+    private void step() {
+      if (nowNanos < stalledUntilNanos) {
+        return;
+      }
+      if (meanStallMillis > 0 && random.nextInt(STEPS_BETWEEN_STALLS) == 0) {
+        stalledUntilNanos = nowNanos + (long) (random.nextExponential() * meanStallMillis * 1e6);
+      }
+      readSocket();
       if (nowNanos >= nextTickNanos) {
         nextTickNanos = nowNanos + TICK_NANOS;
         endpoint.onTick(nowNanos);
@@ -120,7 +124,7 @@ final class SimulatedPod {
   double meanStallMillis;
 
   private final Random random = new Random(1);
-  private final double linkBytesPerSecond;
+  private double linkBytesPerSecond;
   private final Queue<Packet> link = new ArrayDeque<>();
   private final List<CompletableFuture<Void>> unfinished = new ArrayList<>();
   private int payloadBytes;
@@ -138,8 +142,12 @@ final class SimulatedPod {
   }
 
   SimulatedPod(PoolSecret secret, int mbitPerSecond, int mtu, int nodeCount) {
-    linkBytesPerSecond = mbitPerSecond * 1e6 / 8;
+    setRate(mbitPerSecond);
     IntStream.range(0, nodeCount).forEach(node -> nodes.add(new Node(secret, node, mtu)));
+  }
+
+  void setRate(int mbitPerSecond) {
+    linkBytesPerSecond = mbitPerSecond * 1e6 / 8;
   }
 
   /**
@@ -203,6 +211,8 @@ final class SimulatedPod {
     }
     double seconds = (nowNanos - startNanos) / 1e9;
     for (Node node : nodes) {
+      // A receiver that is not the acker may be stalled when the last frame is confirmed.
+      node.readSocket();
       for (byte[] payload; (payload = node.inbox.poll()) != null; ) {
         node.heard.set(Numbered.numberOf(payload));
       }
