@@ -168,7 +168,7 @@ control messages. Those have a fixed part, so [a tiny shuffle can exceed the rat
 The tests and `carpool chaos` judge jobs of every size. Their only allowance is that floor as it was measured: a job may send its load and 15 kB for each node and shuffle, up to 500 kB in all.
 On a wide pod the fixed part is larger. In a pod of nine nodes or more, one node fetches a small stage, which lowers that part, unless the stage is a side of a join or was repartitioned on purpose.
 Partitions are sent to the nodes whose tasks will read them, also for a join or a coalesce. A cartesian product needs its smaller side on every node that has tasks, and its computed load has one copy for each.
-So has a program's coalesce of partitions that an earlier action has already placed. A chunk that a task must fetch is no part of a shuffle, and is reported apart. A stage has a codebook only where its sample and its copies, which are measured too, are small beside the load.
+So has a program's coalesce of partitions that an earlier action has already placed. A chunk that a task must fetch is reported apart from the shuffle, with a computed figure of its own that has it once. `carpool chaos` adds both to the ratio. A stage has a codebook only where its sample and its copies, which are measured too, are small beside the load.
 `auto` does not code a stage where it would break P6, and a forced run warns when it has.
 On a network without multicast, the computed load counts a frame once for each of its receivers. The report then also gives
 [both figures with each frame counted once](../docs/operating.md#reading-a-report).

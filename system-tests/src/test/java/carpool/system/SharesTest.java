@@ -76,15 +76,19 @@ class SharesTest {
   void manyPartitionsCostLittleMoreThanFewAndDoNotRaiseTheUncodedFigure() {
     String sql = "SELECT *, row_number() OVER (PARTITION BY parcel ORDER BY id) AS n FROM parcels";
 
-    // A job that sets its partitions gets no reply, so the other must not either.
-    String noReplies = "SET spark.carpool.replies.minRows = never;\n";
-    Report few = pool.run(2, pool.job("few", noReplies + sql));
+    Report unset = pool.run(2, pool.job("unset", sql));
+    Report few = pool.run(2, pool.job("few", "SET spark.sql.shuffle.partitions = 10;\n" + sql));
     Report many = pool.run(2, pool.job("many", MANY_PARTITIONS + sql));
 
     pool.oracle().assertAnswers(pool.get("many"), sql);
     for (String figure : new String[] {"computed_shuffle_bytes", "uncoded_shuffle_bytes"}) {
       assertThat((double) many.figure(figure) / few.figure(figure)).as(figure).isBetween(0.9, 1.15);
     }
+    // A job that sets no number gets a reply, and a file for each chunk. Only keys are shuffled.
+    assertThat(pool.get("many").files())
+        .filteredOn(it -> it.toString().endsWith(".parquet"))
+        .hasSize(200);
+    assertThat((double) linkBytes(many) / linkBytes(unset)).isBetween(1.0, 1.2);
   }
 
   @Test
@@ -230,6 +234,10 @@ class SharesTest {
       mirrored = Parcels.table(pool.oracle(), "mirrored", 200_000, 0);
       pool.carpool("load", "--code", "mirrored", "mirrored", mirrored).succeeds();
     }
+  }
+
+  private static long linkBytes(Report report) {
+    return report.figure("shuffle_bytes") + report.figure("output_copy_bytes");
   }
 
   private static void assertSentOnce(Report report) {

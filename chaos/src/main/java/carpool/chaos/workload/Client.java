@@ -254,15 +254,15 @@ public final class Client {
     history.add(new Event.Answered(job, expected, given));
   }
 
-  /** Notes the bytes of a job that met no fault. */
+  /** Notes the bytes of a job that met no fault, with the chunks that its tasks fetched. */
   public void measure(String job) throws IOException {
     JobRecord record = observer.job(job);
     CostMetrics figures = record.figures();
     long shuffles = record.stages().stream().filter(it -> it.figures().shuffleBytes() > 0).count();
     int nodes = observer.nodesInLargestPod();
-    history.add(
-        new Event.Measured(
-            job, figures.shuffleBytes(), figures.computedShuffleBytes(), shuffles, nodes));
+    long sent = figures.shuffleBytes() + figures.fetchedChunkBytes();
+    long computed = figures.computedShuffleBytes() + figures.computedChunkBytes();
+    history.add(new Event.Measured(job, sent, computed, shuffles, nodes));
   }
 
   /** The job must be complete, and nobody may submit it meanwhile. */

@@ -174,6 +174,7 @@ public record NightReport(List<JobRecord> jobs) {
         .put("uncoded_shuffle_bytes", figures.uncodedShuffleBytes())
         .put("output_copy_bytes", figures.outputCopyBytes())
         .put("fetched_chunk_bytes", figures.fetchedChunkBytes())
+        .put("computed_chunk_bytes", figures.computedChunkBytes())
         .put("frame_bytes", figures.frameBytes())
         .put("frame_header_bytes", figures.frameHeaderBytes())
         .put("pull_bytes", figures.pullBytes())

@@ -22,6 +22,7 @@ import java.util.TreeSet;
  * @param mapMillis by class of node: the time that its cores spent mapping chunks, on average
  * @param fetchedChunkBytes of chunks that tasks read on nodes that do not hold them. Like the
  *     copies of outputs, they are no part of the shuffle's figures.
+ * @param computedChunkBytes the size of those chunks, each once for every input that needs it
  */
 public record CostMetrics(
     long shuffleBytes,
@@ -40,11 +41,29 @@ public record CostMetrics(
     Set<Integer> mappedOn,
     Set<Integer> reducedOn,
     UnicastCopies unicastCopies,
-    long fetchedChunkBytes) {
+    long fetchedChunkBytes,
+    long computedChunkBytes) {
 
   public static final CostMetrics NONE =
       new CostMetrics(
-          0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, Map.of(), Set.of(), Set.of(), UnicastCopies.NONE, 0);
+          0,
+          0,
+          0,
+          0,
+          0,
+          0,
+          0,
+          0,
+          0,
+          0,
+          0,
+          0,
+          Map.of(),
+          Set.of(),
+          Set.of(),
+          UnicastCopies.NONE,
+          0,
+          0);
 
   public CostMetrics {
     unicastCopies = requireNonNullElse(unicastCopies, UnicastCopies.NONE);
@@ -71,7 +90,8 @@ public record CostMetrics(
         union(mappedOn, other.mappedOn),
         union(reducedOn, other.reducedOn),
         unicastCopies.plus(other.unicastCopies),
-        fetchedChunkBytes + other.fetchedChunkBytes);
+        fetchedChunkBytes + other.fetchedChunkBytes,
+        computedChunkBytes + other.computedChunkBytes);
   }
 
   /** For work that will be done again. Its bytes were sent, but no uncoded run needed them. */
@@ -93,7 +113,8 @@ public record CostMetrics(
         mappedOn,
         reducedOn,
         unicastCopies,
-        fetchedChunkBytes);
+        fetchedChunkBytes,
+        computedChunkBytes);
   }
 
   /** The shuffle's bytes with each frame counted once. Without multicast, no meter shows this. */

@@ -214,7 +214,7 @@ private[spark] final class SparkWork[W, R](
         val decoded = outcome.copy(results = outcome.results.map(read))
         val task = tasks(index)
         Future {
-          stage.noteFetches(outcome.fetchedChunks)
+          stage.noteFetches(task.node, task.inputs.asScala.view.map(_.toInt), outcome.fetchedChunks)
           report(task, decoded)
         }.failed.foreach(onLoop.reportFailure)
       }

@@ -11,14 +11,23 @@ import scala.jdk.CollectionConverters._
  * their nodes do not hold.
  *
  * @param broadcastBytes no code makes them smaller, so they are part of every load alike
+ * @param computedChunkBytes the part of `chunkBytes` that the tasks could not have done without
  */
-private[spark] final case class InputTraffic(broadcastBytes: Long, chunkBytes: Long) {
-  def plus(broadcasts: Long = 0, chunks: Long = 0): InputTraffic =
-    InputTraffic(broadcastBytes + broadcasts, chunkBytes + chunks)
+private[spark] final case class InputTraffic(
+    broadcastBytes: Long,
+    chunkBytes: Long,
+    computedChunkBytes: Long
+) {
+  def plus(broadcasts: Long = 0, chunks: Long = 0, computedChunks: Long = 0): InputTraffic =
+    InputTraffic(
+      broadcastBytes + broadcasts,
+      chunkBytes + chunks,
+      computedChunkBytes + computedChunks
+    )
 }
 
 private[spark] object InputTraffic {
-  val None: InputTraffic = InputTraffic(0, 0)
+  val None: InputTraffic = InputTraffic(0, 0, 0)
 }
 
 /** From the exchange's running counts to the figures of a report. */
@@ -53,7 +62,8 @@ private[spark] object StageAccounting {
       if (stage.scans.nonEmpty) tally.ranOn else nobody,
       if (stage.inputs.nonEmpty) tally.ranOn else nobody,
       new UnicastCopies(tally.total(_.extraCopyBytes), tally.total(_.computedExtraCopyBytes)),
-      inputs.chunkBytes
+      inputs.chunkBytes,
+      inputs.computedChunkBytes
     )
   }
 
@@ -88,7 +98,8 @@ private[spark] object StageAccounting {
       total.mappedOn,
       total.reducedOn,
       new UnicastCopies(part(_.unicastCopies.shuffleBytes), part(_.unicastCopies.computedBytes)),
-      part(_.fetchedChunkBytes)
+      part(_.fetchedChunkBytes),
+      part(_.computedChunkBytes)
     )
   }
 
@@ -112,6 +123,7 @@ private[spark] object StageAccounting {
       tally.mappedOn,
       tally.reducedOn,
       tally.unicastCopies,
+      0,
       0
     )
   }

@@ -107,12 +107,27 @@ private[spark] final class StageInputs(
   val printout = new Printout(describe)
 
   private var trafficSoFar = InputTraffic.None
+  private val chargedChunks = mutable.Set.empty[(Int, Digest)]
 
   def traffic: InputTraffic = trafficSoFar
 
-  /** Shipped files and stored broadcasts are not counted here. */
-  def noteFetches(fetched: Map[Digest, Long]): Unit =
-    trafficSoFar = trafficSoFar.plus(chunks = fetched.filter(it => chunkDigests(it._1)).values.sum)
+  /**
+   * An input needs each chunk once. What a retry or a copy of its task fetches is beyond that need,
+   * and so is the repair of a holder's own copy. Shipped files and stored broadcasts are not counted.
+   */
+  def noteFetches(node: Int, inputs: Iterable[Int], fetched: Map[Digest, Long]): Unit =
+    if (fetched.nonEmpty) {
+      val needed = for {
+        input <- inputs.toSeq
+        file <- chunksOf(input).map(_.file)
+        if fetched.contains(file.digest) && !file.holders.contains(node)
+        if chargedChunks.add(input -> file.digest)
+      } yield file
+      trafficSoFar = trafficSoFar.plus(
+        chunks = fetched.filter(it => chunkDigests(it._1)).values.sum,
+        computedChunks = needed.distinctBy(_.digest).map(_.bytes).sum
+      )
+    }
 
   /**
    * A crew has one executor for all its nodes. The one on the driver's own machine fetches nothing

@@ -101,6 +101,7 @@ class CodingRulesTest {
         none.mappedOn,
         none.reducedOn,
         new UnicastCopies(copies, 0),
+        0,
         0
       )
       new StageReport("", "", r, null, 1, figures, 0, null).fixedCostWarning.isPresent

@@ -41,7 +41,8 @@ final class QueueShare {
 
   /** Another frame may be sent while fewer bytes than this are in flight. */
   long limitBytes() {
-    return Math.max(START_BYTES / senders(), Math.max(2 * provenBytes, ackedBytes / ACKED_PER_RISKED));
+    return Math.max(
+        START_BYTES / senders(), Math.max(2 * provenBytes, ackedBytes / ACKED_PER_RISKED));
   }
 
   /** Call when the sender has been idle for so long that it knows nothing of the link. */
