@@ -96,6 +96,7 @@ mostly taken once, on a busy machine; [BENCHMARKS.md](../BENCHMARKS.md) has the 
 - [A new driver adopts the parts that are already written](finished-parts.md)
 - [Idle nodes take queued tasks](task-stealing.md)
 - [Nodes that only lag](lagging-nodes.md)
+- [Every job against its computed load](jobs-against-their-load.md)
 - [An executor that only collects garbage](out-of-memory.md)
 - [Files that are out of reach, and programs on a faulty node](out-of-reach.md)
 - [Jobs that kill drivers](deadly-jobs.md)

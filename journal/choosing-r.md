@@ -67,7 +67,7 @@ is over half of the computed load. The estimate was first fitted to one run, on 
 **On 600 nodes it was seven times too low**: 5.7 MB against 39. It had the driver's calls right, but left out that a wide pod's frames carry few units each, and that nearly every two nodes exchange acks. From 34 nodes on it now counts both.
 It takes every unit to have rows, so it errs high for a tiny stage: 10.5 MB for job 39 on 150 nodes, which sent 3.6 beyond its computed load.
 A forced run has no trial, so it is judged afterwards by what it measured: `run` and the report warn of a coded stage of over 1 MB that broke P6 with nothing to repair.
-At first that left out the bytes that were pulled. Then a small table that was joined to a mirrored one at r=2, on 53 nodes, sent 6.3 MB for a computed 1.4 without a word, and that night had 12 MB of pulls. So pulls count too. Why they were so large is not known.
+At first that left out the bytes that were pulled. Then a small table that was joined to a mirrored one at r=2, on 53 nodes, sent 6.3 MB for a computed 1.4 without a word, and that night had 12 MB of pulls. So pulls count too. [That join has been measured again](jobs-against-their-load.md#a-small-table-joined-to-a-mirrored-one), and is now within its load.
 
 **Wrong guess: that the closed form predicts a mirrored table's load.** It assumes that all batches are filled. 30M rows on 600 nodes fill at most 600 of 44,850, and so does one small append of a large table. `auto` ran that stage at r=4, expecting
 447 MB, and its computed load was 887 against 903 uncoded. `MirroredPadding` now looks at the groups of 256 of the batches that the stage really reads, and scales the closed form by what they would be padded.

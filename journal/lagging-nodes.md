@@ -35,7 +35,7 @@ In `MulticastsTest`, leaving two late nodes out of a reply's rounds sent 1.7 tim
 Two whole nights on 40 real nodes and 8 cores each excluded a sound node twice, and their pulls took no stage over 1.4 times its load.
 
 **Frames can still break P6 there, for other reasons.** In one of those nights, senders on the overloaded host wrongly gave up multicast for some seconds, and a stage of 3.6 MB sent 2.3 times its load.
-On a link of 10 Mbit/s the same stage sent 1.54 times its load, and one of 2.4 MB 1.7 times, with no pulls. That was probably frames that were sent again. Neither has been fixed.
+On a link of 10 Mbit/s the same stage sent 1.54 times its load, and one of 2.4 MB 1.7 times, with no pulls. That was probably frames that were sent again. [The first](bugs/one-deaf-receiver-sends-a-round-by-unicast.md) and [the second](bugs/slow-link-repeats-frames-beyond-the-load.md) have had fixes since.
 
 **Limits.** One node that lags by itself counts as faulty. Its tasks go to its partner, or where there is none, to a node that fetches their rows, which in a pod of a few nodes can pass 1.5 times the load.
 A task is also copied at any cost once it has run for 100 s plus 15 times its peers' time, and a queued one moves after five minutes or more. An executor that is silent for 15 s, or starts no task for 10 s, has failed.

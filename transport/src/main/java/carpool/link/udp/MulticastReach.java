@@ -9,10 +9,10 @@ import java.util.concurrent.TimeUnit;
  *
  * <p>Lost frames alone do not tell, because a full queue loses them too. So a test is an empty
  * datagram by multicast, followed by a datagram by unicast. It fails if the receiver confirms only
- * the second. After three failures in a row for one receiver, multicast is suspected for all of
- * them, since finding out for each of 600 would take too long. Each then gets its frames by unicast
- * until it confirms a multicast again. A wrong suspicion therefore costs only a round trip's frames
- * for each receiver.
+ * the second. After three failures in a row a receiver counts as deaf. One alone may only have a
+ * full socket. With a second, multicast is suspected for all of them, since finding out for each of
+ * 600 would take too long. Each then gets its frames by unicast until it confirms a multicast
+ * again. A wrong suspicion therefore costs only a round trip's frames for each receiver.
  */
 final class MulticastReach {
   private static final int FAILURES_TO_SUSPECT = 3;
@@ -27,6 +27,7 @@ final class MulticastReach {
     long testTurn = NO_TEST;
     long testSentNanos;
     int failuresInARow;
+    boolean isDeaf;
 
     /** When the last multicast that it confirmed was sent. */
     long reachedNanos;
@@ -38,6 +39,7 @@ final class MulticastReach {
 
   private final Map<Integer, Receiver> receivers = new HashMap<>();
   private final long longAgoNanos;
+  private boolean areAllSuspected;
   private long suspectedSinceNanos;
   private long suspectedUntilNanos;
 
@@ -47,7 +49,9 @@ final class MulticastReach {
   }
 
   boolean reaches(int node, long nowNanos) {
-    return !isSuspected(nowNanos) || receiver(node).reachedNanos - suspectedSinceNanos >= 0;
+    Receiver receiver = receiver(node);
+    boolean isUnproven = areAllSuspected && receiver.reachedNanos - suspectedSinceNanos < 0;
+    return !isSuspected(nowNanos) || !receiver.isDeaf && !isUnproven;
   }
 
   boolean isSuspected(long nowNanos) {
@@ -67,6 +71,7 @@ final class MulticastReach {
   void onMulticastConfirmed(int node, long sentNanos) {
     receiver(node).reachedNanos = sentNanos;
     receiver(node).failuresInARow = 0;
+    receiver(node).isDeaf = false;
   }
 
   /** Judges the acker's test, if the ack covers it. Returns whether to test it again at once. */
@@ -88,7 +93,9 @@ final class MulticastReach {
       if (++receiver.failuresInARow < FAILURES_TO_SUSPECT) {
         return true;
       }
+      areAllSuspected = isSuspected(nowNanos);
       suspectedSinceNanos = nowNanos;
+      receiver.isDeaf = true;
     }
     receiver.failuresInARow = 0;
     suspectedUntilNanos = nowNanos + SUSPICION_NANOS;

@@ -252,6 +252,23 @@ class FrameProtocolTest {
   }
 
   @Test
+  void oneReceiverThatMissesMulticastsDoesNotSendAShortRoundByUnicast() {
+    SimulatedPod pod = new SimulatedPod(secret, 1000, 9000, 40);
+    pod.nodes.get(0).hearsMulticast = false;
+    for (int sender = 1; sender < 40; sender++) {
+      pod.send(sender, List.of(0), 1);
+    }
+    pod.run();
+    pod.nodes.get(0).hearsMulticast = true;
+    long bytesBefore = pod.meter.bytes();
+
+    pod.offerMirroredLoad(8000, 0.032);
+    pod.run();
+
+    assertThat((pod.meter.bytes() - bytesBefore) / 4e6).isLessThan(1.2);
+  }
+
+  @Test
   void lossAloneIsNotTakenForTheEndOfMulticast() {
     SimulatedPod pod = new SimulatedPod(secret, 100, 9000);
     pod.lossRate = 0.05;
