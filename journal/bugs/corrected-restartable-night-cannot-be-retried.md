@@ -6,7 +6,7 @@
 
 **Cause.** The failed try's rows counted as somebody else's, and `--forget-writes` did not apply to complete programs while another had stopped half way.
 
-**Fix.** That option applies to a changed program that was restartable when it completed.
+**Fix.** With that option, the rows of the dependents' failed tries no longer count. A first fix let it excuse all later writes, which [lost rows](forget-writes-for-one-program-repeats-another.md).
 
 **Test.** `RunIdTest.aCorrectedRestartableProgramRunsOnRequestOverADependentThatStoppedHalfway`.
 

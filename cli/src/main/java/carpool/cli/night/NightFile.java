@@ -15,6 +15,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.node.TextNode;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.LocalDate;
 import java.time.ZonedDateTime;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -98,13 +99,22 @@ public final class NightFile {
    */
   public static NightOrder read(
       Path file, Map<String, String> given, ZonedDateTime now, MetastoreChoice metastore) {
+    return read(file, given, now, now.toLocalDate(), metastore);
+  }
+
+  /** The same for a retry, whose {@code today} is that of its first attempt. */
+  public static NightOrder read(
+      Path file,
+      Map<String, String> given,
+      ZonedDateTime now,
+      LocalDate today,
+      MetastoreChoice metastore) {
     return TomlFile.read(
         file,
         "a night file (see docs/nights.md)",
         Contents.class,
         contents -> {
-          var parameters =
-              new Parameters(contents.parameters(), contents.verbatim(), given, now.toLocalDate());
+          var parameters = new Parameters(contents.parameters(), contents.verbatim(), given, today);
           return new NightFile(file, contents, parameters, metastore).toOrder(now);
         });
   }

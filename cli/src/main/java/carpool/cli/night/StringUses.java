@@ -9,7 +9,8 @@ import java.util.stream.Stream;
 
 /**
  * Finds what a script does with one of its strings. Spark hands some to a shell, and parses others
- * as SQL, also after they have passed through variables. It cannot follow one through a table.
+ * as SQL, also after they have passed through variables, functions or views. It cannot follow one
+ * through a table.
  */
 final class StringUses {
   enum Use {
@@ -33,6 +34,10 @@ final class StringUses {
 
   private static final Pattern DYNAMIC = pattern("\\bEXECUTE\\s+IMMEDIATE\\b(.*)");
   private static final Pattern BINDING = pattern("\\b(?:INTO|USING)\\b");
+  private static final Pattern LITERAL_STATEMENT =
+      pattern("\\s*r?" + STRING + "\\s*(?:INTO|USING)\\b");
+  private static final Pattern PASSES_A_MARKER_ON =
+      pattern("IDENTIFIER|\\b(?:DECLARE|VAR|VARIABLE|FUNCTION|OPTIONS)\\b|\\bUSING\\s*[?:]");
   private static final Pattern IN_COMMAND =
       pattern("\\bUSING\\s*((?:" + STRING_OR_VARIABLE + "\\s*)*+)r?$");
   private static final Pattern NAME_CLAUSE = pattern("\\bIDENTIFIER\\s*\\(");
@@ -46,7 +51,9 @@ final class StringUses {
       pattern("\\s*SET\\s+(?!(?:VAR|VARIABLE|TIME|CATALOG)\\s+[^=\\s])`?(?:hivevar:)?([^=\\s`]*)");
   private static final Pattern DECLARATION =
       pattern(
-          "\\s*DECLARE\\s+(?:OR\\s+REPLACE\\s+)?(?:VAR(?:IABLE)?\\s+)?((?:[\\w.`]+\\s*,\\s*)*+[\\w.`]+)");
+          "\\s*(?:DECLARE\\s+(?:OR\\s+REPLACE\\s+)?(?:VAR(?:IABLE)?\\s+)?"
+              + "|CREATE\\s[\\w\\s]*?\\b(?:FUNCTION|VIEW)\\s+(?:IF\\s+NOT\\s+EXISTS\\s+)?)"
+              + "((?:[\\w.`]+\\s*,\\s*)*+[\\w.`]+)");
   private static final Pattern ASSIGNMENT = pattern("\\s*SET\\s+VAR(?:IABLE)?\\b");
   private static final Pattern TARGET = pattern("(\\w+)`?\\s*[=,)]");
 
@@ -80,7 +87,9 @@ final class StringUses {
     var dynamic = DYNAMIC.matcher(head);
     if (dynamic.find()) {
       boolean isWhole = dynamic.group(1).matches("\\s*[rR]?") && startsAt(WHOLE_STATEMENT, at);
-      return isWhole ? Use.SQL : BINDING.matcher(dynamic.group(1)).find() ? Use.DATA : Use.UNKNOWN;
+      boolean isBound = BINDING.matcher(dynamic.group(1)).find();
+      int statement = at - dynamic.group(1).length();
+      return isWhole ? Use.SQL : isBound && bindsOnlyData(statement, at) ? Use.DATA : Use.UNKNOWN;
     }
     var command = IN_COMMAND.matcher(head);
     if (command.find()) {
@@ -95,6 +104,16 @@ final class StringUses {
       return Use.UNKNOWN;
     }
     return RESOURCE.matcher(head).lookingAt() ? Use.VERBATIM : Use.DATA;
+  }
+
+  /** A statement that is not written out in its place may be made of any earlier string. */
+  private boolean bindsOnlyData(int statement, int value) {
+    var literal = LITERAL_STATEMENT.matcher(code).region(statement, value);
+    var strings = new StringBuilder();
+    for (int at = literal.lookingAt() ? statement : 0; at < value; at++) {
+      strings.append(code.charAt(at) == '_' ? sql.charAt(at) : ' ');
+    }
+    return !PASSES_A_MARKER_ON.matcher(strings).find();
   }
 
   /** Whether the bracket before {@code start} is not closed. */

@@ -101,6 +101,9 @@ public final class ZnodePaths {
   /** The id of the night that was submitted last. */
   public static final String LAST_NIGHT = LAST + "/night";
 
+  /** See {@link carpool.metadata.journal.RunDates}. */
+  public static final String RUN_DATES = LAST + "/run-dates";
+
   /** The link's rate, as a driver last gauged it. */
   public static final String LAST_LINK = LAST + "/link";
 

@@ -12,6 +12,8 @@ import java.util.stream.Collectors;
  * @param settled whether a command without a run id may ignore the run. That is so once its night
  *     has succeeded, or a later run with the same arguments has been submitted.
  * @param retryId the run id that retries its night, or null if none is known or needed
+ * @param tables names the state of the tables that it changed, if a retry found them as it had left
+ *     them. Otherwise it is null.
  */
 public record EarlierRun(
     RunIdentity identity,
@@ -20,7 +22,8 @@ public record EarlierRun(
     boolean completed,
     boolean restartable,
     boolean settled,
-    String retryId) {
+    String retryId,
+    String tables) {
 
   /** The runs under one job name that have written or completed, oldest first. */
   public record Log(List<EarlierRun> runs) {
@@ -51,7 +54,8 @@ public record EarlierRun(
         completed,
         program.program().restartable(),
         completed && retryId == null,
-        retryId);
+        retryId,
+        null);
   }
 
   public boolean hasRunId(String id) {
@@ -59,6 +63,11 @@ public record EarlierRun(
   }
 
   public EarlierRun asSettled() {
-    return new EarlierRun(identity, arguments, writes, completed, restartable, true, null);
+    return new EarlierRun(identity, arguments, writes, completed, restartable, true, null, tables);
+  }
+
+  public EarlierRun withTables(String state) {
+    return new EarlierRun(
+        identity, arguments, writes, completed, restartable, settled, retryId, state);
   }
 }

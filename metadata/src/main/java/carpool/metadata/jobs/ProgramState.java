@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 
 /**
  * The part of a job's record that decides whether a program may be started again. A <i>try</i> is
@@ -24,6 +25,7 @@ import java.util.function.UnaryOperator;
  * @param interrupted whether it failed through a fault, and not by its own doing
  * @param functionSalt part of the name of each stage that holds users' code, also in a streaming or
  *     SQL job. Such code may read anything, so only a retry or a rerun after a fault inherits it.
+ * @param tries the ids of the latest tries that may have made its {@code writes}
  * @param script null unless it is an SQL script that a later try may resume
  */
 public record ProgramState(
@@ -38,6 +40,7 @@ public record ProgramState(
     boolean interrupted,
     String functionSalt,
     PendingKeep pendingKeep,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> tries,
     @JsonInclude(JsonInclude.Include.NON_NULL) ScriptProgress script) {
   public static final ProgramState NONE =
       new ProgramState(
@@ -52,6 +55,7 @@ public record ProgramState(
           false,
           "",
           PendingKeep.NONE,
+          List.of(),
           null);
 
   /** For a program that an older release began. That release did not record writes. */
@@ -60,6 +64,7 @@ public record ProgramState(
           log -> log.begin(new WriteLog.Write("any write", "from before the pool was upgraded")));
 
   private static final int MAX_STAGING_FOLDERS = 100;
+  private static final int MAX_TRIES = 10;
 
   /** The driver that started a try. */
   public record Site(int pod, int node) {}
@@ -72,7 +77,9 @@ public record ProgramState(
   public enum PendingKeep {
     NONE,
     OR_RUN_ANEW,
-    OR_REFUSE
+    OR_REFUSE,
+    /** The user has given {@code --keep}. */
+    ANYWAY
   }
 
   public ProgramState {
@@ -80,6 +87,7 @@ public record ProgramState(
     begun = Objects.requireNonNullElse(begun, tryId != null);
     functionSalt = Objects.requireNonNullElse(functionSalt, "");
     pendingKeep = Objects.requireNonNullElse(pendingKeep, PendingKeep.NONE);
+    tries = tries == null ? List.of() : List.copyOf(last(MAX_TRIES, tries));
     otherRuns = List.copyOf(otherRuns);
     stagingFolders = List.copyOf(stagingFolders);
   }
@@ -140,6 +148,7 @@ public record ProgramState(
         draft -> {
           draft.tryId = id;
           draft.runningAt = site;
+          draft.tries = Stream.concat(tries.stream(), Stream.ofNullable(id)).distinct().toList();
           draft.stagingFolders = last(MAX_STAGING_FOLDERS, stagingFolders);
         });
   }
@@ -172,6 +181,7 @@ public record ProgramState(
         false,
         salt,
         PendingKeep.NONE,
+        inheritedWrites.isEmpty() ? List.of() : tries,
         null);
   }
 
@@ -223,6 +233,7 @@ public record ProgramState(
         draft.interrupted,
         functionSalt,
         draft.pendingKeep,
+        draft.tries,
         draft.script);
   }
 
@@ -236,6 +247,7 @@ public record ProgramState(
     boolean begun = begun();
     boolean interrupted = interrupted();
     PendingKeep pendingKeep = pendingKeep();
+    List<String> tries = tries();
     ScriptProgress script = script();
   }
 }

@@ -75,6 +75,10 @@ public final class Journal {
     return submitter.withOriginalFolders(night);
   }
 
+  public RunDates runDates() {
+    return new RunDates(this, documents);
+  }
+
   /** Makes nights that would replace any of this one's jobs wait, until it is closed. */
   public Subscription claim(String night) {
     return claims.claim(night);

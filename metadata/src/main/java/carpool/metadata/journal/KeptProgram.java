@@ -23,7 +23,7 @@ public final class KeptProgram {
   private KeptProgram() {}
 
   /** Its costs stay with the night that ran it. */
-  static JobRecord kept(JobRecord program) {
+  private static JobRecord kept(JobRecord program) {
     return withoutCosts(program, State.COMPLETE, PendingKeep.NONE).withNotes(List.of(NOTE));
   }
 
@@ -39,6 +39,16 @@ public final class KeptProgram {
     return withoutCosts(program, State.QUEUED, pending).withPosting(program.posting().forRerun());
   }
 
+  /**
+   * It waits for the jobs that it needs, so that a later retry knows which results were accepted.
+   */
+  static JobRecord keptOnRequest(JobRecord program, Function<String, JobRecord> jobs) {
+    JobRecord pending = withoutCosts(program, State.QUEUED, PendingKeep.ANYWAY);
+    return needsAreComplete(program, jobs)
+        ? resolve(pending, jobs)
+        : pending.withPosting(program.posting().forRerun());
+  }
+
   static JobRecord failedButIntact(JobRecord program) {
     PendingKeep pending = program.hasCompleted() ? PendingKeep.OR_REFUSE : PendingKeep.NONE;
     return withoutCosts(program, State.FAILED, pending);
@@ -52,6 +62,10 @@ public final class KeptProgram {
     }
     if (needsAreUnchanged(pending, jobs)) {
       return kept(pending);
+    }
+    if (state.pendingKeep() == PendingKeep.ANYWAY) {
+      var accepted = NeededRun.versionsFor(pending.job(), jobs);
+      return kept(pending.withIdentity(pending.identity().withNeededOutputs(accepted)));
     }
     if (state.pendingKeep() == PendingKeep.OR_REFUSE) {
       return pending

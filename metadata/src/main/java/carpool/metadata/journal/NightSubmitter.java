@@ -18,6 +18,7 @@ import carpool.metadata.jobs.NeededRun;
 import carpool.metadata.jobs.Night;
 import carpool.metadata.jobs.RestartOptions;
 import carpool.metadata.jobs.RunIdentity;
+import carpool.metadata.jobs.WriteLog;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -181,7 +182,14 @@ final class NightSubmitter {
               ? SavedTables.replacedByOthers(
                   documents, earlier, laterInRun(earlier, before, isRetried))
               : List.of();
-      List<String> later = isCompleteProgram ? laterWrites(earlier, before, names) : List.of();
+      List<String> later =
+          isCompleteProgram || isRetry && earlier.job().isProgram()
+              ? laterWrites(earlier, runs, before, names, restarts)
+              : List.of();
+      WriteLog writes = earlier.program().writes();
+      if (isRetry && isCompleteProgram && later.isEmpty() && !writes.truncated()) {
+        runs.add(runs.remove(runs.size() - 1).withTables(SavedTables.stateOf(documents, writes)));
+      }
       jobs.add(new SubmittedJob(earlier, next, joins, isRetry, runs, replaced, later));
     }
 
@@ -235,7 +243,12 @@ final class NightSubmitter {
    * See {@link SubmittedJob#laterWrites}. The writes of the submitted jobs that need the program
    * are left out, because {@link RetryRules} run those again after it, or refuse.
    */
-  private List<String> laterWrites(JobRecord program, List<JobRecord> all, List<String> submitted) {
+  private List<String> laterWrites(
+      JobRecord program,
+      List<EarlierRun> runs,
+      List<JobRecord> all,
+      List<String> submitted,
+      RestartOptions restarts) {
     String name = program.job().name();
     Map<Boolean, List<JobRecord>> dependents =
         all.stream()
@@ -244,11 +257,24 @@ final class NightSubmitter {
                 it -> !Collections.disjoint(it.identity().nights(), program.identity().nights()))
             .filter(it -> Writers.withNeeds(it.job().name(), store).contains(name))
             .collect(Collectors.partitioningBy(it -> submitted.contains(it.job().name())));
+    List<String> changed =
+        program.hasCompleted()
+            ? SavedTables.changedByOthers(
+                documents, program, dependents.get(true), restarts.forgetWrites())
+            : areAsARetryFoundThem(program, runs) ? List.of() : List.of("its tables");
     return Stream.concat(
-            SavedTables.changedByOthers(documents, program, dependents.get(true)).stream()
-                .map(table -> "later changes to " + table),
+            changed.stream().map(table -> "later changes to " + table),
             dependents.get(false).stream().map(it -> "the writes of " + it.job().name()))
         .toList();
+  }
+
+  /** For the tables of a complete run whose retry has ended without completing. */
+  private boolean areAsARetryFoundThem(JobRecord retry, List<EarlierRun> runs) {
+    return runs.stream()
+        .filter(run -> retry.identity().runIds().stream().anyMatch(run::hasRunId))
+        .reduce((older, newer) -> newer)
+        .filter(run -> SavedTables.stateOf(documents, run.writes()).equals(run.tables()))
+        .isPresent();
   }
 
   /**

@@ -56,7 +56,7 @@ final class RetryMessages {
         night.again()
             ? "--again would run it again"
             : "its code, arguments, settings or files have changed since";
-    String remedy = night.again() ? "leave out --again" : "submit it as it was";
+    String remedy = night.again() ? "leave out --again" : "give --keep " + job.name();
     String risk =
         job.laterWrites().isEmpty()
             ? ""

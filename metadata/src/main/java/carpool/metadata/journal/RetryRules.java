@@ -103,13 +103,14 @@ public final class RetryRules {
     JobRecord earlier = job.earlier();
     boolean hasCompleted = job.isBatchProgram() && earlier != null && earlier.hasCompleted();
     if (options.keep().contains(job.name())) {
-      if (!hasCompleted || !ApplicationSpec.isSameProgram(earlier.job(), job.job())) {
+      if (!hasCompleted
+          || !job.isRetry() && !ApplicationSpec.isSameProgram(earlier.job(), job.job())) {
         throw RetryMessages.cannotKeep(job.name());
       }
       if (!earlier.mayServe(night)) {
         throw RetryMessages.cannotKeepAnotherRun(earlier);
       }
-      return KeptProgram.kept(shared(earlier.withJob(job.job())));
+      return KeptProgram.keptOnRequest(shared(earlier.withJob(job.job())), records::get);
     }
     if (job.joins()) {
       JobRecord joined = shared(job.next());
@@ -130,14 +131,14 @@ public final class RetryRules {
     if (hasCompleted && job.isRetry() && earlier.job().equals(job.job()) && !night.again()) {
       EarlierRun run = job.lastRun().orElseThrow();
       if (!job.replacedTables().isEmpty() && isNeededByAJobThatStarts(job)) {
-        if (!forgetsCompleteRuns()) {
+        if (!forgetsCompleteRuns(job)) {
           throw RetryMessages.savedRowsWereReplaced(job.name(), job.replacedTables(), run);
         }
         return started(job, run, WriteLog.EMPTY);
       }
       boolean mayRunAnew =
           earlier.identity().ranInAnEarlierRelease()
-              ? forgetsCompleteRuns()
+              ? forgetsCompleteRuns(job)
               : run.writes().isEmpty() || mayRepeat(job, run);
       if (mayRunAnew && night.runId() != null) {
         remembered.put(job.name(), runsBeside(job, run));
@@ -221,10 +222,9 @@ public final class RetryRules {
   /** For a program that completed under this run id, but has changed or has been replaced. */
   private JobRecord retriedButNotKept(SubmittedJob job, EarlierRun run) {
     boolean isLatest = job.isRetry() && job.earlier().hasCompleted();
-    boolean isAskedFor = options.forgetWrites() && job.isRetry() && run.restartable();
     // Carpool cannot see every write, so it takes an edit or the user's word to repeat even these.
     boolean seemsHarmless = run.writes().isEmpty() && (job.isRetry() || isRestartable(job));
-    if (seemsHarmless || isAskedFor || (isLatest ? mayRepeat(job, run) : forgetsCompleteRuns())) {
+    if (seemsHarmless || (job.isRetry() ? mayRepeat(job, run) : forgetsCompleteRuns(job))) {
       return started(job, run, WriteLog.EMPTY);
     }
     if (isLatest) {
@@ -237,22 +237,22 @@ public final class RetryRules {
 
   /** A restartable program is safe to repeat over its own writes, but not over those of others. */
   private boolean mayRepeat(SubmittedJob job, EarlierRun complete) {
-    return forgetsCompleteRuns()
+    return forgetsCompleteRuns(job)
         || isRestartable(job)
             && job.laterWrites().isEmpty()
-            && (complete.restartable() || optionsApplyToCompleteRuns());
+            && (complete.restartable() || optionsApplyToCompleteRuns(job));
   }
 
-  private boolean forgetsCompleteRuns() {
-    return options.forgetWrites() && optionsApplyToCompleteRuns();
+  private boolean forgetsCompleteRuns(SubmittedJob job) {
+    return options.forgetWrites() && optionsApplyToCompleteRuns(job);
   }
 
   /**
    * The error of a program that stopped halfway tells its user to give an option, and options hold
-   * for the whole night. So they repeat a complete program only if no program has stopped halfway.
+   * for the whole night. So they repeat a complete program only if no other has stopped halfway.
    */
-  private boolean optionsApplyToCompleteRuns() {
-    return jobs.stream().noneMatch(this::stoppedHalfway);
+  private boolean optionsApplyToCompleteRuns(SubmittedJob job) {
+    return jobs.stream().filter(other -> other != job).noneMatch(this::stoppedHalfway);
   }
 
   private boolean stoppedHalfway(SubmittedJob job) {
@@ -392,6 +392,7 @@ public final class RetryRules {
               && job.isBatchProgram()
               && !job.joins()
               && !record.state().finished()
+              && record.program().pendingKeep() != PendingKeep.ANYWAY
               && job.lastRun()
                   .filter(
                       run -> !run.writes().isEmpty() || records.get(dependent).isRunningProgram())
@@ -416,6 +417,7 @@ public final class RetryRules {
     }
     return record.state() == State.COMPLETE
         || record.program().pendingKeep() == PendingKeep.OR_REFUSE
+        || record.program().pendingKeep() == PendingKeep.ANYWAY
         || record.isRunningProgram();
   }
 

@@ -1,9 +1,11 @@
 package carpool.metadata.journal;
 
+import carpool.link.Digest;
 import carpool.metadata.catalog.CatalogWrites;
 import carpool.metadata.catalog.Segment;
 import carpool.metadata.catalog.Table;
 import carpool.metadata.client.Documents;
+import carpool.metadata.common.Json;
 import carpool.metadata.common.ZnodePaths;
 import carpool.metadata.jobs.Decisions;
 import carpool.metadata.jobs.JobRecord;
@@ -41,9 +43,15 @@ final class SavedTables {
    * The tables that the program changed, and that cannot be shown to be as it left them.
    *
    * @param dependents the jobs whose later changes to those tables do not count
+   * @param failedToo whether that includes the rows that they added without completing
    */
   static List<String> changedByOthers(
-      Documents documents, JobRecord program, List<JobRecord> dependents) {
+      Documents documents, JobRecord program, List<JobRecord> dependents, boolean failedToo) {
+    List<String> prefixes =
+        Stream.concat(Stream.of(program), dependents.stream())
+            .filter(it -> failedToo || it.hasCompleted())
+            .flatMap(SavedTables::segmentPrefixesOf)
+            .toList();
     ProgramReads reads =
         Optional.ofNullable(program.decisions())
             .map(Decisions::programReads)
@@ -52,24 +60,30 @@ final class SavedTables {
     WriteLog own = program.program().writes();
     return Stream.concat(CatalogWrites.changedTables(own), reads.tables().keySet().stream())
         .distinct()
-        .filter(table -> !isAsLeft(segmentsOf(documents, table), table, reads, program, dependents))
+        .filter(
+            table -> !isAsLeft(segmentsOf(documents, table), table, reads, prefixes, dependents))
         .toList();
+  }
+
+  /** A digest that changes with the rows of any table that these writes have changed. */
+  static String stateOf(Documents documents, WriteLog writes) {
+    List<List<String>> ids =
+        CatalogWrites.changedTables(writes)
+            .map(table -> segmentsOf(documents, table).stream().map(Segment::id).toList())
+            .toList();
+    return Digest.of(Json.toBytes(ids)).hex();
   }
 
   private static boolean isAsLeft(
       List<Segment> now,
       String table,
       ProgramReads reads,
-      JobRecord program,
+      List<String> prefixes,
       List<JobRecord> dependents) {
     List<ProgramReads.Version> versions = reads.tables().getOrDefault(table, List.of());
     List<String> left =
         versions.isEmpty() ? List.of() : versions.get(versions.size() - 1).segmentIds();
     List<String> ids = now.stream().map(Segment::id).toList();
-    List<String> prefixes =
-        Stream.concat(Stream.of(program), dependents.stream().filter(JobRecord::hasCompleted))
-            .map(SavedTables::segmentPrefixOf)
-            .toList();
     boolean othersAddedNothing =
         ids.stream()
             .allMatch(id -> left.contains(id) || prefixes.stream().anyMatch(id::startsWith));
@@ -83,6 +97,12 @@ final class SavedTables {
   /** The id of each segment that a program saves begins with that of its try. */
   private static String segmentPrefixOf(JobRecord program) {
     return program.output().fingerprint() + "-";
+  }
+
+  private static Stream<String> segmentPrefixesOf(JobRecord program) {
+    return program.hasCompleted()
+        ? Stream.of(segmentPrefixOf(program))
+        : program.program().tries().stream().map(id -> id + "-");
   }
 
   private static List<Segment> segmentsOf(Documents documents, String table) {

@@ -19,7 +19,7 @@ import java.util.Optional;
  *     run is the last, if it is a program that has completed or written.
  * @param replacedTables for a retry, the tables in which others have replaced the rows that the
  *     earlier run saved
- * @param laterWrites if the earlier record is a complete program's, a phrase for each write of
+ * @param laterWrites if the earlier record's run has completed once, a phrase for each write of
  *     others that another run could undo
  */
 public record SubmittedJob(

@@ -15,8 +15,10 @@ import carpool.metadata.OneKeeper;
 import carpool.metadata.Samples;
 import carpool.metadata.jobs.Job;
 import carpool.metadata.jobs.JobRecord;
+import carpool.metadata.jobs.Night;
 import carpool.metadata.jobs.StreamSpec;
 import carpool.metadata.jobs.WriteLog;
+import java.time.ZonedDateTime;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
@@ -129,7 +131,9 @@ class RunIdTest extends OneKeeper {
     assertThat(nights.record(reader).hasCompleted()).isFalse();
 
     assertThat(nights.run("monday").keep("billing").submit(query, writer, reader))
-        .containsExactly(QUEUED, COMPLETE, QUEUED);
+        .containsOnly(QUEUED);
+    nights.complete(query, "other rows");
+    assertThat(nights.resolve(writer)).isEqualTo(COMPLETE);
   }
 
   @Test
@@ -445,11 +449,71 @@ class RunIdTest extends OneKeeper {
     nights.run("monday").restartable("billing", "after").submit(billing, after);
     nights.writeAndComplete(billing);
     nights.write(after);
-    pool.catalog().append("ledger", Samples.SCHEMA, Samples.segment("of a failed try", 1));
+    nights.update(after, now -> now.withProgram(now.program().beginTry("try", null).endTry()));
+    pool.catalog().append("ledger", Samples.SCHEMA, Samples.segment("try-0", 1));
     nights.failThroughAFault(after);
 
     var retry = nights.run("monday").restartable("billing", "after").forgetWrites();
     assertThat(retry.submit(edited(billing), after)).containsOnly(QUEUED);
+  }
+
+  @Test
+  void forgettingTheWritesOfAFailedProgramSparesTheLaterRowsOfACompleteOne() {
+    Job after = needing(program("after"), billing);
+    nights.run("monday").restartable("billing").submit(billing, after);
+    nights.writeAndComplete(billing);
+    nights.write(after);
+    nights.fail(after);
+    pool.catalog().append("ledger", Samples.SCHEMA, Samples.segment("by hand", 1));
+
+    var retry = nights.run("monday").restartable("billing").forgetWrites();
+    assertThatThrownBy(() -> retry.submit(edited(billing), after))
+        .hasMessageContainingAll("later changes to ledger", "--keep billing");
+    assertThat(retry.keep("billing").submit(edited(billing), after))
+        .containsExactly(COMPLETE, QUEUED);
+  }
+
+  @Test
+  void aCorrectionThatFailsBeforeItWritesDoesNotHoldUpTheNext() {
+    nights.run("monday").restartable("billing").submit(billing);
+    nights.writeAndComplete(billing);
+
+    for (int correction = 0; correction < 3; correction++) {
+      assertThat(nights.run("monday").restartable("billing").submit(edited(billing)))
+          .containsExactly(QUEUED);
+      nights.fail(billing);
+    }
+  }
+
+  @Test
+  void aNightThatWasFinishedWithKeepStaysFinished() {
+    Job sender = needing(billing, query);
+    nights.run("monday").submit(query, sender);
+    nights.complete(query, "rows");
+    nights.writeAndComplete(sender);
+
+    for (var retry : List.of(nights.run("monday").keep("billing"), nights.run("monday"))) {
+      retry.submit(query, sender);
+      nights.complete(query, "corrected rows");
+      assertThat(nights.resolve(sender)).isEqualTo(COMPLETE);
+    }
+  }
+
+  @Test
+  void aRetryOnALaterDayHasTheDateOfItsFirstAttempt() {
+    RunDates dates = pool.journal().runDates();
+    var monday = ZonedDateTime.parse("2027-01-04T23:00Z");
+    var tuesday = monday.plusHours(2);
+    dates.settle("night.toml", "7", List.of(), monday);
+
+    assertThat(dates.settle("night.toml", "7", List.of(), tuesday)).isEqualTo("2027-01-04");
+    assertThat(dates.settle("night.toml", "8", List.of(), tuesday)).isEqualTo("2027-01-05");
+    assertThat(dates.settle("other.toml", "7", List.of(), tuesday)).isEqualTo("2027-01-05");
+
+    long millis = monday.toInstant().toEpochMilli();
+    pool.journal().submit(new Night("no-id", List.of(query), 0, true, false, millis));
+    assertThat(dates.settle("night.toml", "no-id", List.of("query"), tuesday))
+        .isEqualTo("2027-01-04");
   }
 
   @Test

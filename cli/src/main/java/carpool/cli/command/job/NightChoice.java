@@ -9,6 +9,7 @@ import carpool.cli.night.Programs;
 import carpool.metadata.common.UserError;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.LocalDate;
 import java.time.ZonedDateTime;
 import java.util.List;
 import java.util.Map;
@@ -25,6 +26,11 @@ final class NightChoice {
 
   NightOrder read(List<Path> paths, Programs programs, MetastoreChoice metastore)
       throws IOException {
+    return read(paths, programs, metastore, LocalDate.now());
+  }
+
+  NightOrder read(List<Path> paths, Programs programs, MetastoreChoice metastore, LocalDate today)
+      throws IOException {
     if (paths.stream().noneMatch(NightFile::isOne)) {
       return NightOrder.of(ListedJobs.read(paths, programs, parameters, metastore));
     }
@@ -36,6 +42,6 @@ final class NightChoice {
     if (paths.size() > 1) {
       throw new UserError("a night file runs alone. Name the other jobs in it, under `include`.");
     }
-    return NightFile.read(paths.get(0), parameters, ZonedDateTime.now(), metastore);
+    return NightFile.read(paths.get(0), parameters, ZonedDateTime.now(), today, metastore);
   }
 }

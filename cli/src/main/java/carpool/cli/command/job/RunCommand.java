@@ -2,9 +2,14 @@ package carpool.cli.command.job;
 
 import carpool.cli.command.PoolCommand;
 import carpool.cli.host.LocalPool;
+import carpool.cli.night.NightFile;
+import carpool.cli.night.NightOrder;
+import carpool.cli.night.Programs;
 import carpool.metadata.common.UserError;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.LocalDate;
+import java.time.ZonedDateTime;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -135,8 +140,32 @@ public final class RunCommand extends PoolCommand {
     }
     settings.cache(cache);
     var programs = options.programs(mainClass, arguments);
-    var order = settings.applyTo(choice.read(paths, programs, settings.metastore(local)));
+    var now = ZonedDateTime.now();
+    NightOrder order = read(local, paths, programs, now.toLocalDate());
+    String runId = submitting.runId();
+    if (runId == null || !NightFile.isOne(paths.get(0))) {
+      return submitting.run(local, order);
+    }
     return submitting.run(
-        local, order.withRestarts(restartable, forgetWrites, keep).withVerdicts(repeat, skip));
+        local,
+        pool -> {
+          String file = paths.get(0).getFileName().toString();
+          List<String> jobs = order.jobs().stream().map(it -> it.job().name()).toList();
+          LocalDate today = pool.journal().runDates().settle(file, runId, jobs, now);
+          if (today.equals(now.toLocalDate())) {
+            return order;
+          }
+          System.err.printf(
+              "This retries a run that began on %s, so that date stands for today.%n", today);
+          return read(local, paths, programs, today);
+        });
+  }
+
+  private NightOrder read(LocalPool local, List<Path> paths, Programs programs, LocalDate today)
+      throws IOException {
+    return settings
+        .applyTo(choice.read(paths, programs, settings.metastore(local), today))
+        .withRestarts(restartable, forgetWrites, keep)
+        .withVerdicts(repeat, skip);
   }
 }

@@ -80,8 +80,22 @@ final class Submitting {
           "Replace other jobs of the same names, even if their night is still running or another person submitted them.")
   private boolean replace;
 
+  /** An order that depends on what the pool knows. */
+  interface PendingOrder {
+    NightOrder in(Pool pool) throws IOException;
+  }
+
+  /** Null if none was given. */
+  String runId() {
+    return runId;
+  }
+
   /** Returns the exit status. */
   int run(LocalPool local, NightOrder order) throws IOException, InterruptedException {
+    return run(local, pool -> order);
+  }
+
+  int run(LocalPool local, PendingOrder order) throws IOException, InterruptedException {
     requireValidRunId();
     requireEnoughNodes(local);
     try (Pool pool = PoolCommand.connect(local);
@@ -89,7 +103,7 @@ final class Submitting {
       // After Ctrl-C, the edited job need not wait until ZooKeeper has given this client up.
       Runtime.getRuntime().addShutdownHook(new Thread(pool::close));
       UnfinishedLoad.allOf(pool).forEach(load -> System.err.println("warning: " + load.toText()));
-      Night night = submit(pool, order, progress);
+      Night night = submit(pool, order.in(pool), progress);
       if (detach) {
         System.out.println(night.id());
         requireNoneRefused(pool, night);

@@ -1,0 +1,13 @@
+# The scheduler's retry failed a night that `--keep` had finished
+
+**Found by** testing of the operator's tools.
+
+**How it showed.** A needed job changed, and `--keep billing` finished the night. The same command without `--keep` failed `billing` and the job that needs it, whose output could then not be fetched.
+
+**Cause.** The kept program's record still named the outputs that it had run with.
+
+**Fix.** Such a program waits until the jobs that it needs are complete, and then records their outputs as the ones that the user has accepted.
+
+**Test.** `RunIdTest.aNightThatWasFinishedWithKeepStaysFinished`.
+
+**Cost.** The kept program counts as complete only when those jobs are.
