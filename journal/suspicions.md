@@ -8,6 +8,7 @@ These leads came from reading the code of 0.4.0. Each was tried on a real pool o
 |---|---|
 | A retry runs a restartable program over a correction | [retry-reruns-a-complete-program-over-a-correction](bugs/retry-reruns-a-complete-program-over-a-correction.md) |
 | A program that runs for its lost output writes again | [remade-program-overwrites-rows-added-since](bugs/remade-program-overwrites-rows-added-since.md) |
+| A replay for a lost output runs a `foreach` on a new branch | [remade-program-marks-as-done-what-it-did-not-save](bugs/remade-program-marks-as-done-what-it-did-not-save.md) |
 | `__file__` is only a base name in a task | [function-finds-no-files-beside-its-script](bugs/function-finds-no-files-beside-its-script.md) |
 | Python's time zone misses a deleted `TZ`, or a second session | [python-times-shift-in-a-second-session](bugs/python-times-shift-in-a-second-session.md) |
 | An earlier job's Hadoop settings reach another's tasks | [tasks-use-an-earlier-jobs-object-store](bugs/tasks-use-an-earlier-jobs-object-store.md) |
@@ -42,5 +43,4 @@ These leads came from reading the code of 0.4.0. Each was tried on a real pool o
 - Two nights without run ids that share some SQL jobs still join, so the earlier one can get the later one's tables for those jobs.
 - After `--keep` has finished a night, a retry without it fails that program again. This was seen once.
 - `disks --add` accepts the pool's `secret/` as a data folder. This was seen once.
-- A replay for a lost output may run a `foreach` on a branch that the first run did not take.
 - The limits that the guides and the journal's other pages state.

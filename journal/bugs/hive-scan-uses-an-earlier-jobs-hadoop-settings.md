@@ -13,26 +13,4 @@
 
 **Cost.** Each task of a `HadoopRDD` copies its settings.
 
-## What else an executor or a reused process keeps
-
-This list comes from reading Carpool's code and from what is known of these libraries. It has not been checked against all of their source.
-
-| State | Its key | What keeps it from another job |
-|---|---|---|
-| `SparkEnv.hadoopJobMetadata` | The RDD's id | `cloneConf` leaves it empty |
-| Hadoop's `FileSystem` cache | Scheme, authority and user | `OwnFileSystems`. A script's reused process closes them all between jobs |
-| `SparkEnv.conf` and `serializer` | The JVM | `ProgramEnvironment` |
-| Broadcast values | The broadcast's id | They travel by digest (`AttachedBroadcast`) |
-| Cached blocks | The RDD's id | A program's caches are stages, and never blocks |
-| Python workers | Interpreter and environment | The environment has the workspace's folder |
-| Generated code | Class loader and text | Each program has its own loader |
-| The registry of SQL settings | The setting's name | `SettingsTurns` |
-| The current input file | The thread | `EnterFile.reset` before each input |
-| Added files, and the folder of a `TRANSFORM` or `pipe` | The file's name | `OwnFolder` |
-| The default time zone and locale, system properties, and JDBC dialects | The JVM | `OwnStatics`. A script's process is not reused after its user's code has run there |
-| A default that a shared class reads only once, such as the JDK's trust store | The JVM | **Nothing.** See [the limits of `OwnStatics`](one-jobs-default-time-zone-reaches-later-jobs.md) |
-| Hive's object inspectors | The type | They hold nothing of a job |
-| Spark's registry of JDBC drivers | The class's name | `OwnJdbcDrivers` |
-| Hadoop's `GlobalStorageStatistics` | The scheme | `OwnFileSystems` keeps a program's counters out of it |
-| Spark's JDBC `ConnectionProvider` | The JVM | **Nothing.** It loads its services once, so a provider in one program's jar can reach another's tasks |
-| Hadoop's Kerberos login | The JVM | **Nothing.** All jobs of a pool are one user |
+[state-between-jobs.md](../state-between-jobs.md) lists what else an executor or a reused process keeps.

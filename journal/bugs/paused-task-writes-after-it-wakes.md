@@ -1,4 +1,4 @@
-# Open: a task on a paused node can write after it wakes
+# Open: a task on a frozen machine can write after it wakes
 
 **How it shows.** A node is paused while a task of a restartable program runs there. The job completes elsewhere. The node wakes, and the old task writes over the newer file. The program's own process could do the same, through `java.nio`, an open file or native code.
 
@@ -7,7 +7,11 @@
 **What was fixed.** The program's own processes now have a watchdog in another session (`ProcessTreeGuard`). It kills them if their driver does not run for 20 s, and a successor waits longer than that.
 `ProgramWritesTest.aTryThatWakesFromAPauseLeavesItsSuccessorsFilesAlone` pauses two programs. One must have ended before the node wakes. The other has lost its watchdog, so it wakes, and its lease must hold it back. The cost is that a pause of 20 s ends a program even if ZooKeeper was paused too.
 
-**What is left.** A task is run again within seconds of its node's silence, so a watchdog would have to kill executors on every brief stall, or every failover would have to wait for it.
+**Tasks have one too** (`ExecutorLease`). A task that may have side effects is run again only after 20 s of its node's silence. While an executor has such a task, it calls its driver every second, and tells a watchdog of each answer.
+After 19 s without one, the watchdog kills the executor and its Python workers. That also stops a task on a node that is cut off. Before such a task starts, an executor that has had no answer lately asks first, since the task may have been replaced during a pause.
+`PausedTaskTest` shows that the task's process is gone before its node wakes. The cost is that call each second, and an executor's restart if its driver or its link stalls for 19 s.
+
+**What is left.** A task is only asked to stop if its executor stays in touch while its node's daemon is lost.
 And no watchdog helps where a whole machine is paused, since it wakes together with the writer. A check before each write only moves the gap to between the check and the write. Only the store that is written to can refuse a stale writer,
 as Carpool's tables and its saves to paths do. Stock Spark has the same limit.
 
@@ -17,7 +21,6 @@ In another the whole machine is frozen there, as a suspended virtual machine is.
 - If they run the task again, the frozen machine can wake afterwards. Its next instruction is the write, so no code of Carpool's can run before it, and the store has no reason to refuse it.
 - If they do not, no restartable program survives the loss of a machine, which is what `--restartable` asks for. Failing the job only leaves the second run to the user, and that run can be overwritten in the same way.
 
-So it takes either a store that checks a token, or the power to switch the machine off. The script stops only the node's processes, and a watchdog outside them could pass it.
-That was not built: it would do nothing for a frozen machine, and has the costs above.
+So it takes either a store that checks a token, or the power to switch the machine off. The script stops the watchdog too, as a frozen machine would.
 
 **Script.** `known-bugs/paused-task-writes-after-it-wakes`.

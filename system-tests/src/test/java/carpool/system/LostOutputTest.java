@@ -56,6 +56,27 @@ class LostOutputTest {
       spark.sql("INSERT OVERWRITE prices PARTITION (day = 1) SELECT id + 100 FROM fees")
       """;
 
+  private static final String PROGRAM_WITH_MORE_TO_DO =
+      """
+      from contextlib import suppress
+      from pathlib import Path
+      from pyspark.sql import SparkSession
+      ids = SparkSession.builder.getOrCreate().range(700, 703, 1, 1)
+      def done(step):
+          with open("%2$s", "a") as steps:
+              print(step, file=steps)
+      if Path("%1$s").exists():
+          with suppress(Exception):
+              ids.foreach(lambda row: done("foreach"))
+          with suppress(Exception):
+              ids.sparkSession.sql("DROP TABLE grams")
+              done("drop")
+          ids.limit(1).write.mode("overwrite").saveAsTable("reminded")
+          done("other rows")
+      Path("%1$s").touch()
+      ids.write.mode("overwrite").saveAsTable("reminded")
+      """;
+
   private final TestPool pool = new TestPool("lost-output");
 
   @BeforeAll
@@ -128,6 +149,26 @@ class LostOutputTest {
     assertThat(pool.carpool("logs", "weights").out()).contains("its output is being made again");
     assertThat(pool.get("weights").files()).isNotEmpty();
     assertThat(savedSegments()).isEqualTo(before);
+  }
+
+  @Test
+  void aProgramThatRunsAgainForItsOutputIsRefusedAnyNewWrite() throws IOException {
+    Path started = pool.folder().root().resolve("started");
+    Path done = pool.folder().write("done.txt", "");
+    pool.folder().write("reminds.py", PROGRAM_WITH_MORE_TO_DO.formatted(started, done));
+    Path gate = pool.folder().write("reminds.gate", "");
+    String jobs = NIGHT_WITH_A_PROGRAM.formatted(gate).replaceAll("weights|weigh", "reminds");
+    var run =
+        CompletableFuture.supplyAsync(
+            () -> pool.carpool("run", pool.folder().write("reminds.toml", jobs)));
+    Meanwhile.await("the gate", () -> Files.exists(Path.of(gate + ".reached")) || run.isDone());
+
+    deleteEveryCopyOf("reminds");
+    Files.delete(gate);
+
+    Outcome outcome = run.join();
+    assertThat(done).hasContent("");
+    outcome.failsSaying("the output of reminds is lost");
   }
 
   private List<String> savedSegments() {

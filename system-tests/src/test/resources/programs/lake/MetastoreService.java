@@ -4,6 +4,8 @@ import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.hive.conf.HiveConf;
 import org.apache.hadoop.hive.metastore.HiveMetaStore;
 import org.apache.hadoop.hive.metastore.MetaStoreEventListener;
+import org.apache.hadoop.hive.metastore.MetaStorePreEventListener;
+import org.apache.hadoop.hive.metastore.api.MetaException;
 import org.apache.hadoop.hive.metastore.api.Table;
 import org.apache.hadoop.hive.metastore.events.*;
 import org.apache.hadoop.hive.metastore.txn.TxnDbUtil;
@@ -13,8 +15,23 @@ public class MetastoreService {
   public static void main(String[] arguments) throws Throwable {
     Thread.currentThread().setContextClassLoader(Holder.class.getClassLoader());
     System.setProperty("hive.metastore.event.listeners", Holder.class.getName());
+    System.setProperty("hive.metastore.pre.event.listeners", Refuser.class.getName());
     TxnDbUtil.prepDb(new HiveConf());
     HiveMetaStore.main(arguments);
+  }
+
+  /** Adds no partition while the working folder has the file "refuse partitions". */
+  public static class Refuser extends MetaStorePreEventListener {
+    public Refuser(Configuration settings) {
+      super(settings);
+    }
+
+    @Override
+    public void onEvent(PreEventContext event) throws MetaException {
+      if (event instanceof PreAddPartitionEvent && new File("refuse partitions").exists()) {
+        throw new MetaException("no partition is added now");
+      }
+    }
   }
 
   /**

@@ -52,6 +52,11 @@ public record ScriptProgress(
         confirmed, digest, digestWithNext, laterWrites + count, memos, obstacle, repeats);
   }
 
+  public ScriptProgress withMemos(String others) {
+    return new ScriptProgress(
+        confirmed, digest, digestWithNext, laterWrites, others, obstacle, repeats);
+  }
+
   public ScriptProgress withObstacle(String reason) {
     return new ScriptProgress(
         confirmed, digest, digestWithNext, laterWrites, memos, reason, repeats);

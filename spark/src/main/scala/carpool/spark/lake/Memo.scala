@@ -29,6 +29,9 @@ private object Memo {
   /** It changed the session in a way that cannot be repeated. */
   val Lost = "lost"
 
+  /** It is not finished, and writes to the table that the values name: see [[InterruptedWrite]]. */
+  val Target = "target"
+
   /** Says that progress was recorded around every write. Release 0.4.0 left some out. */
   val Revision: Memo = Memo(0, "revision", Seq("1"))
 
@@ -42,7 +45,8 @@ private object Memo {
     Base64.getEncoder.encodeToString(bytes.toByteArray)
   }
 
-  def decode(text: String): Seq[Memo] = {
+  /** The text is empty if they were too large to keep. */
+  def decode(text: String): Seq[Memo] = if (text.isEmpty) Nil else {
     val packed = new ByteArrayInputStream(Base64.getDecoder.decode(text))
     val json = Using.resource(new InflaterInputStream(packed))(_.readAllBytes())
     Json.fromBytes(json, classOf[Array[Array[String]]]).toSeq.map { row =>

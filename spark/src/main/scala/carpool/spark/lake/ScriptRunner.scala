@@ -39,7 +39,10 @@ final class ScriptRunner(
     Option(found.script).filterNot(_ => found.writes.isEmpty) match {
       case None => runFrom(0, first)
       case Some(progress) =>
-        objectionTo(progress, first) match {
+        val toResuming = objectionTo(progress, first)
+        // This comes after the session is rebuilt, whose settings may be needed to reach the files.
+        InterruptedWrite.in(Memo.decode(progress.memos), session).foreach(_.settle(recorder))
+        toResuming.orElse(objectionToNext(progress, session)) match {
           case None => resume(progress, first)
           case Some(objection) if found.restartable =>
             tell(
@@ -58,7 +61,7 @@ final class ScriptRunner(
   private def resume(progress: ScriptProgress, session: ScriptSession): Unit = {
     val earlier = Memo.decode(progress.memos)
     earlier.filter(_.kind == Memo.Printed).flatMap(_.values).foreach(print)
-    memos = Some(earlier.filter(_ != Memo.Revision).toVector)
+    memos = Some(earlier.filter(it => it != Memo.Revision && it.kind != Memo.Target).toVector)
     tell(s"it was resumed after statement ${progress.confirmed} of ${script.size}")
     // An interrupted statement's writes stay on record until it has been repeated to its end.
     runFrom(progress.confirmed, session, isFirstOnRecord = progress.laterWrites > 0)
@@ -84,7 +87,7 @@ final class ScriptRunner(
     val unseen = Option.when(StatementKinds.writesUnseen(script.parsed(index))) {
       recorder.begin(new Write("run statement", s"${index + 1}"))
     }
-    val memo = session.run(index)
+    val memo = InterruptedWrite.marking(recorder)(session.run(index))
     unseen.foreach(_.confirm())
     hasUsersCode ||= session.hasUsersCode
     memos = memos
@@ -111,9 +114,22 @@ final class ScriptRunner(
     else if (progress.digest != script.digestOfFirst(progress.confirmed)) Some(Objection(Changed))
     else if (mayBeBehind(progress)) Some(Objection(Unrecorded))
     else
-      Memo.decode(progress.memos).iterator.flatMap(replay(_, session)).nextOption().orElse {
-        if (progress.laterWrites == 0) None else objectionToRepeat(progress, session.session)
-      }
+      Memo.decode(progress.memos).iterator.flatMap(replay(_, session)).nextOption()
+
+  private def objectionToNext(progress: ScriptProgress, session: SparkSession): Option[Objection] =
+    if (progress.laterWrites > 0) objectionToRepeat(progress, session)
+    else if (progress.repeats > 0) objectionToOrderedRepeat(progress, session)
+    else None
+
+  /** A `--repeat` is void while the files that the statement has added are still there. */
+  private def objectionToOrderedRepeat(progress: ScriptProgress, session: SparkSession) = {
+    val own = Memo.decode(progress.memos).filter(_.statement == progress.confirmed)
+    val appends = InterruptedWrite.in(own, session).filter(_.isAppend)
+    appends.flatMap(_.remainingFile).headOption.map { file =>
+      recorder.recordScript(_.plusWrites(1))
+      notRepeatable(progress, s"the table still has files that it added, such as $file")
+    }
+  }
 
   /** Release 0.4.0 recorded no progress around a write whose name is computed. */
   private def mayBeBehind(progress: ScriptProgress): Boolean =
@@ -139,15 +155,17 @@ final class ScriptRunner(
       else
         try session.withActive(new Repeatability(session).objectionTo(script.parsed(index)))
         catch { case NonFatal(failure) => Some(Script.reasonOf(failure)) }
-    risk.map { why =>
-      val place = if (index < script.size) script.placeOf(index) else s"statement $number"
-      Objection(
-        s"it was interrupted in $place\nThat is not safe to repeat: $why.",
-        s" Look at the target of statement $number. Add --skip $job=$number if it took effect, or " +
-          s"--repeat $job=${progress.latestInterruption} if it had none or you have undone it. Look " +
-          "at the target's folder too: a query misses files whose partition is not yet registered."
-      )
-    }
+    risk.map(notRepeatable(progress, _))
+  }
+
+  private def notRepeatable(progress: ScriptProgress, why: String): Objection = {
+    val (index, number) = (progress.confirmed, progress.confirmed + 1)
+    val place = if (index < script.size) script.placeOf(index) else s"statement $number"
+    Objection(
+      s"it was interrupted in $place\nThat is not safe to repeat: $why.",
+      s" Look at the target of statement $number. Add --skip $job=$number if it took effect, or " +
+        s"--repeat $job=${progress.latestInterruption} if it had none or you have undone it."
+    )
   }
 }
 

@@ -62,7 +62,7 @@ private final class ScriptSession(
 
   /** Throws if the session cannot be made as it was. It prints nothing, and writes nothing. */
   def replay(memo: Memo): Unit = memo.kind match {
-    case Memo.Printed | Memo.Revision.kind =>
+    case Memo.Printed | Memo.Target | Memo.Revision.kind =>
     case Memo.Lost => throw new UserError("What it had left there was lost.")
     case Memo.Session =>
       if (execute(memo.statement)._2 != memo.values)

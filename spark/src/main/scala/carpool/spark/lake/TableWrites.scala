@@ -1,12 +1,14 @@
 package carpool.spark.lake
 
 import carpool.spark.program.compat.StagedCommitProtocol
+import org.apache.spark.sql.SaveMode
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan
 import org.apache.spark.sql.execution.command.{
   CreateDataSourceTableAsSelectCommand,
   DataWritingCommand
 }
 import org.apache.spark.sql.execution.datasources.InsertIntoHadoopFsRelationCommand
+import org.apache.spark.sql.hive.execution.InsertIntoHiveTable
 import org.apache.spark.sql.internal.SQLConf
 
 /**
@@ -22,8 +24,12 @@ object TableWrites {
       StagedCommitProtocol.putInForce(SQLConf.get)
       write match {
         case files: InsertIntoHadoopFsRelationCommand =>
+          files.catalogTable.foreach(InterruptedWrite.expect(_, files.mode == SaveMode.Append))
           StagedCommitProtocol.withIntent(files)
-        case withHiveSerDe => withHiveSerDe
+        case withHiveSerDe: InsertIntoHiveTable =>
+          InterruptedWrite.expect(withHiveSerDe.table, isAppend = !withHiveSerDe.overwrite)
+          write
+        case _ => write
       }
   }
 

@@ -23,7 +23,8 @@ private[spark] final class WatchedCommand(command: String, log: Path) {
   /** What the shell should run in place of the command. */
   val text: String = {
     val insertions = parts.zipWithIndex.flatMap { case (part, number) =>
-      val (before, after) = (wrapperOf(part, number) ++ wrapperInGroupOf(part)).toSeq.unzip
+      val (before, after) =
+        (wrapperOf(part, number, mayAnswerWithOne(part)) ++ wrapperInGroupOf(part)).toSeq.unzip
       Seq((part.start, -number, before.mkString), (part.end, number, after.reverse.mkString))
         .filter(_._3.nonEmpty)
     }
@@ -58,6 +59,11 @@ private[spark] final class WatchedCommand(command: String, log: Path) {
     }
   }
 
+  /** In a command that reads `$?`, a test that says no may be reporting another program's failure. */
+  private def mayAnswerWithOne(part: Part): Boolean = part.programs.exists { program =>
+    AnswersWithOne.matches(program) || Tests.matches(program) && !command.contains("$?")
+  }
+
   private def quotedLog = "'" + s"$log".replace("'", "'\\''") + "'"
 
   /**
@@ -83,22 +89,23 @@ private object WatchedCommand {
 
   /** For these, status 1 is an answer and no failure. */
   private val AnswersWithOne =
-    """(z|bz|xz|zstd)?[ef]?grep|rg|diff|cmp|expr|test|\[|read|false|\[\[(?s).*""".r
+    """(z|bz|xz|zstd)?[ef]?grep|rg|diff|cmp|expr|read""".r
 
-  private def mayAnswerWithOne(part: Part) = part.programs.exists(AnswersWithOne.matches)
+  private val Tests = """test|\[|\[\[(?s).*""".r
 
   private def feedsAPipe(part: Part) = part.follower.exists(Set("|", "|&"))
 
   /** The text to put before and after a part. The part sees the same `$?` and `set -e` as without. */
-  private def wrapperOf(part: Part, number: Int): Option[(String, String)] = part.follower.collect {
-    case _ if feedsAPipe(part) =>
-      val judge =
-        if (part.opener.nonEmpty) "grouped" else if (mayAnswerWithOne(part)) "answered" else "piped"
-      val trap = s"""trap 'carpool_$judge "$$?" $number' EXIT"""
-      s"""( carpool_status=$$?; $trap; (exit "$$carpool_status") && :; ( """ -> " ) )"
-    // `wait` only repeats the status of a process that the command itself may have ended.
-    case ";" | ";;" | "\n" | "&&" | "||"
-        if part.opener.forall(_ == "(") && !part.programs.contains("wait") =>
-      "{ " -> s"""; carpool_listed "$$?" $number; }"""
-  }
+  private def wrapperOf(part: Part, number: Int, mayAnswer: Boolean): Option[(String, String)] =
+    part.follower.collect {
+      case _ if feedsAPipe(part) =>
+        val judge =
+          if (part.opener.nonEmpty) "grouped" else if (mayAnswer) "answered" else "piped"
+        val trap = s"""trap 'carpool_$judge "$$?" $number' EXIT"""
+        s"""( carpool_status=$$?; $trap; (exit "$$carpool_status") && :; ( """ -> " ) )"
+      // `wait` only repeats the status of a process that the command itself may have ended.
+      case ";" | ";;" | "\n" | "&&" | "||"
+          if part.opener.forall(_ == "(") && !part.programs.contains("wait") =>
+        "{ " -> s"""; carpool_listed "$$?" $number; }"""
+    }
 }

@@ -32,6 +32,9 @@ class WatchedCommandTest {
     ) ++ Seq(
       s"{ read header; $fails; }",
       s"(grep -v x | $fails)",
+      "{ grep x missing || [ $? = 1 ]; }",
+      s"{ $fails; status=$$?; test $$status = 0; }",
+      s"{ $fails || { echo failed >&2; false; }; }",
       s"if [ -e missing ]; then cat; else exec $fails; fi",
       "([ -e missing ] || exit 1; cat)"
     ).map(group => s"$group | cut -f1" -> (group, 1))

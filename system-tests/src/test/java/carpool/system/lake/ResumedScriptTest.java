@@ -16,6 +16,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -26,8 +27,8 @@ import org.junit.jupiter.params.provider.EnumSource;
  * Kills a script's process, its driver or its node within a statement. The script then ends as on
  * stock Spark, or fails and names the statement, and then ends so once its user has decided.
  *
- * <p>The four waves have every statement that writes. Each fault meets one wave, which {@code
- * -Dresume.wave=3} can choose, or with {@code -Dresume.all=true} all of them.
+ * <p>The four waves have every statement that writes. Each wave meets one fault, or with {@code
+ * -Dresume.all=true} all of them.
  */
 class ResumedScriptTest {
   private static final Path PROGRAMS =
@@ -108,9 +109,13 @@ class ResumedScriptTest {
   @EnumSource
   void theLakeEqualsSparksOrTheJobNamesItsStatement(Fault fault) {
     List<List<Point>> waves =
-        Boolean.getBoolean("resume.all")
-            ? POINTS
-            : List.of(POINTS.get(Integer.getInteger("resume.wave", fault.ordinal())));
+        IntStream.range(0, POINTS.size())
+            .filter(
+                it ->
+                    Boolean.getBoolean("resume.all")
+                        || it % Fault.values().length == fault.ordinal())
+            .mapToObj(POINTS::get)
+            .toList();
     for (List<Point> wave : waves) {
       List<Trial> trials = wave.stream().map(point -> new Trial(fault, point)).toList();
       trials.forEach(Trial::awaitHeld);

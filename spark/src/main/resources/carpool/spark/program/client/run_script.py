@@ -17,7 +17,7 @@ import carpool_checks
 import carpool_classes
 import carpool_keys
 from py4j.java_gateway import JavaPackage
-from pyspark import SparkContext
+from pyspark import RDD, SparkContext
 from pyspark.sql import SparkSession
 from pyspark.sql.conf import RuntimeConfig
 
@@ -32,6 +32,13 @@ class Location(str):
 def text_file(context, name, minPartitions=None, use_unicode=True, stock=SparkContext.textFile):
     splits = context._jvm.org.apache.spark.carpool.TextSplits
     return stock(context, name, minPartitions or splits.enough(context._jsc, name), use_unicode)
+
+
+def java_objects(rdd, stock=RDD._to_java_object_rdd):
+    """An RDD's times are converted in the zone in which it became a frame, as those of a list are."""
+    objects = stock(rdd)
+    rdd.ctx._jvm.org.apache.spark.carpool.PythonZone.fix(objects.rdd())
+    return objects
 
 
 class Zone:
@@ -154,6 +161,7 @@ SparkSession.Builder.enableHiveSupport = lambda builder: builder
 
 JavaPackage.__call__ = refuse_missing_class
 SparkContext.textFile = text_file
+RDD._to_java_object_rdd = java_objects
 zone = Zone()
 sys.addaudithook(zone.notice)
 os.unsetenv = zone.unsetenv

@@ -16,7 +16,7 @@ import carpool.spark.program.compat.{LocalProperties, SideEffects}
 import carpool.spark.program.protocol.{Done, Records, Request}
 import carpool.spark.task.{BlockSource, Router, RowsBroadcast, Sampler}
 import org.apache.spark.{SparkContext, TaskContext}
-import org.apache.spark.carpool.{AddedFiles, Internals}
+import org.apache.spark.carpool.{AddedFiles, Internals, PythonZone}
 import org.apache.spark.rdd.RDD
 import org.apache.spark.scheduler.carpool.RunningAction
 
@@ -81,6 +81,7 @@ private final class Actions(application: Application) extends Internals.Elsewher
     Option.when(partitions.nonEmpty && !Locally.isOn)(holdingFiles(asAction(rdd.context) { action =>
       onStart(action.jobId)
       requireIntactFiles()
+      PythonZone.fix(rdd)
       val bound = Stage.Bound(new ResultRDD(rdd, function, partitions), Router.InTurn(1))
       var isForeach = false // This is known only once the action's functions are packed.
       // It may be there for its side effects, so it runs even if the same action ran before.
@@ -99,6 +100,7 @@ private final class Actions(application: Application) extends Internals.Elsewher
         else partialReads.versionFor(rdd, partitions)(ship())
       Using.resource(stage) { _ =>
         val mostBytes = Internals.mostResultBytes(rdd.context)
+        if (isForeach && application.launch.isReplayOnPod) SideEffects.refuseInReplay(title)
         val bytes = SideEffects.recorded(isForeach, Actions.brief(title)) {
           perform(Request.Run(stage.number, mostBytes), stage, action)
         }

@@ -65,6 +65,8 @@ private object Plugin {
     "spark.master" -> "local[4]",
     // Otherwise an executor keeps a scan's Hadoop settings under its RDD's id, which programs share.
     "spark.hadoop.cloneConf" -> "true",
+    // Otherwise it keeps positions in an RCFile under the file's path, which may be written anew.
+    "spark.hadoop.hive.exec.rcfile.use.sync.cache" -> "false",
     "spark.plugins" -> classOf[Plugin].getName,
     "spark.sql.catalog.carpool" -> classOf[PoolCatalog].getName,
     StagedCommitProtocol.Key -> classOf[StagedCommitProtocol].getName

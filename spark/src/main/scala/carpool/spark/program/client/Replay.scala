@@ -32,6 +32,10 @@ private final class Replay(reads: ProgramReads, folder: Option[Path], stored: ()
 
   def covers(name: String): Boolean = reads.tables.containsKey(name)
 
+  /** Whether the job changed that table more often than its replay has so far. */
+  def expectsChange(name: String): Boolean =
+    synchronized(covers(name) && changes(name) + 1 < reads.tables.get(name).size)
+
   /** Those that it covers, and that exist at this point of the program. */
   def tables(now: Seq[Table]): Seq[Table] = synchronized {
     val known = segmentsIn(now)
@@ -114,6 +118,12 @@ private object Replay {
 
   /** A digest, since a path may hold a password. */
   def lookingAt(path: String): String = Digest.of(s"save to $path".getBytes).hex
+
+  /** A program that took such a write for done might go on to archive or delete its input. */
+  def newWrite(target: String): UserError = new UserError(
+    s"nothing was written to $target, because this run only makes the job's lost output again, " +
+      "and the complete run made no such write"
+  )
 
   def requireRowsOf(snapshot: Snapshot): Unit = if (snapshot.chunks.contains(GoneChunk))
     throw new UserError(

@@ -194,7 +194,9 @@ private final class Tables(
    * on all that the job saved there.
    */
   def replayChange(name: String, sources: => Seq[Source]): Unit =
-    if (!isReplayed(name)) replayed.add(name.toLowerCase)
+    if (launch.isReplayOnPod && !FileTables.owns(name) && !replay.get.expectsChange(name))
+      throw Replay.newWrite(name)
+    else if (!isReplayed(name)) replayed.add(name.toLowerCase)
     else {
       changed.add(name)
       Using.resource(new Workers(Tables.LoadThreads))(replay.get.change(name, sources, _))

@@ -205,6 +205,8 @@ private final class Writes(application: Application) {
           countsRows = isOutput && !isDeliveredByTasks
         )
       }
+      if (isOutput && launch.isReplayOnPod && !launch.replay.get.hasWritten(name, files))
+        throw Replay.newWrite(target)
       val written = ParquetPart.withDistinctNames(stage.schema)
       Using.resource(new Parts(session, query.output, written, files, application.downloadPart))(
         deliver

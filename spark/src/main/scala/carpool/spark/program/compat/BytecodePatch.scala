@@ -38,7 +38,7 @@ final class BytecodePatch private (
 }
 
 /**
- * Every place where Carpool changes the bytecode of Spark, Hadoop, Delta Lake or the JDK, because
+ * Every place where Carpool changes the bytecode of Spark, its libraries, Delta Lake or the JDK, because
  * they have no hook for what a hosted program needs. The changes are made in memory, and no jar is
  * altered. The code that scans, shuffles and writes rows may not use them.
  *
@@ -209,6 +209,59 @@ object BytecodePatch {
   val JdbcDialects: BytecodePatch =
     patch(s"$Sql.jdbc.JdbcDialects$$", "get", "registerDialect", "unregisterDialect")(
       "A task would read or write a database with the dialect that another program has registered."
+    )
+
+  val JdbcConnectionProviders: BytecodePatch =
+    patch(s"$Sql.execution.datasources.jdbc.connection.ConnectionProviderBase", "providers")(
+      "A task would connect to a database through the provider in an earlier program's jar."
+    )
+
+  val FileSystemServices: BytecodePatch =
+    patchStatic("org.apache.hadoop.fs.FileSystem", "getFileSystemClass")(
+      "A task would find the file systems that the executor's first program offers, and not its own."
+    )
+
+  val CodecServices: BytecodePatch =
+    patchStatic("org.apache.hadoop.io.compress.CompressionCodecFactory", "getCodecClasses")(
+      "A task would decompress a file with an earlier program's codec, or not at all."
+    )
+
+  val XmlSchemas: BytecodePatch = patch(s"$Sql.catalyst.xml.ValidatorUtil$$", "cache")(
+    "A task would check its rows against an earlier program's XSD file of the same name."
+  )
+
+  val OrcKeyProviders: BytecodePatch =
+    patchStatic("org.apache.orc.impl.CryptoUtils", "getKeyProvider")(
+      "A task would encrypt or decrypt columns with an earlier program's keys."
+    )
+
+  val ParquetKeys: BytecodePatch = patch(
+    "org.apache.parquet.crypto.keytools.TwoLevelCacheWithExpiration",
+    "getOrCreateInternalCache"
+  )(OrcKeyProviders.reason)
+
+  val RegisteredJdbcDrivers: BytecodePatch =
+    patchWhere("java.sql.DriverManager", isStatic = true)(!_.isSynthetic)(
+      "The JDK would keep each program's JDBC drivers, and so all its classes, for ever."
+    )
+
+  val ScalaThreads: BytecodePatch = patch("scala.concurrent.ExecutionContext$", "global")(
+    "A Future would run on a thread that has another program's class loader, and so its resources."
+  )
+
+  val AvroClasses: BytecodePatch = patch("org.apache.avro.specific.SpecificData", "getClass")(
+    "A record would be read into an earlier program's class of the same name."
+  )
+
+  val Json4sClasses: BytecodePatch =
+    patch("org.json4s.reflect.ScalaSigReader$", "resolveClass")(AvroClasses.reason)
+
+  val Json4sTypes: BytecodePatch =
+    patch("org.json4s.reflect.Reflector$", "scalaTypeOf")(AvroClasses.reason)
+
+  val JodaZone: BytecodePatch =
+    patchStatic("org.joda.time.DateTimeZone", "getDefault", "setDefault")(
+      "Joda-Time would keep the default time zone of the first program that used it."
     )
 
   val DefaultTimeZone: BytecodePatch =

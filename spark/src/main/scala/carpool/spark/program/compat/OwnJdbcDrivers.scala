@@ -10,7 +10,6 @@ object OwnJdbcDrivers {
   lazy val inTasks: Unit = Interception.around(BytecodePatch.JdbcDrivers) { call =>
     Option(Thread.currentThread.getContextClassLoader)
       .map(_.loadClass(call.arguments.head.toString))
-      .filter(_.getClassLoader.isInstanceOf[ProgramClassLoader])
       .fold(call.proceed())(_.getConstructor().newInstance().asInstanceOf[AnyRef])
   }
 }

@@ -1,5 +1,6 @@
 package carpool.spark.program.compat
 
+import carpool.metadata.common.UserError
 import carpool.metadata.jobs.WriteLog.Write
 import carpool.shuffle.tasks.Reruns
 
@@ -26,6 +27,12 @@ object SideEffects {
   /** Records a `foreach` as one of the job's writes, so that a retry does not repeat it unasked. */
   def recorded[T](isForeach: Boolean, callSite: String)(action: => T): T =
     recorderIf(_ => isForeach).fold(action)(_.record(new Write("run a foreach:", callSite))(action))
+
+  /** A program is replayed only if it ran no `foreach`, so this one would be a new write. */
+  def refuseInReplay(callSite: String): Unit = if (!isCalledByDeltaLake)
+    throw new UserError(
+      s"this run only makes the job's lost output again, so it cannot run a foreach: $callSite"
+    )
 
   private def recorderIf(writes: WriteRecorder => Boolean): Option[WriteRecorder] =
     WriteRecorder.current.filter(writes(_) && !isCalledByDeltaLake)

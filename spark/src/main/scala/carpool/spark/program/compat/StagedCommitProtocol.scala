@@ -67,7 +67,8 @@ final class StagedCommitProtocol(jobId: String, path: String, replacesPartitions
     if (replacesPartitions) {
       settings.setBoolean(FileOutputCommitter.SUCCESSFUL_JOB_OUTPUT_DIR_MARKER, false)
     }
-    stock = new ReportedAttemptsProtocol(jobId, staging.output.toString)
+    val markedId = recorder.fileMark + jobId.drop(recorder.fileMark.length)
+    stock = new ReportedAttemptsProtocol(markedId, staging.output.toString)
     staging.orAbort(stock.setupJob(job)) // Spark does not call abortJob for this.
   }
 

@@ -33,6 +33,9 @@ final class WriteRecorder(
   /** Begins the name of each of this try's staging folders. Spark and Hadoop skip such names. */
   val stagingPrefix: String = WriteRecorder.stagingPrefixOf(tryId)
 
+  /** Begins the random part of the names of the files that are written now. A script sets it. */
+  @volatile var fileMark = ""
+
   /** Whether this thread is within [[record]]. */
   def isWithinAWrite: Boolean = isWriting.get
 

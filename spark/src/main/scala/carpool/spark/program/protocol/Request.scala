@@ -139,18 +139,22 @@ final case class Launch(
 
   /**
    * Whether it replays a complete run, and so changes no table and no file. The reference does, and
-   * so does the run that makes a lost output again, which its process cannot tell from the reference.
+   * so does the run that makes a lost output again.
    */
   def isReference: Boolean = pins.nonEmpty
+
+  /** Whether it is the replay that makes a lost output again. Unlike the reference, it has no sandbox. */
+  def isReplayOnPod: Boolean = replay.exists(_.folder.isEmpty)
 
   /** @param folder see [[ReplayInputs]] */
   def asReplayOf(complete: JobRecord, folder: Option[Path]): Launch = {
     val reads = Option(complete.decisions.programReads).getOrElse(ProgramReads.NONE)
+    val parts = complete.output.files.asScala.map(file => file.name -> file.digest)
     copy(
       run = complete.output.fingerprint,
       pins = Some(complete.decisions.tableSegments.asScala.view.mapValues(_.asScala.toList).toMap),
       mandate = None,
-      replay = Some(ReplayInputs(Json.toBytes(reads), folder.map(_.toString)))
+      replay = Some(ReplayInputs(Json.toBytes(reads), folder.map(_.toString), parts.toMap))
     )
   }
 }
@@ -159,8 +163,22 @@ final case class Launch(
  * @param reads the job's `ProgramReads`, as JSON
  * @param folder where the reference's host keeps chunks, and the part files that it has written. A
  *   pod keeps them on its nodes instead.
+ * @param output the files of the complete run's output, by their names
  */
-final case class ReplayInputs(reads: Array[Byte], folder: Option[String]) {
+final case class ReplayInputs(
+    reads: Array[Byte],
+    folder: Option[String],
+    output: Map[String, Digest]
+) {
+
+  /** Whether the complete run wrote just these files. An output of one write has no folders. */
+  def hasWritten(name: String, files: Seq[StoredFile]): Boolean = {
+    val folder = if (output.keys.exists(_.contains('/'))) s"$name/" else ""
+    output.filter(_._1.startsWith(s"${folder}part-")) == files
+      .map(it => folder + it.name -> it.digest)
+      .toMap
+  }
+
   def writtenFile(digest: Digest): Option[Path] = folder.map(Path.of(_, s"written-$digest"))
 }
 

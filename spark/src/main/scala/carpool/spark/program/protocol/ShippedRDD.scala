@@ -28,7 +28,7 @@ import org.apache.spark.carpool.{
   Unpacker
 }
 import org.apache.spark.rdd.RDD
-import org.apache.spark.scheduler.carpool.{InputMetrics, Subtask}
+import org.apache.spark.scheduler.carpool.{ExecutorLease, InputMetrics, Subtask}
 import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.util.CollectionAccumulator
 
@@ -73,12 +73,14 @@ private final class ShippedRDD(
     labels: Map[String, String],
     cargo: Cargo,
     reported: CollectionAccumulator[(Int, Array[Byte])],
+    mayHaveSideEffects: Boolean,
     @transient private val inputs: Seq[ShippedInput]
 ) extends RDD[InternalRow](sc, Nil) {
   override protected def getPartitions: Array[Partition] = inputs.toArray
 
   override def compute(split: Partition, task: TaskContext): Iterator[InternalRow] = {
     val input = split.asInstanceOf[ShippedInput]
+    if (mayHaveSideEffects) ExecutorLease.holdFor(task)
     CheckedRowQueues.install()
     SyncOnClose.inTasks
     OwnFileSystems.inTasks
@@ -92,6 +94,7 @@ private final class ShippedRDD(
     AttachedBroadcast.offer(cargo.values, cargo.current, task)
     task.addTaskCompletionListener[Unit](_ => SettingsTurns.leave(thread))
     SettingsTurns.enter(cargo.current.classLoader, thread)
+    cargo.current.classLoader.environment.registerJdbcDrivers
     EnterFile.reset()
     // The program's listeners may add to accumulators, or fail, so they run before the rows are kept.
     val own = Subtask.within(task)

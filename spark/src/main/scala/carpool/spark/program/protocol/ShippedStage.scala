@@ -101,7 +101,15 @@ final class ShippedStage(
       ShippedInput(index, packed.splits(index), input.reads.transform((_, read) => sourceOf(read)))
     }
     Stage.Bound(
-      new ShippedRDD(sc, packed.code, spec.labels, cargo, reported, inputs),
+      new ShippedRDD(
+        sc,
+        packed.code,
+        spec.labels,
+        cargo,
+        reported,
+        reruns != Reruns.FREELY,
+        inputs
+      ),
       ShippedRDD.router(partitions, packed.router, cargo),
       broadcasts = broadcasts
     )

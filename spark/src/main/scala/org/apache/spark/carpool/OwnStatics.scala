@@ -4,14 +4,11 @@ import java.io.ByteArrayInputStream
 import java.lang.invoke.MethodHandles
 import java.util.concurrent.ConcurrentHashMap
 import java.util.function.{Predicate, UnaryOperator}
-import java.util.{Properties, ServiceLoader}
-
-import scala.jdk.CollectionConverters._
+import java.util.Properties
 
 import carpool.spark.program.compat.{BytecodePatch, Interception}
 import javassist.expr.{ExprEditor, FieldAccess}
 import javassist.{ClassPool, CtField}
-import org.apache.spark.sql.jdbc.{JdbcDialect, JdbcDialects}
 
 /** One program's values of the static fields that it does not share, by their names. Thread-safe. */
 final class OwnStatics {
@@ -19,14 +16,14 @@ final class OwnStatics {
 }
 
 /**
- * Gives each program in a shared executor its own default time zone, default locale, system
- * properties and JDBC dialects, as it has on a Spark cluster. Each of these is a static field. The
+ * Gives each program in a shared executor its own default time zone, default locale and
+ * system properties, as it has on a Spark cluster. Each of these is a static field. The
  * methods that use such a field are changed to read and write the current program's value of it.
  */
 object OwnStatics {
 
   /** Makes a program's first value from its class loader and the executor's value. */
-  private type Copy = (ClassLoader, AnyRef) => AnyRef
+  private[carpool] type Copy = (ClassLoader, AnyRef) => AnyRef
 
   /** Finding the program may itself read a system property or the locale. */
   private val isSearching = new ThreadLocal[Boolean]
@@ -43,15 +40,6 @@ object OwnStatics {
       Seq("props"),
       Some((_, shared) => shared.asInstanceOf[Properties].clone())
     )
-    // At its first use Spark registers the dialects in the thread's jars, which must not be a program's.
-    JdbcDialects.get("")
-    separate(BytecodePatch.JdbcDialects, Seq("dialects"), Some(withDialectsOfJars))
-  }
-
-  private def withDialectsOfJars(loader: ClassLoader, shared: AnyRef): AnyRef = {
-    val all = ServiceLoader.load(classOf[JdbcDialect], loader).asScala.toList
-    all.filter(_.getClass.getClassLoader eq loader).reverse ++ shared
-      .asInstanceOf[List[JdbcDialect]]
   }
 
   /** `apply` stands in for a read of the field. `test` takes a write, unless it is the pool's own. */
@@ -88,7 +76,7 @@ object OwnStatics {
       finally isSearching.set(false)
     }
 
-  private def separate(
+  private[carpool] def separate(
       patch: BytecodePatch,
       names: Seq[String],
       copy: Option[Copy] = None

@@ -37,6 +37,9 @@ final class ProgramEnvironment(
       .setDefaultClassLoader(loader)
   }
 
+  /** The JDK looks for JDBC drivers only once, and so not in this program's jars. */
+  lazy val registerJdbcDrivers: Unit = OwnRegistries.offeredBy(loader, classOf[java.sql.Driver])
+
   def within[T](body: => T): T = choosing(Some(this))(Utils.withContextClassLoader(loader)(body))
 
   /** This thread, and any other that works for the task, is the program's until the task ends. */
@@ -44,6 +47,7 @@ final class ProgramEnvironment(
     val before = chosen.get
     task.addTaskCompletionListener[Unit](_ => chosen.set(before))
     chosen.set(Some(this))
+    OwnRegistries.forgetZonesOfThread()
     val id = task.taskAttemptId()
     if (ofTask.putIfAbsent(id, this).isEmpty)
       task.addTaskCompletionListener[Unit](_ => ofTask -= id)
@@ -60,7 +64,11 @@ object ProgramEnvironment {
   @volatile private var hasHadProgram = false
   @volatile private var runsTasks = false
 
-  private val Stack = StackWalker.getInstance(StackWalker.Option.RETAIN_CLASS_REFERENCE)
+  /** A method reference leaves only a hidden frame. */
+  private val Stack = StackWalker.getInstance(
+    java.util.Set
+      .of(StackWalker.Option.RETAIN_CLASS_REFERENCE, StackWalker.Option.SHOW_HIDDEN_FRAMES)
+  )
 
   /** For a process that runs tasks. */
   def install(): Unit = {
@@ -81,6 +89,7 @@ object ProgramEnvironment {
     ofCallingCode
     hasHadProgram = true
     OwnStatics.install()
+    OwnRegistries.install()
     OwnFolder.install()
   }
 

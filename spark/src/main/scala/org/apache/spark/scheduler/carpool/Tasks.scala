@@ -48,6 +48,7 @@ object Tasks {
           profile
         )
         ExitingTasks.reportAtShutdown(backend, id)
+        ExecutorLease.install(backend, id)
         FullHeap.endExecutorAfter(backend, id)(awaitThrashing)
         backend
       }

@@ -1,0 +1,13 @@
+# A `Future` in a task read the resources of another job's jar
+
+**Found by** the testing of clients and connectors.
+
+**How it showed.** Two jars each read their own `rate.txt` on `ExecutionContext.global`. The second got the first one's rate.
+
+**Cause.** A thread of that pool keeps the class loader of the program that caused its start.
+
+**Fix.** Each program has its own global pool (`OwnRegistries`).
+
+**Test.** `TenantsTest`.
+
+**Cost.** Programs that use it at the same time have more threads between them.

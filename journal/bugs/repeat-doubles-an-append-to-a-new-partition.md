@@ -1,0 +1,18 @@
+# `--repeat` doubled an append whose partition was not yet registered
+
+**Found by** reading the code that resumes scripts.
+
+**How it showed.** An `INSERT INTO ... PARTITION` stopped after its files were in place, and before the metastore had the partition. A query found no rows, so `--repeat` looked right, and the partition then had each row twice. `--skip` left the rows out instead.
+
+**Cause.** Spark's write has these two steps, and nothing finished the second.
+
+**Fix.** Each statement's files get a random mark in their names, and the script's progress records that mark and the table (`InterruptedWrite`). A later try first settles an unfinished commit, and registers the folders that have files with the mark.
+So a query shows what the statement has left. A `--repeat` of an append is refused while the table has any such file.
+
+**Not chosen.** Registering the partitions first would wake the jobs that wait for them too early. Refusing whenever a folder is unregistered would block every external table that has dropped partitions.
+
+**Test.** `InterruptedWriteTest`.
+
+**Cost.** Each insert makes one more transaction in the journal. Resuming lists the table's partition folders, and `--repeat` lists their files too.
+
+**What it does not cover.** A new run id and `--forget-writes` know nothing of the earlier try, so they append beside its files, as Spark would. A statement that 0.4.0 began has no mark.

@@ -1,0 +1,78 @@
+package carpool.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import carpool.system.harness.Meanwhile;
+import carpool.system.harness.Outcome;
+import carpool.system.harness.TestNode;
+import carpool.system.harness.TestPool;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** A node is paused in a task that writes a file by itself, and the task runs again elsewhere. */
+class PausedTaskTest {
+  private static final String PROGRAM =
+      """
+      import os, pathlib, sys, time
+      from pyspark import SparkContext
+      folder = pathlib.Path(sys.argv[1])
+      def save(_):
+          is_first = not (folder / "worker").exists()
+          if is_first:
+              (folder / "draft").write_text(str(os.getpid()))
+              (folder / "draft").rename(folder / "worker")
+              while not (folder / "result").exists():
+                  time.sleep(0.001)
+          (folder / "result").write_text("first" if is_first else "second")
+      SparkContext.getOrCreate().parallelize([0], 1).foreach(save)
+      """;
+
+  @Test
+  void itsProcessesAreGoneBeforeTheNodeWakes() throws IOException {
+    try (var pool = new TestPool("paused-task")) {
+      pool.carpool("up", "--nodes", "0,4,0").succeeds();
+      Path folder = pool.folder().root();
+      Path program = pool.folder().write("save.py", PROGRAM);
+      var run =
+          CompletableFuture.supplyAsync(
+              () -> pool.carpool("run", "--restartable", program, "--", folder));
+      Meanwhile.await("the task", () -> Files.exists(folder.resolve("worker")) || run.isDone());
+      long pid = Long.parseLong(Files.readString(folder.resolve("worker")));
+      ProcessHandle worker = ProcessHandle.of(pid).orElseThrow();
+      TestNode node = nodeOf(worker, pool);
+
+      // Python's workers have a process group of their own.
+      node.pause();
+      Outcome.of(List.of("bash", "-c", "kill -STOP " + pid), Map.of()).succeeds();
+      try {
+        run.join().succeeds();
+        // A zombie has no command line.
+        Meanwhile.await(
+            "the paused task to be killed", () -> worker.info().commandLine().isEmpty());
+      } finally {
+        worker.destroyForcibly();
+        node.resume();
+      }
+
+      assertThat(folder.resolve("result")).hasContent("second");
+    }
+  }
+
+  private static TestNode nodeOf(ProcessHandle process, TestPool pool) {
+    List<Long> ancestors =
+        Stream.iterate(process, Objects::nonNull, it -> it.parent().orElse(null))
+            .map(ProcessHandle::pid)
+            .toList();
+    return pool.nodes().stream()
+        .filter(it -> ancestors.contains(it.pgid()))
+        .findAny()
+        .orElseThrow();
+  }
+}

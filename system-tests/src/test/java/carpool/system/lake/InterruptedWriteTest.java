@@ -1,0 +1,95 @@
+package carpool.system.lake;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import carpool.system.harness.FileTree;
+import carpool.system.harness.Outcome;
+import carpool.system.harness.TestPool;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+
+/** A script's statement stops after its files are in place, and before their partitions are. */
+class InterruptedWriteTest {
+  private static final String SCRIPT =
+      """
+      SET hive.exec.dynamic.partition.mode=nonstrict;
+      CREATE TABLE IF NOT EXISTS %1$s (id BIGINT, Depot STRING) %2$s PARTITIONED BY (Depot);
+      %3$s;
+      SELECT count(*), max(Depot) FROM %1$s;
+      """;
+
+  private final TestPool pool = new TestPool("interrupted-write");
+  private final FileTree holds = pool.folder().resolve("metastore");
+  private ThriftMetastore metastore;
+
+  @BeforeAll
+  void start() throws Exception {
+    metastore = new ThriftMetastore(holds, pool.folder().resolve("warehouse").root().toString());
+    pool.carpool("up", "--nodes", "0,3,0").succeeds();
+  }
+
+  @AfterAll
+  void stop() {
+    metastore.close();
+    pool.close();
+  }
+
+  @Test
+  void anAppendIsRepeatedOnlyOnceItsFilesAreGone() {
+    String insert = "INSERT INTO fees PARTITION (Depot = 'oslo') SELECT id FROM range(0, 4, 1, 2)";
+    Path script = interrupted("fees", "STORED AS PARQUET", insert);
+
+    run(script, "--repeat", "fees=3").failsSaying("still has files", "--repeat fees=3.2");
+
+    run(pool.job("undo", "ALTER TABLE fees DROP PARTITION (Depot = 'oslo')")).succeeds();
+    assertThat(run(script, "--repeat", "fees=3.2").succeeds().out()).isEqualTo("4\toslo\n");
+  }
+
+  @Test
+  void aSkippedAppendKeepsItsRows() {
+    String rows = " SELECT id, IF(id = 0, NULL, 'a/b') FROM range(0, 4, 1, 2)";
+    Path withSerDe = interrupted("notes", "STORED AS TEXTFILE", "INSERT INTO notes" + rows);
+    Path withFormat = interrupted("rates", "USING orc", "INSERT INTO rates" + rows);
+
+    assertThat(run(withSerDe, "--skip", "notes=3").succeeds().out()).isEqualTo("4\ta/b\n");
+    assertThat(run(withFormat, "--skip", "rates=3").succeeds().out()).isEqualTo("4\ta/b\n");
+  }
+
+  @Test
+  void anOverwriteReplacesTheFilesOfItsEarlierTry() {
+    String insert =
+        "INSERT OVERWRITE scans PARTITION (Depot = 'oslo') FROM range(0, 4, 1, 2) SELECT id";
+    Path script = interrupted("scans", "STORED AS TEXTFILE", insert);
+
+    assertThat(run(script).succeeds().out()).isEqualTo("4\toslo\n");
+  }
+
+  @Test
+  void soDoesAnOverwriteThatStartsAfresh() {
+    for (String depot : List.of("PARTITION (Depot = 'oslo') SELECT id", "SELECT id, 'oslo'")) {
+      String table = "days" + depot.length();
+      String insert = "INSERT OVERWRITE %s %s FROM range(0, 4, 1, 2)".formatted(table, depot);
+      Path script = interrupted(table, "STORED AS TEXTFILE", insert);
+
+      assertThat(run(script, "--forget-writes").succeeds().out()).isEqualTo("4\toslo\n");
+    }
+  }
+
+  private Path interrupted(String table, String format, String insert) {
+    Path script = pool.job(table, SCRIPT.formatted(table, format, insert));
+    holds.write("refuse partitions", "");
+    Outcome outcome = run(script);
+    holds.resolve("refuse partitions").delete();
+    assertThat(outcome.status()).isOne();
+    assertThat(outcome.err()).contains("no partition is added now");
+    return script;
+  }
+
+  private Outcome run(Path script, Object... options) {
+    return pool.carpool(
+        "run", "--run-id", script.getFileName(), metastore.options(), options, script);
+  }
+}
