@@ -32,6 +32,7 @@ final class SavedTables {
     List<WriteLog> ofItsRun = run.stream().map(record -> record.program().writes()).toList();
     return CatalogWrites.savedTables(own)
         .distinct()
+        .filter(table -> !isOfALake(table, program))
         .filter(table -> !CatalogWrites.hasDroppedOrRenamed(own, table))
         .filter(
             table -> ofItsRun.stream().noneMatch(log -> CatalogWrites.hasRemovedRowsOf(log, table)))
@@ -72,6 +73,18 @@ final class SavedTables {
             .map(table -> segmentsOf(documents, table).stream().map(Segment::id).toList())
             .toList();
     return Digest.of(Json.toBytes(ids)).hex();
+  }
+
+  /**
+   * The log of writes has the same words for a table that was created in a lake. But its name there
+   * always has a database, and the program's reads have only the pool's tables.
+   */
+  private static boolean isOfALake(String table, JobRecord program) {
+    return table.contains(".")
+        && Optional.ofNullable(program.decisions())
+            .map(Decisions::programReads)
+            .filter(reads -> reads.tables().keySet().stream().noneMatch(table::equalsIgnoreCase))
+            .isPresent();
   }
 
   private static boolean isAsLeft(

@@ -18,6 +18,7 @@ import carpool.metadata.jobs.JobRecord;
 import carpool.metadata.jobs.Night;
 import carpool.metadata.jobs.StreamSpec;
 import carpool.metadata.jobs.WriteLog;
+import carpool.metadata.jobs.WriteLog.Write;
 import java.time.ZonedDateTime;
 import java.util.List;
 import java.util.Set;
@@ -246,6 +247,23 @@ class RunIdTest extends OneKeeper {
 
     assertThatThrownBy(() -> nights.run("monday").submit(billing, after))
         .hasMessageContainingAll("saved to ledger", "--keep billing");
+  }
+
+  @Test
+  void aProgramIsKeptAfterItHasCreatedATableInALake() {
+    Job after = needing(program("after"), billing);
+    nights.run("monday").submit(billing, after);
+    nights.write(billing);
+    var create = new Write("create table", "default.fees");
+    nights.update(
+        billing,
+        now -> now.withProgram(now.program().withWrites(log -> log.begin(create).confirm(create))));
+    nights.complete(billing);
+    nights.fail(after);
+
+    nights.run("monday").submit(billing, after);
+
+    assertThat(nights.record(billing).hasCompleted()).isTrue();
   }
 
   @Test

@@ -46,7 +46,8 @@ private object Memo {
   }
 
   /** The text is empty if they were too large to keep. */
-  def decode(text: String): Seq[Memo] = if (text.isEmpty) Nil else {
+  def decode(text: String): Seq[Memo] = if (text.isEmpty) Nil
+  else {
     val packed = new ByteArrayInputStream(Base64.getDecoder.decode(text))
     val json = Using.resource(new InflaterInputStream(packed))(_.readAllBytes())
     Json.fromBytes(json, classOf[Array[Array[String]]]).toSeq.map { row =>
