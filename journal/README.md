@@ -122,6 +122,7 @@ mostly taken once, on a busy machine; [BENCHMARKS.md](../BENCHMARKS.md) has the 
 
 - [Users' own Spark programs](applications.md)
 - [Starting programs sooner, and more at once](starting-programs.md)
+- [The state that could pass from one job to another](state-between-jobs.md)
 - [Starting a program again after it has written](restarting-programs.md)
 - [Resuming SQL scripts](resuming-scripts.md)
 - [Working on a Hive metastore](metastore.md)
