@@ -119,17 +119,12 @@ final class LakeCache(
   ) = {
     val conf = confOf(files)
     val pruning = onPartitions(scan, conditions)
-    val index = files.location match {
+    def listing() = files.location match {
       case all: CatalogFileIndex => all.filterPartitions(pruning)
       case listed => listed
     }
-    val folders = index
-      .listFiles(pruning, Nil)
-      .map(folder =>
-        folder.copy(files = folder.files.filter(_.getLen > 0).sortBy(_.getPath.toString))
-      )
-      .filter(_.files.nonEmpty)
-      .sortBy(_.files.head.getPath.toString)
+    val index = listing()
+    val folders = foldersIn(index, pruning)
     if (folders.size > MaxPartitions)
       throw new UserError(s"a scan has over $MaxPartitions partitions")
     val wanted = Using.resource(new Workers(StatThreads))(_.map(folders.toIndexedSeq) { folder =>
@@ -157,9 +152,11 @@ final class LakeCache(
       val snapshot = Internals.withSpareIds(session.sparkContext) {
         store.snapshotOf(name, wanted, () => allFoldersOf(scan, files))
       }
-      val inPlace = scan.copy(relation = files.copy(location = index)(session))
-      val version = digestOf(wanted.flatMap(_.versions))
-      watch(snapshot, Copied(inPlace, pruning, version, () => versionOf(folders, conf)))
+      // Spark lists the partitions of a scan that prunes none only when that scan first runs.
+      lazy val asSparkLists = if (pruning.isEmpty) listing() else index
+      val inPlace = () => scan.copy(relation = files.copy(location = asSparkLists)(session))
+      val current = () => versionOf(foldersIn(asSparkLists, pruning), conf)
+      watch(snapshot, Copied(inPlace, pruning, digestOf(wanted.flatMap(_.versions)), current))
       StoredTable(snapshot, scan.output)
     }
   }
@@ -203,10 +200,10 @@ object LakeCache {
   /**
    * The files that a copy stands for.
    *
-   * @param scan reads them in place, as they were listed
+   * @param scan reads them in place, as Spark would have listed them
    */
   final case class Copied(
-      scan: LogicalRelation,
+      scan: () => LogicalRelation,
       onPartitions: Seq[Expression],
       version: Digest,
       currentVersion: () => Digest
@@ -246,6 +243,14 @@ object LakeCache {
 
   private def confOf(files: HadoopFsRelation): Configuration =
     files.sparkSession.sessionState.newHadoopConfWithOptions(files.options)
+
+  private def foldersIn(index: FileIndex, pruning: Seq[Expression]): Seq[PartitionDirectory] = index
+    .listFiles(pruning, Nil)
+    .map(folder =>
+      folder.copy(files = folder.files.filter(_.getLen > 0).sortBy(_.getPath.toString))
+    )
+    .filter(_.files.nonEmpty)
+    .sortBy(_.files.head.getPath.toString)
 
   /** Throws unless each file is as Spark has listed it, and any later change will show. */
   private def versionsOf(folder: PartitionDirectory, conf: Configuration): Seq[String] =

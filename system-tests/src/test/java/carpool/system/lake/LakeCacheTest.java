@@ -147,6 +147,24 @@ class LakeCacheTest {
   }
 
   @Test
+  void aFrameThatWasExplainedSeesThePartitionsOfItsFirstAction() {
+    upstream("CREATE TABLE days USING parquet PARTITIONED BY (day) AS SELECT 1 AS id, 1 AS day");
+    String program =
+        """
+        from pyspark.sql import SparkSession
+        spark = SparkSession.builder.getOrCreate()
+        days = spark.table("days")
+        days.explain()
+        for day in 2, 3:
+            spark.sql(f"INSERT INTO days VALUES (1, {day})")
+            print("days", sorted(row.day for row in days.collect()))
+        """;
+
+    Outcome run = pool.carpool("run", "--cache", "days", pool.folder().write("days.py", program));
+    assertThat(run.succeeds().out()).endsWith("days [1, 2]\ndays [1, 2]\n");
+  }
+
+  @Test
   void theExecutorsFillALargePartition() {
     upstream(
         """

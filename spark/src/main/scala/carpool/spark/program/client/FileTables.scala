@@ -228,7 +228,7 @@ private final class FileTables(application: Application) extends PredicateHelper
       }
     } yield {
       val current = () => contentsOf(now.map(_.path), conf).map(_.map(_.digest))
-      synchronized(origins(name) = Origin(name, scan, onFolders, now.map(_.digest), current))
+      synchronized(origins(name) = Origin(name, () => scan, onFolders, now.map(_.digest), current))
       table
     }
   }
@@ -294,7 +294,7 @@ private object FileTables {
    */
   private final case class Origin(
       name: String,
-      scan: LogicalRelation,
+      inPlace: () => LogicalRelation,
       onFolders: Seq[Expression],
       digests: Seq[Digest],
       current: () => Option[Seq[Digest]]
@@ -302,6 +302,7 @@ private object FileTables {
 
     /** Those of the table's columns, from Spark's own readers. */
     def read(columns: Seq[Int]): RDD[ColumnarBatch] = {
+      val scan = inPlace()
       val session = scan.relation.sqlContext.sparkSession.asInstanceOf[classic.SparkSession]
       val all = scan.output ++ Places
         .lazyZip(Source.PathColumns)
