@@ -89,11 +89,28 @@ class LinkBytesTest {
 
     long reported = pool.report().figure("shuffle_bytes");
     assertThat((double) sent).isBetween(0.9 * reported, 1.25 * reported + TASK_AND_ZOOKEEPER_BYTES);
-    long predicted =
-        pool.carpool("explain", "--json", job).json().findValues("predicted_bytes").stream()
-            .mapToLong(JsonNode::asLong)
-            .sum();
-    assertThat((double) predicted / reported).isBetween(0.6, 1.4);
+    assertThat((double) predictedBytes(job) / reported).isBetween(0.6, 1.4);
+  }
+
+  /** Its 8 MB outweigh Spark's and ZooKeeper's messages, so those get no allowance. */
+  @Test
+  void theKernelAgreesWithTheReportAndThePredictionOfALargeBroadcast() {
+    assumeTrue(Host.SHAPES_LINKS);
+    Path job = pool.job("large_broadcast", Parcels.broadcastJoin("even", "id % 7 = 0"));
+
+    long sent = pool.linkBytesOf(() -> pool.carpool("run", job).succeeds());
+
+    long reported = pool.report().figure("shuffle_bytes");
+    long predicted = predictedBytes(job);
+    assertThat((double) sent / reported).isBetween(0.9, 1.25);
+    assertThat((double) predicted / sent).isBetween(0.6, 1.4);
+    assertThat((double) predicted / reported).isBetween(0.9, 1.1);
+  }
+
+  private long predictedBytes(Path job) {
+    return pool.carpool("explain", "--json", job).json().findValues("predicted_bytes").stream()
+        .mapToLong(JsonNode::asLong)
+        .sum();
   }
 
   @Test
@@ -107,6 +124,7 @@ class LinkBytesTest {
 
     Report report = pool.report().job("fetching");
     assertThat((double) sent / report.figure("fetched_chunk_bytes")).isBetween(0.9, 1.25);
+    assertThat(report.ratio("fetched_chunk_bytes", "computed_chunk_bytes")).isBetween(1.0, 1.1);
     JsonNode table =
         pool.carpool("tables", "--json").json().findParents("name").stream()
             .filter(it -> it.get("name").asText().equals("spread"))

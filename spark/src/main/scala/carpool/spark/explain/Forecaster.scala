@@ -151,7 +151,10 @@ private final class Forecaster(
         )
         CodingRules.cheapest(layout.get, rules.load(stage, layout.get), size, outputs, prices)
       }
-    def load(r: Int) = layout.fold(movedShare(rules))(rules.load(stage, _)(r))
+    // No row of a multicast stays only on the node that made it.
+    def load(r: Int) =
+      if (isMulticast(stage, nodes)) 1.0
+      else layout.fold(movedShare(rules))(rules.load(stage, _)(r))
     new Forecast.Shuffle(
       stage.shortId,
       s"$stage",

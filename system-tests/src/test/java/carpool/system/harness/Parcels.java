@@ -28,9 +28,14 @@ public final class Parcels {
 
   /** It broadcasts about 3 MB, and shuffles next to nothing else. */
   public static String broadcastJoin(String table) {
+    return broadcastJoin(table, "id % 3 = 0 AND id < 1200000");
+  }
+
+  /** It broadcasts the rows that meet the condition. */
+  public static String broadcastJoin(String table, String condition) {
     return """
         SELECT /*+ BROADCAST(few) */ count(*) AS scans, max(few.seal - many.seal) AS gap
-        FROM %1$s many JOIN (SELECT * FROM %1$s WHERE id %% 3 = 0 AND id < 1200000) few ON many.id = few.id + 1"""
-        .formatted(table);
+        FROM %1$s many JOIN (SELECT * FROM %1$s WHERE %2$s) few ON many.id = few.id + 1"""
+        .formatted(table, condition);
   }
 }
