@@ -88,7 +88,7 @@ Demanding the option for every file was rejected, because ordinary exports must 
 ## What no loader can see
 
 A file in Hadoop's LZ4 or Snappy format is a series of blocks with no count, checksum or end mark. Cut between two blocks, it has exactly the bytes that Hadoop writes for the shorter text. A full last block proves nothing,
-nor does a missing line break. Spark has the same limit, and [the guide](../docs/tables.md#formats) states it.
+but [a missing line break is refused](bugs/cut-lz4-or-snappy-file-loads-in-part.md). Spark has the same limit, and [the guide](../docs/tables.md#formats) states it.
 
 ## What an append refuses
 
@@ -114,8 +114,8 @@ If the new files may hold rows that the table already has, the append changes no
 After a refusal, use [`--sync`](../docs/tables.md#syncing) if the files were rewritten. If old files were merely cleared away and the new ones hold only new rows, add `--confirm-new`.
 `--append --again` adds files even though the table has had them.
 
-Files from an unrelated folder count as new rows, so that several depots can each append their part of a day. An append cannot tell that such files restate older rows.
-Nor does the table know which files a program read for the rows that it saved. Use `--sync` for corrections.
+While the earlier files are in place, files from an unrelated folder count as new rows, so that several depots can each append their part of a day. An append cannot tell that such files restate older rows.
+Of the rows that a program saved, the table knows only [the folders that its query read](bugs/append-doubles-files-that-a-program-saved.md). Use `--sync` for corrections.
 
 A table goes on remembering files whose rows were dropped by age or replaced by `INSERT OVERWRITE`, so an append does not bring those rows back.
 `drop --segment`, `TRUNCATE`, replacing the table and loading it without `--append` make it forget them.

@@ -7,7 +7,7 @@ import scala.util.Using
 import carpool.shuffle.worker.storage.Folders
 import carpool.spark.common.Settings
 import carpool.spark.plan.Exercises
-import org.apache.spark.carpool.TransportGuard
+import org.apache.spark.carpool.{LocalHostName, TransportGuard}
 import org.apache.spark.sql.SparkSession
 
 /**
@@ -23,6 +23,7 @@ object ClassTour {
 
   def main(args: Array[String]): Unit = {
     TransportGuard.install()
+    LocalHostName.replaceIfUnknown()
     val scratch = Files.createTempDirectory("carpool-tour")
     val builder = SparkSession
       .builder()

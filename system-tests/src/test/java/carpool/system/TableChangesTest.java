@@ -326,6 +326,27 @@ class TableChangesTest {
   }
 
   /** A line for each query, with its rows in order, and one for each statement that is refused. */
+  @Test
+  void anAppendDoesNotAddTheFilesThatAProgramHasSaved() {
+    Path parcels = pool.oracle().addFolders("parcels", "day", DAYS.formatted(0, 200));
+    String read = "SELECT * FROM parquet.`" + parcels + "`";
+    assertThat(
+            sql(
+                "CREATE TABLE parcels PARTITIONED BY (day) AS " + read,
+                "INSERT OVERWRITE parcels SELECT * FROM parcels",
+                "CACHE TABLE cached AS " + read,
+                "CREATE TABLE from_cache PARTITIONED BY (day) AS SELECT * FROM cached"))
+        .isEmpty();
+    pool.carpool("load", "--append", "from_cache", parcels).failsSaying("a program");
+    pool.oracle().addFolders("parcels", "day", DAYS.formatted(200, 300));
+
+    pool.carpool("load", "--append", "parcels", parcels).failsSaying("a program", "--sync");
+    pool.carpool("load", "--append", "parcels", parcels.resolve("day=2")).succeeds();
+    pool.carpool("load", "--sync", "--delete", "parcels", parcels).succeeds();
+    pool.carpool("load", "--append", "parcels", parcels).succeeds();
+    assertJobAnswers("all_parcels", "SELECT id, day FROM parcels", DAYS.formatted(0, 300));
+  }
+
   private List<String> sql(String... statements) {
     Outcome run = pool.carpool("run", PROGRAMS.resolve("statements.py"), "--", statements);
     return run.succeeds().out().lines().toList();

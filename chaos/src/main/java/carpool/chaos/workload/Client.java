@@ -27,7 +27,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 
 /** A user who types one command after another. What it learns from each is recorded. */
@@ -42,6 +44,9 @@ public final class Client {
   private final Terminal terminal;
   private final Path folder;
   private final Path output;
+
+  /** The tables whose files were deleted for a load that may not have replaced their rows. */
+  private final Set<String> withLostFiles = ConcurrentHashMap.newKeySet();
 
   private volatile boolean loading;
   private volatile boolean changing;
@@ -107,6 +112,9 @@ public final class Client {
     loading = true;
     boolean confirmed = terminal.call(command, Input.NONE).isPresent();
     loading = false;
+    if (confirmed && !append) {
+      withLostFiles.remove(table);
+    }
     history.add(new Event.Loaded(table, append, rows.rows(), confirmed));
     return confirmed;
   }
@@ -126,13 +134,20 @@ public final class Client {
   /** Writes the rows, and returns the command. */
   private List<String> prepareLoad(String table, Ledger rows, boolean append, String coding)
       throws IOException {
-    // An append refuses a path that the table has had with other rows, so each has its own.
-    Folders.delete(folder.resolve("rows"));
-    Path source = folder.resolve("rows").resolve(append ? UUID.randomUUID().toString() : "whole");
+    // An append is refused once a file of the table has changed or gone, so each has its own path.
+    Path sources = folder.resolve("rows").resolve(table);
+    if (!append) {
+      withLostFiles.add(table);
+      Folders.delete(sources);
+    }
+    Path source = sources.resolve(append ? UUID.randomUUID().toString() : "whole");
     rows.write(source);
     List<String> command = new ArrayList<>(List.of("load", "--format", "json"));
     command.addAll(List.of(coding.equals(Workload.MIRRORED) ? "--code" : "--coding", coding));
     command.addAll(append ? List.of("--append") : List.of());
+    if (append && withLostFiles.contains(table)) {
+      command.add("--confirm-new");
+    }
     command.addAll(List.of("--schema", Ledger.SCHEMA, table, source.toString()));
     return command;
   }

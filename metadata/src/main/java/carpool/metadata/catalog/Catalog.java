@@ -428,7 +428,7 @@ public final class Catalog {
   private static Table succeeding(Document<Table> current, Table next, Kept kept) {
     LoadHistory history =
         current.optional().map(Table::historyWithAllLoads).orElse(LoadHistory.EMPTY);
-    return next.withHistory(history.keeping(kept).withConventionsOf(next.history()))
+    return next.withHistory(history.keeping(kept).withNotesOf(next.history()))
         .withSeen(next.history().roots());
   }
 

@@ -27,6 +27,8 @@ import java.util.stream.Stream;
  * @param isComplete false if a release before 0.3.0 made the table and no user has confirmed its
  *     files since. Those releases forgot the files of dropped rows. It is null in what 0.3.0
  *     stored, until {@link #upgraded} has worked it out.
+ * @param foldersReadByPrograms hashes of the folders whose files programs have read for the rows
+ *     that they saved here. An append cannot tell which of those files are new.
  */
 public record LoadHistory(
     List<Root> roots,
@@ -34,7 +36,8 @@ public record LoadHistory(
     List<FinishedLoad> finishedLoads,
     FileConventions conventions,
     List<String> droppedPartitions,
-    Boolean isComplete) {
+    Boolean isComplete,
+    @JsonInclude(Include.NON_EMPTY) List<Long> foldersReadByPrograms) {
   public static final LoadHistory EMPTY = of(List.of());
 
   /**
@@ -137,6 +140,8 @@ public record LoadHistory(
     finishedLoads = List.copyOf(finishedLoads);
     conventions = conventions == null ? FileConventions.NONE : conventions;
     droppedPartitions = droppedPartitions == null ? List.of() : List.copyOf(droppedPartitions);
+    foldersReadByPrograms =
+        foldersReadByPrograms == null ? List.of() : List.copyOf(foldersReadByPrograms);
   }
 
   public static LoadHistory of(List<Root> roots) {
@@ -145,7 +150,7 @@ public record LoadHistory(
 
   /** What one load or shard has found out about its files. */
   public static LoadHistory of(List<Root> roots, FileConventions conventions) {
-    return new LoadHistory(roots, List.of(), List.of(), conventions, List.of(), true);
+    return new LoadHistory(roots, List.of(), List.of(), conventions, List.of(), true, List.of());
   }
 
   /** The history of a stored table with these segments, whichever release stored it. */
@@ -172,13 +177,20 @@ public record LoadHistory(
 
   public LoadHistory withComplete(boolean complete) {
     return new LoadHistory(
-        roots, expiredFolders, finishedLoads, conventions, droppedPartitions, complete);
+        roots,
+        expiredFolders,
+        finishedLoads,
+        conventions,
+        droppedPartitions,
+        complete,
+        foldersReadByPrograms);
   }
 
   public LoadHistory withDropped(Collection<String> partitions) {
     List<String> all =
         Stream.concat(droppedPartitions.stream(), partitions.stream()).distinct().toList();
-    return new LoadHistory(roots, expiredFolders, finishedLoads, conventions, all, isComplete);
+    return new LoadHistory(
+        roots, expiredFolders, finishedLoads, conventions, all, isComplete, foldersReadByPrograms);
   }
 
   /**
@@ -207,18 +219,32 @@ public record LoadHistory(
       List<Long> left = folder.fileStamps().stream().filter(it -> !stamps.contains(it)).toList();
       expired.add(new PartitionFolder(folder.path(), folder.rows(), left));
     }
-    return new LoadHistory(roots, expired, finishedLoads, conventions, dropped, isComplete);
+    return new LoadHistory(
+        roots, expired, finishedLoads, conventions, dropped, isComplete, foldersReadByPrograms);
   }
 
   private static boolean isInside(String partition, String folder) {
     return (partition + "/").startsWith(folder + "/");
   }
 
-  /** See {@link FileConventions#with}. */
-  public LoadHistory withConventionsOf(LoadHistory load) {
+  /** Adds a load's conventions (see {@link FileConventions#with}), and the folders that it read. */
+  public LoadHistory withNotesOf(LoadHistory load) {
     FileConventions all = conventions.with(load.conventions, "this load");
     return new LoadHistory(
-        roots, expiredFolders, finishedLoads, all, droppedPartitions, isComplete);
+            roots,
+            expiredFolders,
+            finishedLoads,
+            all,
+            droppedPartitions,
+            isComplete,
+            foldersReadByPrograms)
+        .withFoldersRead(load.foldersReadByPrograms);
+  }
+
+  public LoadHistory withFoldersRead(List<Long> more) {
+    List<Long> all = concat(foldersReadByPrograms, more).stream().distinct().toList();
+    return new LoadHistory(
+        roots, expiredFolders, finishedLoads, conventions, droppedPartitions, isComplete, all);
   }
 
   /** By path, the files that this same machine has seen in a root. */
@@ -248,7 +274,13 @@ public record LoadHistory(
     byRoot.forEach(
         (names, files) -> merged.add(described.get(names).withFiles(List.copyOf(files.values()))));
     return new LoadHistory(
-        merged, expiredFolders, finishedLoads, conventions, droppedPartitions, isComplete);
+        merged,
+        expiredFolders,
+        finishedLoads,
+        conventions,
+        droppedPartitions,
+        isComplete,
+        foldersReadByPrograms);
   }
 
   /** Remembers the files of segments that the table is losing. */
@@ -265,7 +297,8 @@ public record LoadHistory(
         finishedLoads,
         conventions,
         droppedPartitions,
-        isComplete);
+        isComplete,
+        foldersReadByPrograms);
   }
 
   /** Remembers the sharded loads that made these segments. */
@@ -281,7 +314,8 @@ public record LoadHistory(
         concat(finishedLoads, loads),
         conventions,
         droppedPartitions,
-        isComplete);
+        isComplete,
+        foldersReadByPrograms);
   }
 
   public LoadHistory keeping(Kept kept) {
@@ -289,7 +323,13 @@ public record LoadHistory(
       case EVERYTHING -> this;
       case LOAD_IDS ->
           new LoadHistory(
-              List.of(), List.of(), finishedLoads, FileConventions.NONE, List.of(), true);
+              List.of(),
+              List.of(),
+              finishedLoads,
+              FileConventions.NONE,
+              List.of(),
+              true,
+              List.of());
       case NOTHING -> EMPTY;
     };
   }

@@ -86,7 +86,7 @@ public record Table(
    */
   public Table followedBy(Table addition) {
     return withSegments(Stream.concat(segments.stream(), addition.segments.stream()).toList())
-        .withHistory(history.withConventionsOf(addition.history))
+        .withHistory(history.withNotesOf(addition.history))
         .withSeen(addition.history.roots());
   }
 

@@ -2,9 +2,12 @@ package carpool.spark.hadoop
 
 import java.io.{BufferedInputStream, DataInputStream, EOFException, IOException, InputStream}
 
+import scala.util.Using
+
 import net.jpountz.lz4.{LZ4Exception, LZ4Factory}
 import org.apache.commons.compress.compressors.lz4.FramedLZ4CompressorInputStream
 import org.apache.commons.compress.compressors.snappy.FramedSnappyCompressorInputStream
+import org.apache.hadoop.io.compress.CompressionCodec
 import org.xerial.snappy.Snappy
 
 /**
@@ -65,7 +68,7 @@ private final class BlockStream(packed: InputStream, unpack: (Array[Byte], Int) 
 }
 
 /** The commands `lz4` and `snzip` write another format, in frames, under the same endings. */
-private object BlockStream {
+private[spark] object BlockStream {
 
   /** Hadoop writes pieces of 256 KB, unless it is configured otherwise. */
   private val MaxPieceBytes = 64 << 20
@@ -101,6 +104,16 @@ private object BlockStream {
           Snappy.uncompress(piece)
         }
       )
+  }
+
+  /** Whether a file of this codec has nothing that marks its end. Of these, only LZ4's frames have. */
+  def lacksEndMark(codec: CompressionCodec, file: => InputStream): Boolean = codec match {
+    case _: LimitedCodec.Snappy => true
+    case _: LimitedCodec.Lz4 =>
+      Using.resource(new BufferedInputStream(file))(
+        !startsWith(_, FramedLZ4CompressorInputStream.matches)
+      )
+    case _ => false
   }
 
   private def startsWith(in: InputStream, isSignature: (Array[Byte], Int) => Boolean) = {

@@ -8,7 +8,7 @@ import org.apache.hadoop.fs.Path
 import carpool.metadata.catalog.{AppendCondition, LoadHistory, Segment, Table}
 import carpool.metadata.common.UserError
 import carpool.spark.hadoop.ReadErrors
-import carpool.spark.load.MissingFile.{ClearedAway, Deleted, DeletedElsewhere, Rewritten}
+import carpool.spark.load.MissingFile.{Deleted, LostElsewhere, Rewritten}
 import carpool.spark.load.format.{Columns, Units}
 import carpool.spark.load.source.{FileIdentity, FilePlace, FileSelection, LoadedFiles, Source}
 
@@ -60,30 +60,28 @@ private[load] final class AppendRules(
       val absent = loaded.table.get.loadedFolders.iterator.asScala
         .filter(folder => partitions(AppendRules.keyOf(folder.path)))
         .flatMap(missing.in)
+        .filter(mayBeReplaced)
         .toSeq
-      val replaced =
-        absent.filter(file => !file.seen.isRetired && mayBeReplaced(file))
+      val replaced = absent.filterNot(_.seen.isRetired)
       val moved = missing.movedTo(added)
       if (!isConfirmed) {
         requireCompleteHistory(fresh)
         loaded.earlier.requireNoneUnknown(fresh.identities.values.toSeq)
         requireNoneUnstamped(fresh, added, missing)
+        requireNoneReadByPrograms(fresh, added)
         val (changed, lost) =
           replaced.partition(it => it.partition.isEmpty && it.state == Rewritten)
         if (lost.nonEmpty) throw restated(fresh, added, lost, missing)
         refuseMoved(moved, missing)
         requireNoDoubtfulCopy(fresh, missing)
-        requireNoSampledRow(
-          fresh,
-          absent.filter(it => Seq(Deleted, Rewritten, ClearedAway).contains(it.state)),
-          missing
-        )
+        requireNoSampledRow(fresh, absent, missing)
         val known = added.filter(_.isChanged).map(_.path)
         if (known.nonEmpty) throw rewritten(fresh, Units.listedPaths(known))
         if (changed.nonEmpty) throw rewritten(fresh, missing.describe(changed))
       }
-      (replaced ++ moved.map(_._1)).groupMap(_.rootIndex)(_.seen.retired).toSeq.map {
-        case (index, files) => loaded.roots.all(index).withFiles(files.asJava)
+      val settled = missing.withoutOtherSuccessors(replaced ++ moved.map(_._1))
+      settled.groupMap(_.rootIndex)(_.seen.retired).toSeq.map { case (index, files) =>
+        loaded.roots.all(index).withFiles(files.asJava)
       }
     }
 
@@ -92,7 +90,9 @@ private[load] final class AppendRules(
     val now = loaded.withTable(latest)
     if (!addsAgain) AppendRules.requireNoneDropped(fresh, now)
     for (seen <- loaded.table) loaded.passedOver(all, fresh).require(seen.name, latest.toJava)
-    if (!addsAgain && !now.stamps.subsetOf(loaded.stamps)) {
+    val hasOtherFiles = !now.stamps.subsetOf(loaded.stamps) ||
+      !now.foldersReadByPrograms.subsetOf(loaded.foldersReadByPrograms)
+    if (!addsAgain && hasOtherFiles) {
       val rules = new AppendRules(now, isConfirmed, isShard = isShard)
       val stillNew = rules.newIn(all)
       if (!fresh.paths.toSet.subsetOf(stillNew.paths.toSet))
@@ -103,7 +103,7 @@ private[load] final class AppendRules(
 
   /** Any new file may have replaced one that has gone or changed, however the user names it. */
   private def mayBeReplaced(file: MissingFile): Boolean =
-    Seq(Deleted, Rewritten, DeletedElsewhere).contains(file.state)
+    Seq(Deleted, Rewritten, LostElsewhere).contains(file.state)
 
   private def requireCompleteHistory(fresh: Source): Unit = if (!loaded.history.isComplete) {
     val adds = if (fresh.fileCount == 0) "no file" else Units.listedPaths(fresh.paths)
@@ -155,6 +155,18 @@ private[load] final class AppendRules(
             else "Name only the new files, or run"} " +
           s"${syncCommand(folderToSync(fresh, all.head))} to make the table hold only what is " +
           "there now. If all those rows are new, give --confirm-new"
+      )
+  }
+
+  private def requireNoneReadByPrograms(fresh: Source, added: Seq[FileIdentity]): Unit = {
+    val suspects =
+      added.filter(it => loaded.foldersReadByPrograms(LoadedFiles.hashOfFolderOf(it.path)))
+    if (suspects.nonEmpty)
+      throw new UserError(
+        s"nothing was appended, because a program has saved rows in $name that it read from the " +
+          s"folder of ${Units.listedPaths(suspects.map(_.path))}. Name only the new folders, or run " +
+          s"${syncCommand(folderToSync(fresh, suspects.head))} with --delete to replace the " +
+          "program's rows. If the files hold only new rows, give --confirm-new"
       )
   }
 
@@ -222,13 +234,16 @@ private[load] final class AppendRules(
     val keys = partitions.map(AppendRules.keyOf).toSet
     val gained = added.filter(it => keys(AppendRules.keyOf(it.partition)))
     val (where, effect) =
-      if (gained.head.place.isPlain) ("the source", "make the table hold only what is there now")
+      if (gained.head.place.isPlain) ("its source", "make the table hold only what is there now")
       else (Units.listed(partitions), "replace the partitions that differ")
+    val option =
+      if (replaced.exists(_.state == LostElsewhere)) ", with --delete for the other folder's rows"
+      else ""
     new UserError(
       s"nothing was appended, because $name could get rows twice: $where has lost " +
         s"${missing.describe(replaced)}, which the table has had, and gained " +
         s"${Units.listedPaths(gained.map(_.path))}. If the files were rewritten, compacted or " +
-        s"renamed, run ${syncCommand(folderToSync(fresh, gained.head))} to $effect. If the new " +
+        s"renamed, run ${syncCommand(folderToSync(fresh, gained.head))} to $effect$option. If the new " +
         "files hold only new rows, give --confirm-new"
     )
   }

@@ -32,6 +32,7 @@ import org.apache.spark.sql.types.StructType
  *   source's `key=value` folders
  * @param columns the table's, if the source has the same ones by position but under other names
  * @param inheritedFolders see [[carpool.metadata.catalog.Segment]]
+ * @param foldersRead by the program that saves these rows: see [[carpool.metadata.catalog.LoadHistory]]
  * @param shard with the id of its load, if other processes load the other shards
  * @param syncs whether it also replaces the partitions that differ. It implies `append`.
  * @param deletes see [[SyncPlan]]
@@ -58,6 +59,7 @@ final case class LoadRequest(
     definition: Option[TableDefinition] = None,
     columns: Option[StructType] = None,
     inheritedFolders: Seq[PartitionFolder] = Nil,
+    foldersRead: Seq[Long] = Nil,
     shard: Option[(Shard, String)] = None,
     code: CodeRequest = CodeRequest(),
     syncs: Boolean = false,

@@ -44,11 +44,8 @@ private[load] object MissingFile {
   /** It came from another source, and may still be there. */
   case object Elsewhere extends State(3)
 
-  /** It came from another source, which no longer has it. */
-  case object DeletedElsewhere extends State(4)
-
-  /** It came from an unrelated plain folder that no longer has it, as an earlier delivery's may not. */
-  case object ClearedAway extends State(5)
+  /** It came from another folder, which no longer has it. Its rows may have moved to this one. */
+  case object LostElsewhere extends State(4)
 }
 
 /**
@@ -181,9 +178,25 @@ private[load] final class MissingFiles(loaded: LoadedFiles, source: Source) {
     } yield stamp -> file).toMap
     for {
       folder <- loaded.liveFolders if LoadedFiles.stampsIn(Seq(folder)).exists(byOldStamp.contains)
-      old <- in(folder) if Seq(Deleted, DeletedElsewhere).contains(old.state) && !old.seen.isRetired
+      old <- in(folder) if Seq(Deleted, LostElsewhere).contains(old.state) && !old.seen.isRetired
       file <- byOldStamp.get(old.seen.stamp)
     } yield old -> file
+  }
+
+  /**
+   * Those of these lost files whose folders have no file that is new to the table, except the
+   * source's. A user who confirms the source's files says nothing about such another file.
+   */
+  def withoutOtherSuccessors(lost: Seq[MissingFile]): Seq[MissingFile] = {
+    lazy val seenAt = loaded.sightings.values.flatten.map(_._2).groupBy(_.path)
+    def isAccountedFor(below: String, now: FileStatus) =
+      now.getLen == 0 || source.identities.contains(now.getPath) ||
+        seenAt.getOrElse(hash(below), Nil).exists(isUnchanged(_, below, now))
+    lost.groupBy(it => (it.root, it.partition)).toSeq.flatMap { case ((root, partition), files) =>
+      val neighbours =
+        root.toSeq.flatMap(it => spellingsOf(partition).flatMap(listingOf(it, _).values))
+      if (neighbours.forall((isAccountedFor _).tupled)) files else Nil
+    }
   }
 
   /** Another folder that still has the plain file which the table has had with this name and content. */
@@ -214,22 +227,19 @@ private[load] final class MissingFiles(loaded: LoadedFiles, source: Source) {
     def findIn(root: Path) = spellingsOf(partition)
       .flatMap(folders => listingOf(root, folders).get(seen.path))
       .headOption
+    def isAsSeen(found: (String, FileStatus)) = isUnchanged(seen, found._1, found._2)
+    // Rotation moves a plain file to another folder, and begins a new one under its name.
+    def isStillThere(found: (String, FileStatus)) = partition.nonEmpty || isAsSeen(found)
     ownRoots.get(rootIndex).map(findIn) match {
-      case Some(Some((below, now))) => if (isUnchanged(seen, below, now)) Unnamed else Rewritten
+      case Some(Some(found)) => if (isAsSeen(found)) Unnamed else Rewritten
       case Some(None) => Deleted
-      case None if reachable(rootIndex).forall(findIn(_).nonEmpty) => Elsewhere
-      case None if partition.nonEmpty =>
-        if (formerRoots.contains(rootIndex)) Deleted else DeletedElsewhere
-      case None =>
-        if (reachable(rootIndex).exists(isAboveOrBelow)) DeletedElsewhere else ClearedAway
+      case None if reachable(rootIndex).forall(findIn(_).exists(isStillThere)) => Elsewhere
+      case None if partition.nonEmpty && formerRoots.contains(rootIndex) => Deleted
+      case None => LostElsewhere
     }
   }
 
   private lazy val sourcePaths = sourceRoots.map(_.path).toSet
-  private lazy val foldersAbove = sourcePaths.flatMap(FilePlace.lineageOf)
-
-  private def isAboveOrBelow(root: Path): Boolean =
-    foldersAbove(root) || FilePlace.lineageOf(root).exists(sourcePaths)
 
   private def isUnchanged(seen: SeenFile, below: String, now: FileStatus): Boolean =
     !source.identities

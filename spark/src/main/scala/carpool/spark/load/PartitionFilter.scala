@@ -52,10 +52,24 @@ private[load] final class PartitionFilter(
       val values = FolderPaths.values(partition, columns.map(DataTypeUtils.toAttribute))
       val firstDifference =
         columns.indices.iterator
-          .map(i => compare(columns(i), values(i), bounds(i)))
-          .find(!_.contains(0))
-      if (isUpperBound) firstDifference.flatten.exists(_ < 0) else firstDifference.isEmpty
+          .map(i => columns(i) -> compare(columns(i), values(i), bounds(i)))
+          .find(!_._2.contains(0))
+      firstDifference match {
+        case Some((column, Some(order))) if isUpperBound && order < 0 =>
+          if (column != columns.last) requirePartOfATime(column, partition)
+          true
+        case other => !isUpperBound && other.isEmpty
+      }
     }
+
+  /** All of 2025 is before `year=2026/month=3`, but depot 3 is not before `depot=7/month=3`. */
+  private def requirePartOfATime(outer: StructField, partition: String): Unit =
+    if (!PartitionFilter.isPartOfATime(outer))
+      throw new UserError(
+        s"'$text' would also drop $partition, only because its ${outer.name} is lower. Leave " +
+          s"${outer.name} out to drop by the other columns, give it alone to drop its lower values, " +
+          "or name the partitions with --partition"
+      )
 
   /** A null equals a null, and is neither before nor after a value. */
   private def compare(column: StructField, value: Any, bound: Any): Option[Int] =
@@ -116,6 +130,13 @@ private object PartitionFilter {
   /** After an optional word: a short padded number, or a year and then padded numbers. */
   private val Sortable =
     """(\p{L}+[-_ ]?)?(\d{1,3}|(\d{4}(?=\D)|(19|2\d)\d\d)([-_/.: TWQHM]{0,2}\d)*Z?)""".r
+
+  private val TimeUnits =
+    "(year|quarter|month|week|day|date|hour|minute)s?|y+r?|m+|d+|h+r?|mon|dt|ds".r
+
+  private def isPartOfATime(column: StructField): Boolean =
+    Seq(DateType, TimestampType, TimestampNTZType).contains(column.dataType) ||
+      column.name.split("_|(?<=[a-z])(?=[A-Z])").map(Columns.lower).exists(TimeUnits.matches)
 
   private val Dotted = """(\d+)\.(\d+)""".r
 

@@ -261,7 +261,8 @@ final class TableLoad(
           s"$done ${request.table}: ${summary(drafts.last, segments.last, uploader.wireBytes)}"
         ParentCommand.haltIfGone()
         val table = new Table(request.table, schemaJson, definition, segments.asJava)
-        commit(table.withHistory(drafts.last.history), lease)
+        val history = drafts.last.history.withFoldersRead(request.foldersRead.map(Long.box).asJava)
+        commit(table.withHistory(history), lease)
         line
       }
     }

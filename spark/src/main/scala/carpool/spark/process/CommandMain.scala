@@ -5,7 +5,7 @@ import scala.jdk.CollectionConverters._
 import carpool.metadata.common.{UnavailableException, UserError}
 import carpool.node.process.ParentCommand
 import carpool.spark.common.{Failures, Settings}
-import org.apache.spark.carpool.TransportGuard
+import org.apache.spark.carpool.{LocalHostName, TransportGuard}
 
 /** How a Spark process that a user is waiting for ends: one clear line, and an exit status. */
 private[spark] object CommandMain {
@@ -18,6 +18,7 @@ private[spark] object CommandMain {
     sys.props ++= Seq("carpool.log" -> "off", "carpool.log.spark" -> "off")
     Settings.neutraliseJvm()
     TransportGuard.install()
+    LocalHostName.replaceIfUnknown()
     sys.addShutdownHook(explainExit())
     try body
     catch {

@@ -1,7 +1,7 @@
 package carpool.spark.process
 
 import carpool.spark.common.{RedactedConsole, Settings, ZstdLibrary}
-import org.apache.spark.carpool.TransportGuard
+import org.apache.spark.carpool.{LocalHostName, TransportGuard}
 
 /** The duties of a daemon's child: to say that it is alive, and to end with the daemon. */
 private[spark] object Supervised {
@@ -21,6 +21,7 @@ private[spark] object Supervised {
       Runtime.getRuntime.halt(0)
     }
     TransportGuard.install()
+    LocalHostName.replaceIfUnknown()
   }
 
   private def inBackground(name: String)(body: => Unit): Unit = {

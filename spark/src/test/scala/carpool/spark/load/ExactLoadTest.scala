@@ -148,6 +148,16 @@ class ExactLoadTest {
     folderOf("a.log.gz" -> loads.packed("a.gz", gzipped)).isRefused("gzip")
   }
 
+  @Test def aFileThatWasCutBetweenTwoBlocksInMidLineIsRefused(): Unit = {
+    val text = (1000000 until 1060000).mkString("id\n", "\n", "\n").getBytes
+    for (format <- Seq("log", "csv"); codec <- Seq("lz4", "snappy")) {
+      val name = s"a.$format.$codec"
+      val packed = loads.packed(name, text)
+      val firstBlock = packed.take(8 + java.nio.ByteBuffer.wrap(packed).getInt(4))
+      folderOf(name -> firstBlock).isRefused(name, "cut short")
+    }
+  }
+
   @Test def aPipeIsRefused(): Unit = {
     val logs = folder("a.log" -> "one\n", "empty.log" -> "")
     logs.gives("one")

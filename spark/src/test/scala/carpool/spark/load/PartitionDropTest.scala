@@ -130,5 +130,14 @@ class PartitionDropTest extends SourceChanges {
     assertIds(2)
   }
 
+  @Test def aDepotWithALowerNumberIsNotEarlier(): Unit = {
+    for (depot <- Seq(3, 7); day <- Seq(1, 5))
+      write(s"logs/depot=$depot/day=$day/a.csv", 10 * depot + day)
+    append("logs")
+    assertRefused(dropBefore("depot=7/day=3"), "depot=3/day=", "--partition")
+    dropBefore("depot=3/day=3")
+    assertIds(35, 71, 75)
+  }
+
   private def dropBefore(filter: String) = commands.drop("t", filter, isUpperBound = true)
 }

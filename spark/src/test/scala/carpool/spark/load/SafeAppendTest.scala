@@ -136,9 +136,40 @@ class SafeAppendTest extends SourceChanges {
     for (name <- Seq("exports/in/tuesday.csv", "exports/in/t*"))
       assertRefused(append(name), "monday.csv", "--confirm-new")
     move("exports/in", "exports/all")
-    assertRefused(append("exports/*/*.csv"), "monday.csv", "--confirm-new")
-    append("exports/all")
-    assertIds(1, 11, 12)
+    for (name <- Seq("exports/*/*.csv", "exports/all"))
+      assertRefused(append(name), "monday.csv", "--confirm-new")
+    assertRefused(append("exports/all"), "--delete")
+    sync("exports/all", "--delete")
+    assertIds(11, 12)
+  }
+
+  @Test def lateFilesAndOtherDepotsNeedNoOption(): Unit = for (partition <- Seq("", "/day=1")) {
+    commands.pool.catalog.drop("t")
+    for ((depot, id) <- Seq("oslo", "rome", "oslo", "rome", "bern").zipWithIndex) {
+      write(s"${partition.length}/$depot$partition/$id.csv", id)
+      append(s"${partition.length}/$depot")
+      makeAnew(s"${partition.length}/$depot")
+    }
+    assertIds(0 to 4: _*)
+  }
+
+  @Test def aLogThatWasRotatedIntoAnotherFolderIsRefused(): Unit = {
+    write("logs/app.csv", 1)
+    append("logs")
+    write("archive/monday.csv", 1, 2)
+    write("logs/app.csv", 3)
+    assertRefused(append("archive"), "logs/app.csv", "--confirm-new")
+  }
+
+  @Test def confirmingSomeFilesDoesNotClearAnotherThatReplacedALostOne(): Unit = {
+    write("oslo/day=1/a.csv", 1)
+    append("oslo")
+    move("oslo/day=1/a.csv", "oslo/day=1/compacted.csv")
+    for ((name, id) <- Seq("rome/day=1/r.csv" -> 2, "oslo/day=1/late.csv" -> 3)) {
+      write(name, id)
+      append(name, "--confirm-new")
+      assertRefused(append("oslo"), "a.csv", "compacted.csv")
+    }
   }
 
   @Test def aCompactionIntoAnotherPlainFolderIsRefused(): Unit = {
@@ -148,9 +179,10 @@ class SafeAppendTest extends SourceChanges {
     write("exports/2026/january.csv", 11, 12)
     assertRefused(append("exports/2026/january.csv"), "01/1.csv", "--confirm-new")
     write("compacted/january.csv", 1, 2)
-    assertRefused(append("compacted"), "repeats rows", "--confirm-new")
+    assertRefused(append("compacted"), "01/1.csv", "--confirm-new")
     write("exports/2026/02/3.csv", 3)
-    append("exports/2026/02")
+    append("exports/2026/02", "--confirm-new")
+    assertRefused(append("compacted"), "repeats rows", "--confirm-new")
     assertIds(1, 2, 3)
   }
 

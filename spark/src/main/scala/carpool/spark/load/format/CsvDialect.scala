@@ -27,6 +27,7 @@ private[load] final class CsvDialect(files: NewFiles, chosen: Map[String, String
   files.map { file =>
     textOf(file).requireUnpacked()
     textOf(file).requireCharset()
+    textOf(file).requireUncut(chosen.get("linesep"))
   }
 
   private val separator = Option.unless(chosen.contains("delimiter") || chosen.contains("sep")) {

@@ -14,7 +14,7 @@ import org.apache.spark.sql.execution.datasources.CodecStreams
 
 import carpool.metadata.common.UserError
 import carpool.spark.common.Failures.causes
-import carpool.spark.hadoop.ReadErrors
+import carpool.spark.hadoop.{BlockStream, ReadErrors}
 
 /** A file that should hold text. Spark would replace whatever it cannot decode, and go on. */
 private[load] final class TextFile(file: Path, charset: Charset, conf: Configuration) {
@@ -22,13 +22,15 @@ private[load] final class TextFile(file: Path, charset: Charset, conf: Configura
 
   private val shown = ReadErrors.shown(file.toString)
 
+  private lazy val codec = new CompressionCodecFactory(conf).getCodec(file)
+
   /** Its first bytes once it is unpacked, each as one character. */
   private lazy val head = open(in => new String(in.readNBytes(HeadBytes), ISO_8859_1))
 
   /** Refuses an archive, or a compressed file that no codec unpacks. */
   def requireUnpacked(): Unit = {
     val byEnding = PackedEndings.find(ending => Columns.lower(file.getName).endsWith(s".$ending"))
-    val unknown = byEnding.filter(_ => new CompressionCodecFactory(conf).getCodec(file) == null)
+    val unknown = byEnding.filter(_ => codec == null)
     val byContent = Signatures.collectFirst { case (kind, start) if head.startsWith(start) => kind }
     for (kind <- byContent.orElse(unknown).orElse(Option.when(isTar)("tar")))
       throw new UserError(
@@ -36,6 +38,21 @@ private[load] final class TextFile(file: Path, charset: Charset, conf: Configura
           "in .gz, .bz2, .zst, .lz4, .snappy or .deflate are unpacked as they are read"
       )
   }
+
+  /** A missing end of the last line is the only sign that such a file was cut between two blocks. */
+  def requireUncut(lineSeparator: Option[String]): Unit =
+    if (BlockStream.lacksEndMark(codec, file.getFileSystem(conf).open(file))) {
+      val last = open { in =>
+        val (text, buffer) = (new InputStreamReader(in, charset), new Array[Char](1 << 16))
+        val counts = Iterator.continually(text.read(buffer)).takeWhile(_ > 0)
+        counts.foldLeft('\n')((_, count) => buffer(count - 1))
+      }
+      if (!s"\r\n${lineSeparator.mkString.takeRight(1)}".contains(last))
+        throw new UserError(
+          s"$shown ends in the middle of a line, so it may have been cut short; copy it again, or " +
+            "unpack it if it is whole"
+        )
+    }
 
   /** By its byte-order mark, or by the zero bytes of its first two characters. */
   def isUtf16: Boolean = Utf16Marks.exists(head.startsWith) || Utf16Start.matches(head.take(4))

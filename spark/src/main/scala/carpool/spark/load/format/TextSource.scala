@@ -31,6 +31,7 @@ private[load] object TextSource extends SourceFormat {
       text.requireUnpacked()
       if (text.isUtf16Text)
         throw new UserError(s"${ReadErrors.shown(file.toString)} is in UTF-16; $advice")
+      if (!options.get("wholetext").exists(_.toBoolean)) text.requireUncut(options.get("linesep"))
       for (ending <- text.otherLineEnding if !options.contains("linesep"))
         throw new UserError(
           s"${ReadErrors.shown(file.toString)} ends its lines with $ending; give --option " +

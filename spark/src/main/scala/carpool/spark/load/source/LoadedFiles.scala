@@ -85,6 +85,11 @@ private[load] final class LoadedFiles(
 
   val roots = new RecordedRoots(history)
 
+  /** See [[LoadHistory]]. They count only while the table has rows that a program wrote. */
+  val foldersReadByPrograms: Set[Long] =
+    if (!table.exists(_.segments.asScala.exists(_.isWrittenByProgram))) Set.empty
+    else history.foldersReadByPrograms.asScala.map(_.longValue).toSet
+
   private val droppedTest = table.map(_.droppedPartitionTest)
 
   def conventions: FileConventions = history.conventions
@@ -225,6 +230,8 @@ private[load] final class LoadedFiles(
 
 private[load] object LoadedFiles {
   def hash(text: String): Long = Digest.hasher.putString(text).finish.low
+
+  def hashOfFolderOf(file: Path): Long = hash(file.getParent.toString)
 
   def stampOf(path: String, content: Digest): Long =
     Digest.hasher.putString(path).putDigest(content).finish.low

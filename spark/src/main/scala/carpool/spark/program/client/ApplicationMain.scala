@@ -29,7 +29,7 @@ import carpool.spark.scratch.DamagedFileException
 import carpool.spark.security.ProgramSecurity
 import org.apache.hadoop.fs.FileSystem
 import org.apache.spark.SparkConf
-import org.apache.spark.carpool.{AddedFiles, TransportGuard}
+import org.apache.spark.carpool.{AddedFiles, LocalHostName, TransportGuard}
 import org.apache.spark.sql.classic.SparkSession
 
 /**
@@ -43,6 +43,7 @@ object ApplicationMain {
     sys.props ++= Seq("carpool.log" -> "error", "carpool.log.noisy" -> "error")
     Settings.neutraliseJvm()
     TransportGuard.install()
+    LocalHostName.replaceIfUnknown()
     val status =
       try {
         if (sys.props.get(LocalChild.SpareProperty).contains("true")) rehearse()

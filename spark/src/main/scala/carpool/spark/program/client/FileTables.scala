@@ -30,6 +30,7 @@ import org.apache.spark.sql.catalyst.types.DataTypeUtils
 import org.apache.spark.sql.catalyst.util.CaseInsensitiveMap
 import org.apache.spark.sql.classic
 import org.apache.spark.sql.execution.{QueryExecution, RowToColumnarExec}
+import org.apache.spark.sql.execution.columnar.InMemoryRelation
 import org.apache.spark.sql.execution.datasources._
 import org.apache.spark.sql.execution.datasources.csv.CSVFileFormat
 import org.apache.spark.sql.execution.datasources.json.JsonFileFormat
@@ -106,6 +107,13 @@ private final class FileTables(application: Application) extends PredicateHelper
       Origin(name, scan, onPartitions, Seq(version), () => Some(Seq(currentVersion())))
     )
   }
+
+  /** The scans of files in a plan, also those for which it now reads a table or a cache. */
+  def scansIn(plan: LogicalPlan): Seq[LogicalRelation] = plan.collectWithSubqueries {
+    case StoredTable(snapshot, _) => originOf(snapshot).map(_.scan).toSeq
+    case scan: LogicalRelation => Seq(scan)
+    case cached: InMemoryRelation => scansIn(cached.cacheBuilder.logicalPlan)
+  }.flatten
 
   private def originOf(snapshot: Snapshot): Option[Origin] =
     Option(ofLake.getIfPresent(snapshot.table))

@@ -47,6 +47,7 @@ import org.apache.spark.sql.types.StringType
  * @param droppedIds further segments with rows to replace, which only the night's snapshot still has
  * @param condition what must still be true of the table when the rows are added to it
  * @param whole the terms of a write that replaces the whole table
+ * @param foldersRead see [[carpool.spark.load.FoldersRead]]
  */
 private final case class Rewrite(
     segmentIds: Set[String],
@@ -54,7 +55,8 @@ private final case class Rewrite(
     folders: Seq[PartitionFolder],
     droppedIds: Set[String] = Set.empty,
     condition: AppendCondition = AppendCondition.NONE,
-    whole: Option[Overwrite] = None
+    whole: Option[Overwrite] = None,
+    foldersRead: Seq[Long] = Nil
 )
 
 private object Rewrite {

@@ -13,7 +13,6 @@ import carpool.metadata.catalog.{
   Catalog,
   CatalogBatch,
   LoadHistory,
-  PartitionFolder,
   ReplacedSegments,
   Segment,
   Table
@@ -153,15 +152,15 @@ private final class Tables(
 
   /** Replaces the whole table, provided that it is still as the program saw it. */
   def overwrite(table: TableShape, source: Source, rewrite: Rewrite): Unit = {
-    val wish = writing(table, rewrite.folders).copy(overwrite = rewrite.whole)
+    val wish = writing(table, rewrite).copy(overwrite = rewrite.whole)
     changing(table.name)(load(wish, forWrites, Seq(source))(_.run(source)))
   }
 
   /** Throws [[TableAlreadyExistsException]] if someone else has created the table first. */
-  def create(table: TableShape, source: Source): Unit = {
+  def create(table: TableShape, source: Source, foldersRead: Seq[Long]): Unit = {
     val isNew: AppendCondition =
       now => if (now.isPresent) throw new TableAlreadyExistsException(table.name)
-    append(table, source, Rewrite.Nothing.copy(condition = isNew), Nil)
+    append(table, source, Rewrite.Nothing.copy(condition = isNew, foldersRead = foldersRead), Nil)
   }
 
   /** In the same step it removes the rewritten segments, and adds their `spared` rows again. */
@@ -169,7 +168,7 @@ private final class Tables(
     // Loading would otherwise begin by comparing the columns with those of another table.
     rewrite.condition.require(forWrites.table(table.name))
     val replaced = new ReplacedSegments(rewrite.segmentIds.asJava, rewrite.droppedIds.asJava)
-    val wish = writing(table, rewrite.folders).copy(
+    val wish = writing(table, rewrite).copy(
       append = true,
       replaced = replaced,
       condition = rewrite.condition
@@ -220,12 +219,13 @@ private final class Tables(
       .map(snapshotOf)
       .filter(_.schema.sql == old.schema.sql)
 
-  private def writing(table: TableShape, inherited: Seq[PartitionFolder]) =
+  private def writing(table: TableShape, rewrite: Rewrite) =
     request(table.name).copy(
       segmentPrefix = launch.segmentPrefix,
       definition = Some(table.definition),
       columns = Some(table.stored),
-      inheritedFolders = inherited
+      inheritedFolders = rewrite.folders,
+      foldersRead = rewrite.foldersRead
     )
 
   private def changing[T](name: String)(change: => T): T = {

@@ -6,7 +6,7 @@ import scala.util.Using
 
 import carpool.metadata.catalog.CatalogBatch
 import carpool.metadata.jobs.ApplicationSpec
-import carpool.spark.load.JointCommit
+import carpool.spark.load.{FoldersRead, JointCommit}
 import carpool.spark.load.TableLoad.Remainder
 import carpool.spark.load.source.Source
 import carpool.spark.output.ParquetPart
@@ -92,7 +92,8 @@ private final class Writes(application: Application) {
         }
       def commit(): Unit = Internals.withSpareIds(session.sparkContext) {
         val replaced = if (tables.needsRewrite(table.name)) rewrite(parts) else Rewrite.Nothing
-        saveWith(replaced, replaced.spared, Nil)
+        val read = FoldersRead.by(application.fileTables.scansIn(query))
+        saveWith(replaced.copy(foldersRead = read), replaced.spared, Nil)
       }
       if (takesTurns) turns.getOrElseUpdate(table.name, new Object).synchronized(commit())
       else commit()
@@ -131,7 +132,8 @@ private final class Writes(application: Application) {
       mode match {
         case SaveMode.Overwrite => tables.overwrite(table, source, rewrite)
         case SaveMode.Append => tables.append(table, source, rewrite, spared)
-        case SaveMode.ErrorIfExists | SaveMode.Ignore => tables.create(table, source)
+        case SaveMode.ErrorIfExists | SaveMode.Ignore =>
+          tables.create(table, source, rewrite.foldersRead)
       }
     CacheRenewal(SparkSession.active, tables)
   }

@@ -16,7 +16,7 @@ import org.apache.hadoop.fs.FileSystem
 import org.apache.spark.sql.types.{DataType, StructField, StructType}
 import org.assertj.core.api.Assertions.assertThat
 import org.junit.jupiter.api.{AfterAll, BeforeEach, Test, TestInstance}
-import org.junit.jupiter.api.Assertions.{assertEquals, assertThrows}
+import org.junit.jupiter.api.Assertions.{assertEquals, assertThrows, assertTrue}
 import org.junit.jupiter.api.io.TempDir
 
 import carpool.link.Digest
@@ -275,6 +275,11 @@ class LoadedFilesTest {
     val onDisk = mutable.TreeMap.empty[String, String]
     val rowsOfSegment = mutable.Map.empty[String, Set[String]]
     val had = mutable.Set.empty[String]
+    // By row, the roots in which an append has seen its file.
+    val seenIn = mutable.Map.empty[String, Set[String]].withDefaultValue(Set.empty)
+    val askedAbout = mutable.Set.empty[String]
+    def rootOf(name: String) = name.take(2)
+    def dayOf(name: String) = name.split('/')(1)
     def put(name: String, row: String): Unit = {
       write(name, row)
       onDisk(name) = row
@@ -308,12 +313,23 @@ class LoadedFilesTest {
           val expected = onDisk.filter(_._1.startsWith(named)).values.filterNot(had).toSeq
           val origin = Origin(s"$dir/$named${pick(Seq("", "/*")).get}")
           // A folder with copies of only some of another's files could be its compacted successor.
-          val hasCopies = onDisk.exists { case (file, row) =>
-            file.startsWith(named) && had(row) && onDisk.values.count(_ == row) > 1
+          seenIn.filterInPlace((row, _) => had(row))
+          val (root, inSource) = (rootOf(named), onDisk.filter(_._1.startsWith(named)))
+          val originals = inSource.values.map(seenIn).filterNot(_(root)).flatten.toSet
+          val gainingDays = inSource.collect { case (file, row) if !had(row) => dayOf(file) }.toSet
+          val uncopied = onDisk.collect {
+            case (file, row)
+                if gainingDays(dayOf(file)) && seenIn(row).exists(originals) &&
+                  !onDisk.get(root + file.drop(2)).contains(row) =>
+              row
           }
-          val added = Try(fresh(origin))
+          val unconfirmed = Try(fresh(origin))
+          if (!uncopied.forall(askedAbout)) assertTrue(unconfirmed.isFailure, s"step $step")
+          askedAbout ++= uncopied
+          inSource.values.foreach(seenIn(_) += root)
+          val added = unconfirmed
             .recover {
-              case e: UserError if hasCopies && e.getMessage.contains("--confirm-new") =>
+              case e: UserError if uncopied.nonEmpty && e.getMessage.contains("--confirm-new") =>
                 fresh(origin, isConfirmed = true)
             }
             .map(store(_).map(_.takeWhile(_ != '|')))
@@ -411,7 +427,7 @@ class LoadedFilesTest {
       after.withHistory(
         after.history
           .withSeen(source.seenFiles.asJava, after.loadedStamps)
-          .withConventionsOf(source.history())
+          .withNotesOf(source.history())
       )
     )
     lines(source)
