@@ -16,7 +16,7 @@ Earlier releases know no number, so the same transaction puts notices where they
 | Commands of 0.1.0 and 0.2.0 | The description of the pool, as before |
 | Nodes of 0.1.0 and 0.2.0 | A job's tag, which they read before they join or delete |
 
-**Limits.** An earlier release words its refusal as an error in parsing, which quotes the notice. It looks only when it opens a session, so a command that keeps its session through the whole upgrade is not stopped.
+**Limits.** An earlier release words its refusal as an error in parsing, which quotes the notice. It looks only when it opens a session, and [an open one is stopped otherwise](old-command-writes-through-an-upgrade.md).
 
 **Test.** `MixedReleasesTest`.
 

@@ -8,7 +8,7 @@
 
 **Fix.** A command holds one claim for the whole pool, from its first check until its node works again. The others wait for it.
 
-**Limits.** The claim lapses while its command is cut off from ZooKeeper. Each command still checks again just before it stops a node.
+**Limits.** The claim lapses while its command is cut off from ZooKeeper. [A lasting record](restart-forgets-a-command-that-lost-its-session.md) covers that time.
 
 **Test.** `LastCopyRestartTest.aSecondCommandWaitsUntilTheFirstHasDoneWithItsNode`.
 

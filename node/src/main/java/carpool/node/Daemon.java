@@ -8,7 +8,6 @@ import carpool.metadata.common.UserError;
 import carpool.metadata.common.WrongCatalogException;
 import carpool.metadata.security.PrivateFolders;
 import carpool.metadata.security.SecretRotation;
-import carpool.metadata.spec.NodeFolder;
 import carpool.metadata.spec.NodeSpec;
 import carpool.metadata.spec.PoolSpec;
 import carpool.metadata.spec.SparkSite;
@@ -83,7 +82,7 @@ public final class Daemon {
     NodeSpec self = spec.node(id);
     Jvm jvm = Jvm.installed();
     SecretRotation.requireNoneUnfinished(poolDir);
-    new NodeFolder(self).requireOwn(spec);
+    Node.requireUsableFolder(poolDir, spec, self);
     PrivateFolders.ensure(Path.of(self.dir()));
     logToFile(self);
     takeShareOfHost(self, spec);

@@ -81,9 +81,9 @@ public record DiskChange(Pool pool, Path poolDir, Progress progress) {
       throw new UserError(
           node.name() + " does not answer, so its folders may be in use. Start it first.");
     }
-    if (disks.get().stream().anyMatch(disk -> disk.path().equals(dir) && disk.inUse())) {
+    if (disks.get().stream().anyMatch(disk -> disk.path().equals(dir) && !isUnusable(disk))) {
       throw new UserError(
-          "%s still uses %s, and only a folder that has failed can be removed. To move the node's data, use `carpool replace`."
+          "%s still uses %s, or is about to, and only a folder that has failed can be removed. To move the node's data, use `carpool replace`."
               .formatted(node.name(), dir));
     }
   }

@@ -13,6 +13,7 @@ import carpool.metadata.common.UserError;
 import carpool.metadata.jobs.ApplicationSpec;
 import carpool.metadata.jobs.JobRecord;
 import carpool.metadata.membership.DriverAddress;
+import carpool.metadata.membership.PendingRestart;
 import carpool.metadata.spec.NodeSpec;
 import carpool.metadata.spec.PoolSpec;
 import carpool.node.checkup.CheckupClient;
@@ -76,11 +77,13 @@ public final class RollingRestart implements AutoCloseable {
     List<NodeSpec> left = new ArrayList<>(nodes);
     while (!left.isEmpty()) {
       Set<Integer> withDrivers = nodesWithDrivers();
+      int pending = pool.membership().pendingRestart().map(PendingRestart::node).orElse(-1);
       // The first pod's driver also leads the pool, so it goes last of all.
       NodeSpec node =
           Collections.min(
               left,
-              Comparator.comparing((NodeSpec it) -> withDrivers.contains(it.id()))
+              Comparator.comparing((NodeSpec it) -> it.id() != pending)
+                  .thenComparing(it -> withDrivers.contains(it.id()))
                   .thenComparing(it -> -it.pod()));
       try (Subscription turn = awaitTurn()) {
         restart(node);
@@ -121,12 +124,51 @@ public final class RollingRestart implements AutoCloseable {
       await(() -> runningProgram(node), Optional.empty());
       await(() -> runningTasks(node), Optional.of(drainTimeout))
           .ifPresent(busy -> progress.print(busy + ". They will run again."));
-      require(() -> whyNeeded(node), SAFETY_TIMEOUT);
-      restarter.restart(node);
+      // The cordon lapses while this command is cut off, so a program may have begun meanwhile.
+      await(() -> runningProgram(node), Optional.empty());
+      var pending = new PendingRestart(node.id(), started.get());
+      require(() -> tryToRecord(pending), SAFETY_TIMEOUT);
+      try {
+        require(() -> whyNeeded(node), SAFETY_TIMEOUT);
+        restarter.restart(node);
+      } catch (UserError e) {
+        forget(pending);
+        throw e;
+      }
       require(() -> whyNotBack(node, started), RETURN_TIMEOUT);
+      forget(pending);
     }
     require(() -> whyNotWorking(node), RETURN_TIMEOUT);
     progress.print(node.name() + " has been restarted.");
+  }
+
+  /** Returns the obstacle, if another command may yet stop a daemon that seems sound. */
+  private Optional<String> tryToRecord(PendingRestart pending) {
+    Optional<PendingRestart> earlier = pool.membership().pendingRestart();
+    PoolSpec spec = pool.specStore().fresh();
+    Optional<String> other =
+        earlier
+            .filter(it -> it.node() != pending.node() && spec.has(it.node()))
+            .filter(it -> mayStillRun(it, spec.node(it.node())))
+            .map(it -> spec.node(it.node()).name());
+    if (other.isPresent()) {
+      return Optional.of(
+          "another command was about to restart %1$s. If that one has ended, run `carpool restart %1$s` first"
+              .formatted(other.get()));
+    }
+    return pool.membership().replacePendingRestart(earlier, Optional.of(pending))
+        ? Optional.empty()
+        : Optional.of("another command is restarting a node");
+  }
+
+  private boolean mayStillRun(PendingRestart daemon, NodeSpec node) {
+    return startTimeOf(node)
+        .map(it -> it == daemon.startedAtMillis())
+        .orElseGet(() -> pool.membership().live().contains(node.id()));
+  }
+
+  private void forget(PendingRestart pending) {
+    pool.membership().replacePendingRestart(Optional.of(pending), Optional.empty());
   }
 
   /** Why the pool cannot do without the node just now. */

@@ -20,6 +20,7 @@ public final class DataDirRules {
     try {
       String path = poolDir.resolve(dir).normalize().toString();
       if (!dir.isBlank() && !path.contains(",")) {
+        requireNotThePoolsOwn(poolDir, Path.of(path));
         return path;
       }
     } catch (InvalidPathException e) {
@@ -28,6 +29,16 @@ public final class DataDirRules {
     throw new UserError(
         "'%s' cannot be a data folder. Give each folder by itself, as a path without a comma."
             .formatted(dir));
+  }
+
+  /** Commands copy, replace and delete these folders as a whole. */
+  private static void requireNotThePoolsOwn(Path poolDir, Path dir) {
+    Path name = poolDir.toAbsolutePath().normalize().relativize(dir.toAbsolutePath()).getName(0);
+    if (name.toString().matches("secret(\\.(draft|next|old))?|run|crews|metastore")) {
+      throw new UserError(
+          "%s cannot be a data folder, because the pool keeps its own files in %s/. Give another."
+              .formatted(dir, name));
+    }
   }
 
   /**

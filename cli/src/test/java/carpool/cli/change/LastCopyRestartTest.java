@@ -81,6 +81,26 @@ class LastCopyRestartTest {
     }
   }
 
+  @Test
+  void aCommandThatLostItsClaimAsItStoppedANodeStillKeepsOthersAway(@TempDir Path dir)
+      throws Exception {
+    RollingRestart.Restarter vanishing =
+        node -> {
+          throw new InterruptedException();
+        };
+    try (var nodes = new TwoNodes(dir)) {
+      assertThat(restartInBackground(nodes.pool, 0, vanishing).get())
+          .isInstanceOf(InterruptedException.class);
+
+      assertThat(restartInBackground(nodes.pool, 1, REPORTER).get())
+          .hasMessageContaining("`carpool restart n0` first");
+      assertThat(restartInBackground(nodes.pool, 0, REPORTER).get())
+          .hasMessageContaining("n0 was taken down");
+      assertThat(restartInBackground(nodes.pool, 1, REPORTER).get())
+          .hasMessageContaining("n1 was taken down");
+    }
+  }
+
   private static CompletableFuture<Throwable> restartInBackground(
       Pool pool, int node, RollingRestart.Restarter restarter) {
     return CompletableFuture.supplyAsync(

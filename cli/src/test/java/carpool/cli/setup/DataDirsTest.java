@@ -39,6 +39,8 @@ class DataDirsTest {
           '/x', '/x/scratch' | overlaps another of its folders
           '/d1/big1'         | overlaps a folder of
           'nodes/plain1'     | overlaps a folder of plain1
+          'secret'           | its own files in secret/
+          'metastore/disk'   | its own files in metastore/
           '/x,/y'            | without a comma
           ''                 | cannot be a data folder
           """)

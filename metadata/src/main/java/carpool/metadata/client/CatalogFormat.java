@@ -17,7 +17,8 @@ import org.apache.zookeeper.data.Stat;
  *
  * <p>The catalog holds the number of its format, which the first node of a later release raises.
  * Releases up to 0.4.0 do not look at that number. They are stopped by a notice that takes the
- * place of a record which they must read first, and cannot parse.
+ * place of a record which they must read first, and cannot parse. A session that is open already is
+ * stopped by the loss of its receipts, without which it can write nothing (see {@link Writer}).
  */
 public final class CatalogFormat {
   /** Raise it in each release whose records or messages the one before would misread. */
@@ -69,8 +70,10 @@ public final class CatalogFormat {
             try {
               zooKeeper.multi(stepsOfUpgrade(zooKeeper));
             } catch (KeeperException.NodeExistsException
+                | KeeperException.NotEmptyException
                 | KeeperException.BadVersionException changed) {
-              // Another node was first, which the next reading shows.
+              // Another node was first, which the next reading shows, or an old command has
+              // written.
             }
           }
           return null;
@@ -99,7 +102,28 @@ public final class CatalogFormat {
     } catch (KeeperException.NoNodeException none) {
       ops.add(session.create(ZnodePaths.EARLIER_IDENTITY, NOTICE_RECORD));
     }
+    if (emptyEarlierReceipts(zooKeeper)) {
+      ops.add(session.delete(ZnodePaths.EARLIER_RECEIPTS, -1));
+    }
+    ops.add(session.createWithoutChildren(ZnodePaths.EARLIER_RECEIPTS));
     return ops;
+  }
+
+  /** Returns whether their folder exists. They may be too many for one transaction. */
+  private boolean emptyEarlierReceipts(ZooKeeper zooKeeper)
+      throws KeeperException, InterruptedException {
+    String folder = session.absolute(ZnodePaths.EARLIER_RECEIPTS);
+    if (zooKeeper.exists(folder, false) == null) {
+      return false;
+    }
+    for (String receipt : zooKeeper.getChildren(folder, false)) {
+      try {
+        zooKeeper.delete(folder + "/" + receipt, -1);
+      } catch (KeeperException.NoNodeException gone) {
+        // Its owner or another node was first.
+      }
+    }
+    return true;
   }
 
   /** It is 0 in the catalogs of releases up to 0.4.0. */

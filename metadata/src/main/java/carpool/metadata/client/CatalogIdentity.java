@@ -183,7 +183,7 @@ public final class CatalogIdentity {
     }
   }
 
-  private static Optional<String> remembered(Path poolDir) {
+  public static Optional<String> remembered(Path poolDir) {
     try {
       return Optional.of(
           new String(Files.readAllBytes(file(poolDir)), StandardCharsets.UTF_8).strip());

@@ -22,6 +22,7 @@ import org.apache.zookeeper.CreateMode;
 import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.KeeperException.Code;
 import org.apache.zookeeper.Op;
+import org.apache.zookeeper.ZooDefs;
 import org.apache.zookeeper.ZooKeeper;
 import org.apache.zookeeper.data.ACL;
 import org.apache.zookeeper.data.Stat;
@@ -149,6 +150,13 @@ public final class Session implements Closeable {
 
   public Op create(String path, byte[] data) {
     return Op.create(absolute(path), data, acl, CreateMode.PERSISTENT);
+  }
+
+  /** ZooKeeper then refuses to create anything below it. */
+  Op createWithoutChildren(String path) {
+    List<ACL> closedAcl = new ArrayList<>();
+    acl.forEach(it -> closedAcl.add(new ACL(it.getPerms() & ~ZooDefs.Perms.CREATE, it.getId())));
+    return Op.create(absolute(path), EMPTY, closedAcl, CreateMode.PERSISTENT);
   }
 
   public Op createEphemeral(String path) {

@@ -94,7 +94,10 @@ public final class ZnodePaths {
   public static final String STAGED = "/staged";
 
   /** See {@link Writer}. */
-  public static final String RECEIPTS = "/receipts";
+  public static final String RECEIPTS = "/write-receipts";
+
+  /** Where releases up to 0.4.0 kept the {@link #RECEIPTS}. Nothing can be created there now. */
+  public static final String EARLIER_RECEIPTS = "/receipts";
 
   private static final String LAST = "/last";
 
@@ -103,6 +106,9 @@ public final class ZnodePaths {
 
   /** See {@link carpool.metadata.journal.RunDates}. */
   public static final String RUN_DATES = LAST + "/run-dates";
+
+  /** See {@link carpool.metadata.membership.PendingRestart}. */
+  public static final String PENDING_RESTART = LAST + "/restart";
 
   /** The link's rate, as a driver last gauged it. */
   public static final String LAST_LINK = LAST + "/link";

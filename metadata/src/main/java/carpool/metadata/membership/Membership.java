@@ -97,6 +97,27 @@ public final class Membership {
         session, documents, watches, ZnodePaths.of(ZnodePaths.CORDONED, node));
   }
 
+  public Optional<PendingRestart> pendingRestart() {
+    session.sync();
+    return documents.read(ZnodePaths.PENDING_RESTART, PendingRestart.class).optional();
+  }
+
+  /** Returns false, and changes nothing, unless the record is still the one that was seen. */
+  public boolean replacePendingRestart(
+      Optional<PendingRestart> seen, Optional<PendingRestart> next) {
+    return documents.transact(
+        null,
+        transaction -> {
+          var current = documents.read(ZnodePaths.PENDING_RESTART, PendingRestart.class);
+          boolean isAsSeen = current.optional().equals(seen);
+          if (isAsSeen) {
+            next.ifPresentOrElse(
+                it -> transaction.put(current, it), () -> transaction.remove(current));
+          }
+          return isAsSeen;
+        });
+  }
+
   public Set<Integer> cordoned() {
     return nodesIn(ZnodePaths.CORDONED);
   }

@@ -127,6 +127,15 @@ public final class NodeFolder {
     }
   }
 
+  /** Whether a daemon of any release has run here, although it may have left no label. */
+  public boolean hasServedANode() {
+    return label().isPresent() || Files.exists(lockFile()) || hasBlobs();
+  }
+
+  public Path lockFile() {
+    return dir.resolve("daemon.lock");
+  }
+
   /** The first releases wrote no labels, and had no other data folders. */
   private boolean wasOwnFolderOf(NodeSpec retired) {
     boolean isSameMachine =

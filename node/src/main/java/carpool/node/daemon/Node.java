@@ -4,6 +4,7 @@ import carpool.link.PoolSecret;
 import carpool.link.TcpCalls;
 import carpool.link.Threads;
 import carpool.metadata.Pool;
+import carpool.metadata.client.CatalogIdentity;
 import carpool.metadata.client.Witnesses;
 import carpool.metadata.common.DurableFiles;
 import carpool.metadata.common.OtherReleaseException;
@@ -223,13 +224,30 @@ public final class Node implements AutoCloseable {
     }
   }
 
+  /**
+   * The command that described a node on another machine could not look into its folder.
+   *
+   * @throws UserError if the folder is another node's, or has files that a new node would delete
+   */
+  public static void requireUsableFolder(Path poolDir, PoolSpec spec, NodeSpec self) {
+    NodeFolder folder = new NodeFolder(self);
+    folder.requireOwn(spec);
+    // A folder that was wiped under its daemon has no label either, and may have got more files.
+    boolean isNew =
+        spec.changes().awaited().contains(self.id())
+            || CatalogIdentity.remembered(poolDir).isEmpty();
+    if (isNew && !folder.hasServedANode()) {
+      folder.requireUnused(spec);
+    }
+  }
+
   private void lock() throws IOException {
-    Path folder = Path.of(self.dir());
-    DurableFiles.createFolder(folder);
+    requireUsableFolder(poolDir, spec, self);
+    DurableFiles.createFolder(Path.of(self.dir()));
     FileChannel file =
         resources.add(
             FileChannel.open(
-                folder.resolve("daemon.lock"),
+                new NodeFolder(self).lockFile(),
                 StandardOpenOption.CREATE,
                 StandardOpenOption.WRITE));
     if (file.tryLock() == null) {

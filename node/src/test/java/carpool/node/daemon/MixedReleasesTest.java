@@ -113,6 +113,25 @@ class MixedReleasesTest {
   }
 
   @Test
+  void aCommandThatKeepsItsSessionThroughTheUpgradeCanWriteNothing() throws Exception {
+    Node node = nodes.serve(0);
+    Session session = session();
+    writeEarlierIdentity(session);
+    // Each write of theirs begins by changing a receipt, or by creating one.
+    for (String path : List.of("/receipts", "/receipts/used")) {
+      if (session.stat(path) == null) {
+        session.retrying(it -> it.multi(List.of(session.create(path, Session.EMPTY))));
+      }
+    }
+
+    node.join();
+
+    assertThat(session.stat("/receipts/used")).isNull();
+    var write = List.of(session.create("/receipts/new", Session.EMPTY));
+    assertThatThrownBy(() -> session.retrying(it -> it.multi(write))).isInstanceOf(UserError.class);
+  }
+
+  @Test
   void aLaterReleasesCatalogIsRefused() throws Exception {
     nodes.start(0);
     Session session = session();

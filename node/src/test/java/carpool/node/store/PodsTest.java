@@ -132,8 +132,7 @@ class PodsTest {
     }
   }
 
-  @Test
-  void aShippedFileStaysInTwoPodsThroughFailuresAndADrain() throws Exception {
+  private void queueAJobWithAScript() throws Exception {
     nodes = resources.add(new TestPool(dir, EVERY_NODE.size(), 20_000_000, 3, pod -> "host", true));
     nodes.start(EVERY_NODE.stream().mapToInt(id -> id).toArray());
     pool = resources.add(Pool.connect(dir));
@@ -143,6 +142,23 @@ class PodsTest {
       pool.journal().submit(new Night("night", List.of(job), 0, true, false, 0));
     }
     assertShippedToTwoPods();
+  }
+
+  @Test
+  void aQueuedJobKeepsItsScriptWhenBothHoldersAreDrained() throws Exception {
+    queueAJobWithAScript();
+    List<Integer> leavers = shipped().holders();
+
+    for (int leaver : leavers) {
+      drainHolderOfTheScript(leaver);
+    }
+
+    assertThat(shipped().holders()).doesNotContainAnyElementsOf(leavers);
+  }
+
+  @Test
+  void aShippedFileStaysInTwoPodsThroughFailuresAndADrain() throws Exception {
+    queueAJobWithAScript();
 
     int lost = aHolderThatIsNoKeeper();
     EVERY_NODE.stream().filter(node -> node != lost).forEach(nodes::elect);
@@ -150,7 +166,10 @@ class PodsTest {
     Eventually.holds(() -> assertThat(shipped().holders()).doesNotContain(lost));
     assertShippedToTwoPods();
 
-    int leaver = aHolderThatIsNoKeeper();
+    drainHolderOfTheScript(aHolderThatIsNoKeeper());
+  }
+
+  private void drainHolderOfTheScript(int leaver) throws Exception {
     pool.specStore().drain(leaver, Optional.empty());
     try (Mover mover =
         new Mover(pool, new StoreClient(resources.add(pool.newCalls(null))), tally -> {})) {
