@@ -9,4 +9,4 @@ Both jobs completed, in one run in which those nodes were drained, and in one in
 
 **Fix.** Only the page was changed.
 
-**Test.** The suite has none for this case.
+**Test.** `PodsTest.aQueuedJobKeepsItsScriptWhenBothHoldersAreDrained`, in `node`, shows that the files and their record move.
