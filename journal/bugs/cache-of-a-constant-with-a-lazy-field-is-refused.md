@@ -10,4 +10,6 @@
 
 **For users.** Compute the field in the constructor, or use a Scala `lazy val`.
 
+**For 0.5.0.** There was no time for another attempt, because losses and wrong answers came first.
+
 **Test.** `known-bugs/run cache-of-a-constant-with-a-lazy-field-is-refused` is expected to fail.

@@ -12,4 +12,6 @@
 
 **For users.** Make the singleton's fields final, or let the objects hold the values that they need of it.
 
+**For 0.5.0.** There was no time for another attempt, because losses and wrong answers came first.
+
 **Test.** `known-bugs/run cache-that-refers-to-a-lazy-table-or-a-singleton-is-refused` is expected to fail.

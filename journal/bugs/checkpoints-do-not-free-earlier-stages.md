@@ -15,4 +15,6 @@ So a checkpoint would first have to be stored twice, as a table is. The script o
 
 **For users.** Every few steps, save the rows as a table and read that.
 
+**For 0.5.0.** There was no time for another attempt, because losses and wrong answers came first.
+
 **Test.** `known-bugs/run checkpoints-do-not-free-earlier-stages` is expected to fail.

@@ -10,4 +10,6 @@
 
 **For users.** Work on a copy of the file.
 
+**For 0.5.0.** Trusting a change that comes with a new modification time was considered, and not built. That time shows that some process wrote to the file, but not that the program did.
+
 **Test.** `known-bugs/run one-changed-byte-of-an-added-file-passes-for-damage` is expected to fail.

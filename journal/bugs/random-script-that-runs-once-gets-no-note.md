@@ -14,4 +14,6 @@ The manifest now keeps it, in the new field `varies` (`StreamTest.aMapperOfRando
 
 **For users.** `carpool reference` shows whether a job repeats its bytes. Mark a random Python function with `asNondeterministic`.
 
+**For 0.5.0.** There was no time for another attempt, because losses and wrong answers came first.
+
 **Test.** `known-bugs/run random-script-that-runs-once-gets-no-note` is expected to fail. [Its folder](../../known-bugs/random-script-that-runs-once-gets-no-note/README.md) has the full description.

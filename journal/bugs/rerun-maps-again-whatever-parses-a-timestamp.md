@@ -8,4 +8,7 @@
 
 **State.** Open. That fix ended a wrong answer, so it stays. To let every rerun take over the name would bring the wrong answer back for those reruns.
 
+**For 0.5.0.** Naming such stages after the quarter of an hour was considered, and not built. It would pass the script, but help no rerun that comes later, and would be wrong for other offsets.
+A real fix must learn from each task whether it read the date, and keep that with its map output. There was no time for it.
+
 **Test.** `known-bugs/run rerun-maps-again-whatever-parses-a-timestamp` is expected to fail.

@@ -10,4 +10,6 @@ For `rand()` we had each try draw the same seeds. That [gave wrong answers](rest
 
 **For users.** Give `rand()` and samples a seed.
 
+**For 0.5.0.** There was no time for another attempt, because losses and wrong answers came first.
+
 **Test.** `known-bugs/run restarted-program-maps-again-with-bad-lines-or-rand` is expected to fail.

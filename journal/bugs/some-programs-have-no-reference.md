@@ -10,4 +10,6 @@ The limit was once about a hundred changes, since each recorded version of a tab
 
 **For users.** The job's own result is not affected. To check such a program, have it save under another name.
 
+**For 0.5.0.** There was no time for another attempt, because losses and wrong answers came first.
+
 **Test.** `known-bugs/run some-programs-have-no-reference` is expected to fail. [Its folder](../../known-bugs/some-programs-have-no-reference/README.md) has the full description.

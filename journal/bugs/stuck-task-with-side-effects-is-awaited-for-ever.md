@@ -10,4 +10,6 @@
 
 **For users.** Give a function's network calls a timeout, or cancel the job.
 
+**For 0.5.0.** There was no time for another attempt, because losses and wrong answers came first.
+
 **Test.** `known-bugs/run stuck-task-with-side-effects-is-awaited-for-ever` is expected to fail.

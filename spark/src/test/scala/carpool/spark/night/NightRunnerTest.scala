@@ -119,6 +119,7 @@ class NightRunnerTest {
       val mended = alone(0)
       assertEquals(Seq("3", "3", "3", "6", "6", "6"), local.rowsOf(mended.output))
       assertEquals((0L, chunks), (mended.figures.mapsRun, mended.figures.mapsReused))
+      assertEquals(shared, mended.stages.get(0).id)
       // That stage is gone now, and is not made again for one job.
       assertThat(alone(-1).stages.get(0).id).isNotEqualTo(shared)
   }
