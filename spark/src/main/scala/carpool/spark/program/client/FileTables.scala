@@ -110,7 +110,7 @@ private final class FileTables(application: Application) extends PredicateHelper
 
   /** The scans of files in a plan, also those for which it now reads a table or a cache. */
   def scansIn(plan: LogicalPlan): Seq[LogicalRelation] = plan.collectWithSubqueries {
-    case StoredTable(snapshot, _) => originOf(snapshot).map(_.scan).toSeq
+    case StoredTable(snapshot, _) => originOf(snapshot).map(_.inPlace()).toSeq
     case scan: LogicalRelation => Seq(scan)
     case cached: InMemoryRelation => scansIn(cached.cacheBuilder.logicalPlan)
   }.flatten
