@@ -24,26 +24,28 @@ public final class Comparison {
 
   private Comparison() {}
 
-  /** The pool must be up, with at least three nodes. */
-  public static List<Verdict> of(TestPool pool, JobFolder folder) throws Exception {
-    inParallel(
-        folder.tableNames(),
-        table -> {
-          Outcome load = pool.carpool("load", "--coding", 3, table, folder.tables().resolve(table));
-          System.err.print(load.status() == 0 ? "" : load.err()); // Its jobs will fail.
-        });
+  /**
+   * The pool must be up, with at least three nodes.
+   *
+   * @param runOptions further options of {@code carpool run}
+   */
+  public static List<Verdict> of(TestPool pool, JobFolder folder, String... runOptions)
+      throws Exception {
+    Outcome load = pool.carpool("load", "--coding", 3, "--all", folder.tables());
+    System.err.print(load.status() == 0 ? "" : load.err()); // A refused table's jobs will fail.
     List<String> jobs = folder.jobNames();
     for (int first = 0; first < jobs.size(); first += JOBS_PER_NIGHT) {
-      runNight(pool, folder, jobs.subList(first, Math.min(first + JOBS_PER_NIGHT, jobs.size())));
+      List<String> night = jobs.subList(first, Math.min(first + JOBS_PER_NIGHT, jobs.size()));
+      runNight(pool, folder, night, runOptions);
     }
     StockProcess.run(Judge.class, folder, List.of());
     return folder.readVerdicts(Judge.VERDICTS);
   }
 
   /** Some jobs are meant to fail, so the report counts and the exit status does not. */
-  private static void runNight(TestPool pool, JobFolder folder, List<String> jobs)
+  private static void runNight(TestPool pool, JobFolder folder, List<String> jobs, String[] options)
       throws Exception {
-    pool.carpool("run", "--coding", 2, jobs.stream().map(folder::script).toArray());
+    pool.carpool("run", "--coding", 2, options, jobs.stream().map(folder::script).toArray());
     Report night = pool.report();
     inParallel(
         jobs,

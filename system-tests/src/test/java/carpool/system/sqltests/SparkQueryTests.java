@@ -20,11 +20,18 @@ import java.util.stream.Stream;
 public final class SparkQueryTests {
   private static final String INPUTS = "sql-tests/inputs";
 
+  /** With these, the rules for large tables also take the few rows of Spark's tests. */
+  private static final String[] LOWEST_THRESHOLDS = {
+    "--conf=spark.carpool.hotKeys.minRows=0",
+    "--conf=spark.carpool.replies.minRows=0",
+    "--conf=spark.carpool.stripes.minRows=0"
+  };
+
   private SparkQueryTests() {}
 
   /**
    * What tools/spark-sql-tests runs. Its arguments are a folder for the results, and either file
-   * names or a shard such as 3/16.
+   * names or a shard such as 3/16. The property {@code thresholds.lowest} lowers every threshold.
    */
   public static void main(String[] args) throws Exception {
     List<String> files = List.of(args).subList(1, args.length);
@@ -35,12 +42,28 @@ public final class SparkQueryTests {
     var folder = new JobFolder(Files.createDirectories(Path.of(args[0]).toAbsolutePath()));
     var verdicts = new ArrayList<>(writeJobs(folder, files));
     try (var pool = new TestPool("spark-sql-tests")) {
+      String[] options =
+          Boolean.getBoolean("thresholds.lowest") ? lowerThresholds(pool) : new String[0];
       pool.up("--nodes", "1,3,0");
-      verdicts.addAll(Comparison.of(pool, folder));
+      verdicts.addAll(Comparison.of(pool, folder, options));
     }
     Files.writeString(folder.root().resolve("summary.txt"), summary(verdicts));
     verdicts.stream().filter(Verdict::showsABug).forEach(System.out::println);
     System.exit(verdicts.stream().anyMatch(Verdict::showsABug) ? 1 : 0);
+  }
+
+  /**
+   * Lowers the thresholds of a pool that is not up yet, and returns the options that lower those of
+   * its jobs. With assertions on in {@code Checked}, a rule that fails is not skipped but fails its
+   * job.
+   */
+  private static String[] lowerThresholds(TestPool pool) {
+    String sizes =
+        "-Dcarpool.kept.min.bytes=0 -Dcarpool.sorted.min.bytes=0 -Dcarpool.share.bytes=1";
+    String options = sizes + " -ea:carpool.spark.plan.rules.Checked";
+    pool.export("CARPOOL_DRIVER_OPTS", options + " -Dcarpool.codebook.unbudgeted=true");
+    pool.export("CARPOOL_EXECUTOR_OPTS", options);
+    return LOWEST_THRESHOLDS;
   }
 
   /** Puts the files' jobs and tables in the folder, and gives the statements that it skipped. */
