@@ -16,8 +16,8 @@ We took the third. `adaptive.SplitWindows` decides, and `RangedRows` builds the 
 ## How it works
 
 - A seeded sample of keys and `ORDER BY` values gives the hot keys, and cuts at their quantiles. The recorded plan has a digest of each key's cuts.
-- `RouteToRangesExec` gives each row the number of a range, which is also its partition, modulo their count. Other keys are hashed. A range has about a quarter of a mean partition,
-  so the sample's errors even out, and an order that follows the chunks still codes.
+- `RouteToRangesExec` gives each row the number of a range. Other keys are hashed. A range has about a quarter of a mean partition.
+  A key's ranges were first dealt to the partitions in turn. They now go to ascending partitions, [to keep the window's order](bugs/split-window-scrambles-sorted-rows.md).
 - The window then runs by range and key. What it needs from other ranges comes in three ways:
 
 | Function | What it gets | How |
@@ -125,4 +125,4 @@ Any other function keeps the key in one task. The report says why, and `carpool 
 Collated and nested keys stay whole too, and so do the rows that tie in `ORDER BY`, if there is a rank or a `RANGE` frame.
 
 A window also stays whole, and says so, if it calls a Python function, if it follows a `DISTRIBUTE BY` of its keys, or if a later step relies on its order, as an `ORDER BY` does that repeats the window's own.
-A split window shares no shuffle with other jobs, and its rows come out in another order. What follows it on the same key is shuffled again, except for a window over whole partitions.
+A split window shares no shuffle with other jobs. What follows it on the same key is shuffled again, except for a window over whole partitions.

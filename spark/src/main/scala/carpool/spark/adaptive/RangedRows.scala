@@ -1,6 +1,7 @@
 package carpool.spark.adaptive
 
 import carpool.spark.adaptive.RangeTotals.{over, Rows, RunningRows, Whole}
+import carpool.spark.plan.ByList
 import carpool.spark.window.{EdgeRowsExec, RouteToRangesExec, WindowRanges}
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.expressions.aggregate.{AggregateExpression, Sum}
@@ -30,7 +31,7 @@ private final class RangedRows(
   private val isHot = GreaterThanOrEqual(range, Literal(ranges.partitions))
 
   private val shuffled = ShuffleExchangeExec(
-    ShufflePartitionIdPassThrough(DirectShufflePartitionID(range), ranges.partitions),
+    ByList(range, ranges.partitionOfEach, ranges.partitions),
     RouteToRangesExec(keys, order, ranges, range, isCopy, input)
   )
 
@@ -71,7 +72,17 @@ private final class RangedRows(
   ): SparkPlan = {
     val terms = new RangeTotals(window.orderSpec, isHot)
     val values = (computed ++ needs.unbounded.map(call => call -> terms.valueOf(call))).toMap
-    val local = if (terms.locals.isEmpty) rows else byRange(terms.locals, window.orderSpec, rows)
+    // Spark sorts a window's rows even if no frame depends on their order.
+    val lacksItsSort = ranges.keepsOrder && window.orderSpec.nonEmpty && computed.isEmpty
+    val local =
+      if (terms.locals.nonEmpty) byRange(terms.locals, window.orderSpec, rows)
+      else if (!lacksItsSort) rows
+      else
+        SortExec(
+          (range +: keys).map(SortOrder(_, Ascending)) ++ window.orderSpec,
+          global = false,
+          rows
+        )
     val joined =
       if (terms.combined.isEmpty) local
       else {

@@ -178,7 +178,8 @@ private object SplitWindows extends AdaptiveRule {
         s"${describe(key)} in ${key.ranges.count} ranges, cuts $digest"
       }
       context.record(Choice(Choice.SplitWindows, place, described))
-      new RangedRows(rows, keys, window.orderSpec, cuts.ranges).plan(window, needs)
+      val ranges = cuts.ranges.copy(keepsOrder = context.draft.revision > 3)
+      new RangedRows(rows, keys, window.orderSpec, ranges).plan(window, needs)
     }
   }
 }

@@ -111,10 +111,7 @@ private final class WindowCuts(
 private object WindowCuts {
   final case class HotKey(shown: String, rows: Double, ranges: KeyRanges)
 
-  /**
-   * Narrow ranges are dealt to the partitions in turn. That evens out the sample's errors, and codes
-   * better where the order follows the chunks'.
-   */
+  /** Narrow ranges let each partition take about an equal part of the hot keys' rows. */
   private val RangesPerPartition = 4.0
 
   private val MaxEdgeRowsInAll = 100000.0

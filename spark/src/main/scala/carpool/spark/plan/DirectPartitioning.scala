@@ -1,11 +1,15 @@
 package carpool.spark.plan
 
 import carpool.spark.common.Identified
-import org.apache.spark.sql.catalyst.expressions.{Attribute, AttributeReference, Expression}
-import org.apache.spark.sql.catalyst.plans.physical.Partitioning
-import org.apache.spark.sql.types.IntegerType
+import org.apache.spark.sql.catalyst.expressions._
+import org.apache.spark.sql.catalyst.plans.physical.{
+  Distribution,
+  Partitioning,
+  ShufflePartitionIdPassThrough
+}
+import org.apache.spark.sql.types.{DataType, IntegerType}
 
-/** Rows go to the partition that an expression gives. It says nothing of where equal keys are. */
+/** Rows go to the partition that an expression gives. */
 sealed trait DirectPartitioning extends Partitioning {
   def partitionId: Expression
 }
@@ -42,3 +46,28 @@ object ToHolders {
 }
 
 final case class ToPartition(partitionId: Expression, numPartitions: Int) extends DirectPartitioning
+
+/**
+ * Rows go to the partition that is listed for their number, so equal numbers meet.
+ *
+ * @param child gives an index into `partitionOfEach`
+ */
+final case class ByList(child: Expression, partitionOfEach: Seq[Int], numPartitions: Int)
+    extends UnaryExpression
+    with Unevaluable
+    with DirectPartitioning {
+  override def dataType: DataType = IntegerType
+
+  override def partitionId: Expression =
+    GetArrayItem(Literal(partitionOfEach.toArray), child, failOnError = true)
+
+  override def satisfies0(required: Distribution): Boolean =
+    ShufflePartitionIdPassThrough(DirectShufflePartitionID(child), numPartitions).satisfies(
+      required
+    )
+
+  override protected def stringArgs: Iterator[Any] = Iterator(child, numPartitions)
+
+  override protected def withNewChildInternal(newChild: Expression): Expression =
+    copy(child = newChild)
+}

@@ -74,6 +74,7 @@ private final class EdgeRows(
     partition: Int
 ) {
   private val (rangeColumn, isCopyColumn) = (columns.size - 2, columns.size - 1)
+  private val partitionOf = ranges.partitionOfEach
   private val router = new RangeRouter(ranges, by, 0, 1)
   private val keyOf = UnsafeProjection.create(by.keys)
   private val valueOf = UnsafeProjection.create(by.order.map(_.child))
@@ -91,8 +92,7 @@ private final class EdgeRows(
 
   private def forEachRange(indexes: (KeyRanges, Int) => Range): Iterator[InternalRow] = for {
     key <- ranges.hot.iterator
-    offset = Math.floorMod(partition - key.first, ranges.partitions)
-    range <- Iterator.range(key.first + offset, key.first + key.count, ranges.partitions)
+    range <- Iterator.range(key.first, key.first + key.count) if partitionOf(range) == partition
     index <- indexes(key, range).iterator
     if key.starts.isEmpty || !wasCopied(all(index), range)
   } yield {

@@ -7,12 +7,26 @@ import org.apache.spark.sql.catalyst.expressions.codegen.CodeGenerator
 /**
  * How a window's hot keys are cut into ranges of its `ORDER BY`. See journal/hot-windows.md.
  *
- * Each row gets the number of a range, and goes to the partition of that number modulo `partitions`.
- * The numbers below `partitions` are for all the other keys, which are hashed and stay whole.
+ * Each row gets the number of a range, and goes to that range's partition. The numbers below
+ * `partitions` are for all the other keys, which are hashed and stay whole.
  *
  * @param splitsPeers whether rows with equal `ORDER BY` values may go to several ranges
+ * @param keepsOrder whether a key's rows come in the window's order if the partitions are read in
+ *   turn, as they do in Spark. Plans before revision 4 did not keep that order.
  */
-final case class WindowRanges(partitions: Int, hot: Seq[KeyRanges], splitsPeers: Boolean) {
+final case class WindowRanges(
+    partitions: Int,
+    hot: Seq[KeyRanges],
+    splitsPeers: Boolean,
+    keepsOrder: Boolean = true
+) {
+
+  /** The partition of each range, by its number. All partitions get about equally many. */
+  def partitionOfEach: Vector[Int] = Vector.range(0, partitions) ++ hot.flatMap { key =>
+    val inTurn = (key.first until key.first + key.count).map(_ % partitions)
+    if (keepsOrder) inTurn.sorted else inTurn
+  }
+
   override def toString: String = s"${hot.map(_.count).sum} ranges of ${hot.size} keys"
 }
 

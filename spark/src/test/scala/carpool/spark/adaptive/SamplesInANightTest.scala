@@ -4,8 +4,9 @@ import java.nio.file.Path
 
 import carpool.spark.adaptive.LocalJobs.Result
 import carpool.spark.aggregate.PartitionedExec
-import carpool.spark.plan.{Choices, JobSettings}
+import carpool.spark.plan.{Choices, JobSettings, StageScan}
 import carpool.spark.task.Choice
+import carpool.spark.window.RouteToRangesExec
 import org.junit.jupiter.api.{AfterAll, BeforeAll, Test, TestInstance}
 import org.junit.jupiter.api.Assertions.{assertAll, assertEquals, assertNotEquals, assertTrue}
 import org.junit.jupiter.api.function.Executable
@@ -69,6 +70,23 @@ class SamplesInANightTest {
     val (before, now) = (alone(3), alone(Choices.Revision))
     assertTrue(now.last.lineage.exists(_.plan.exists(_.isInstanceOf[PartitionedExec])))
     assertNotEquals(before.choices(Choice.SplitWindows), now.choices(Choice.SplitWindows))
+  }
+
+  /** A retry adopts only the files of a last stage that has its own name. */
+  @Test def otherCutsGiveTheLastStageAnotherName(): Unit = {
+    val last = jobs.run(ranking(Distincts), Settings).last
+    def idWith(change: Seq[Array[Byte]] => Seq[Array[Byte]]) = last.plan.session.withActive {
+      val plan = last.plan.transformUp { case scan: StageScan =>
+        scan.copy(stage = scan.stage.withPlan(scan.stage.plan.transformUp {
+          case route: RouteToRangesExec =>
+            val hot = route.ranges.hot.map(key => key.copy(cuts = change(key.cuts)))
+            route.copy(ranges = route.ranges.copy(hot = hot))
+        }))
+      }
+      last.withPlan(plan).id
+    }
+    assertEquals(last.id, idWith(_.map(_.clone())))
+    assertNotEquals(last.id, idWith(cuts => cuts.updated(0, cuts(1))))
   }
 
   private def check(sql: String, kind: String): Unit = {

@@ -62,6 +62,29 @@ class SplitWindowsTest {
     assertThat(split).isGreaterThan(12)
   }
 
+  @Test def aKeysRowsStayInTheWindowsOrder(): Unit = for (
+    keys <- Seq("PARTITION BY k", "");
+    call <- Seq(
+      "row_number() OVER (%s)",
+      "lag(id) OVER (%s)",
+      "max(id) OVER (%s ROWS BETWEEN UNBOUNDED PRECEDING AND UNBOUNDED FOLLOWING)"
+    )
+  ) {
+    val sql = s"SELECT k, id, ${call.format(s"$keys ORDER BY id DESC")} AS n FROM large"
+    val result = jobs.checked(sql)
+    val ids = result.parts.flatten.map(_.split('|')).collect { case Array("0", id, _) => id.toInt }
+    assert(isSplit(result) && ids == ids.sorted.reverse, sql)
+    val lists =
+      s"SELECT k, hash(collect_list(id)), first(n), last(id) FROM ($sql) WHERE k < 50 GROUP BY k"
+    assert(isSplit(jobs.checked(lists)), lists)
+  }
+
+  @Test def anEarlierRevisionDealsItsRangesToThePartitionsInTurn(): Unit = {
+    val plan = jobs.plan("SELECT row_number() OVER (ORDER BY id) FROM large", revision = 3)
+    val numbers = jobs.run(plan.stages).parts.map(_.map(_.toInt))
+    assert(numbers.forall(part => part.min < 15000 && part.max > 25000))
+  }
+
   @Test def worksWithoutGeneratedCode(): Unit = {
     val w = "PARTITION BY k ORDER BY l"
     val sql = s"""SELECT id, count(*) OVER ($w RANGE BETWEEN 2 PRECEDING AND 1 FOLLOWING),
