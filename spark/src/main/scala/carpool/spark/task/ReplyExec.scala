@@ -1,10 +1,11 @@
 package carpool.spark.task
 
+import org.apache.spark.carpool.Internals
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.execution.{SparkPlan, UnaryExecNode}
-import org.apache.spark.sql.types.LongType
+import org.apache.spark.sql.types.{GeographyType, GeometryType, LongType}
 
 /**
  * Turns an operator's rows into replies to the chunks that they came from. See [[AttachExec]].
@@ -52,11 +53,17 @@ object ReplyExec {
   private[task] val NumberColumn = 1
   private[task] val ChecksumColumn = 2
 
-  /** One row's part of a checksum. A map cannot be hashed, so it is left out. */
+  /** One row's part of a checksum. It leaves out the columns that Spark cannot hash. */
   private[task] def hashOf(number: Expression, requested: Seq[Attribute]): Expression =
-    new XxHash64(
-      number +: requested.filter(it => new XxHash64(Seq(it)).checkInputDataTypes().isSuccess)
-    )
+    new XxHash64(number +: requested.filter(canBeHashed))
+
+  /** Spark rejects a map or a variant. It accepts the spatial types, but then fails on their values. */
+  private def canBeHashed(column: Attribute): Boolean =
+    new XxHash64(Seq(column)).checkInputDataTypes().isSuccess &&
+      !Internals.hasTypeThat(column.dataType) {
+        case _: GeometryType | _: GeographyType => true
+        case _ => false
+      }
 
   /** @param rows each has its own hash in the place of the checksum */
   private final class WithChecksums(rows: Iterator[UnsafeRow], width: Int, placeOf: Long => Int)

@@ -1,5 +1,7 @@
 package carpool.spark.plan.rules
 
+import scala.util.Try
+
 import carpool.spark.expression.Total
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.plans.physical.HashPartitioning
@@ -20,15 +22,19 @@ final case class LaterFilter(tests: Seq[Expression], read: AttributeSet) {
   def over(columns: AttributeSet): LaterFilter =
     copy(tests = tests.filter(_.references.subsetOf(columns)))
 
-  def mayBlank(column: Attribute): Boolean = tests.nonEmpty && !read.contains(column)
+  def mayBlank(column: Attribute): Boolean =
+    tests.nonEmpty && !read.contains(column) && blankOf(column).nonEmpty
+
+  /** Spark has no default value for some types, such as geometry. */
+  private def blankOf(column: Attribute): Option[Literal] =
+    if (column.nullable) Some(Literal(null, column.dataType))
+    else Try(Literal.default(column.dataType)).toOption
 
   /** The column under its own name, but if possible with a constant in the rows that will be dropped. */
   def blanked(column: Attribute): NamedExpression =
     if (!mayBlank(column)) column
     else {
-      val blank =
-        if (column.nullable) Literal(null, column.dataType) else Literal.default(column.dataType)
-      val value = If(tests.reduce(And), column, blank)
+      val value = If(tests.reduce(And), column, blankOf(column).get)
       Alias(value, column.name)(column.exprId, column.qualifier, Some(column.metadata))
     }
 }
