@@ -6,12 +6,12 @@ import java.util.{Locale, SplittableRandom}
 import scala.jdk.CollectionConverters._
 import scala.util.Try
 
+import scala.util.chaining._
 import carpool.spark.plan.rules.WithDate
-import org.antlr.v4.runtime.{CharStreams, Token}
-import org.antlr.v4.runtime.misc.Interval
+import org.antlr.v4.runtime.Token
 import org.apache.spark.sql.SparkSession
 import org.apache.spark.sql.catalyst.FunctionIdentifier
-import org.apache.spark.sql.catalyst.analysis.UnresolvedSeed
+import org.apache.spark.sql.catalyst.analysis.{ResolveTimeZone, UnresolvedSeed}
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.parser.SqlBaseLexer
 import org.apache.spark.sql.catalyst.plans.logical.{LogicalPlan, Sample}
@@ -47,17 +47,36 @@ private[plan] final class SeedsAndClock(session: SparkSession, seed: Long, now: 
     functions.registerFunction(id, functions.lookupFunction(id).get, seeded)
   }
 
+  session.sessionState.functionRegistry.createOrReplaceTempFunction(
+    Tonight,
+    arguments =>
+      noted(ResolveTimeZone.resolveTimeZones(arguments.head))(_.transformUp((valueOf _).unlift)),
+    "built-in"
+  )
+
+  private var wasClockNeeded = false
+
+  /** Whether a statement has read the clock in a place that its analysed plan no longer shows. */
+  def wasNeededEarly: Boolean = wasClockNeeded
+
+  private def noted[A](before: A)(change: A => A): A =
+    change(before).tap(after => wasClockNeeded ||= after != before)
+
+  /** The statement, changed so that Spark's parser and analyser see the night's time. */
+  def inText(statement: String): String =
+    EarlyValues.passedThrough(Tonight, noted(statement)(inLiterals), session.sessionState.sqlParser)
+
   /**
    * The statement with the night's time in literals such as `TIMESTAMP 'now'`. Spark's parser would
    * read the clock for them, and again each time that a view or a function is used.
    */
-  def inText(statement: String): String = {
+  private def inLiterals(statement: String): String = {
     val words = SqlText.wordsOf(statement)
     val zone = DateTimeUtils.getZoneId(SQLConf.get.sessionLocalTimeZone)
     val times = for {
       (keyword, word) <- words.zip(words.drop(1))
       dataType <- typeOf(keyword) if StringTokens(word.getType)
-      quoted = textOf(statement, word.getStartIndex, word.getStopIndex)
+      quoted = SqlText.textOf(statement, word.getStartIndex, word.getStopIndex)
       value <- Some(session.sessionState.sqlParser.parseExpression(quoted))
       text <- Some(value).collect { case Literal(text, _) => s"$text" }
       time <- timeIn(text, dataType, zone)
@@ -98,11 +117,12 @@ private[plan] final class SeedsAndClock(session: SparkSession, seed: Long, now: 
       val nanos = DateTimeUtils.instantToNanosOfDay(now, SQLConf.get.sessionLocalTimeZone)
       Some(Literal(DateTimeUtils.truncateTimeToPrecision(nanos, time.precision), time.dataType))
     case cast @ Cast(text, DateType | TimestampType | TimestampNTZType, _, _)
-        if text.foldable && text.dataType == StringType =>
+        if text.dataType == StringType && replaced(text).foldable =>
       // An error is left to Spark, which knows whether the value is ever needed.
-      Try(s"${text.eval()}").toOption.flatMap(timeIn(_, cast.dataType, cast.zoneId)).map { time =>
-        val instant = Literal(DateTimeUtils.instantToMicros(time.toInstant), TimestampType)
-        Cast(instant, cast.dataType, cast.timeZoneId)
+      Try(s"${replaced(text).eval()}").toOption.flatMap(timeIn(_, cast.dataType, cast.zoneId)).map {
+        time =>
+          val instant = Literal(DateTimeUtils.instantToMicros(time.toInstant), TimestampType)
+          Cast(instant, cast.dataType, cast.timeZoneId)
       }
     case cast @ Cast(text, TimestampType, _, _)
         if text.dataType.isInstanceOf[StringType] && !text.isInstanceOf[WithDate] =>
@@ -138,6 +158,15 @@ private[plan] object SeedsAndClock {
   private val RandomFunctions =
     Seq("rand", "random", "randn", "randstr", "uniform", "uuid", "shuffle")
 
+  /** The function that gives its argument the night's time. */
+  private val Tonight = "carpool_tonight"
+
+  /** Spark's optimiser spells out functions such as `nvl` before it looks for texts such as 'now'. */
+  private def replaced(value: Expression): Expression = value match {
+    case call: RuntimeReplaceable => replaced(call.replacement)
+    case _ => value.mapChildren(replaced)
+  }
+
   private val StringTokens = Set(SqlBaseLexer.STRING_LITERAL, SqlBaseLexer.DOUBLEQUOTED_STRING)
 
   private def typeOf(keyword: Token): Option[DataType] = Some(keyword.getType).collect {
@@ -152,13 +181,9 @@ private[plan] object SeedsAndClock {
     val origin = sample.origin
     val clause =
       for (text <- origin.sqlText; first <- origin.startIndex; last <- origin.stopIndex)
-        yield SqlText.wordsOf(textOf(text, first, last)).map(_.getType)
+        yield SqlText.wordsOf(SqlText.textOf(text, first, last)).map(_.getType)
     clause.exists { words =>
       words.contains(SqlBaseLexer.TABLESAMPLE) && !words.contains(SqlBaseLexer.REPEATABLE)
     }
   }
-
-  /** The lexer's places count code points. */
-  private def textOf(text: String, first: Int, last: Int): String =
-    CharStreams.fromString(text).getText(Interval.of(first, last))
 }

@@ -54,10 +54,8 @@ private[plan] final class SqlScript(
   /** The text of each statement so far, with its variables filled in. */
   val statements: mutable.Buffer[String] = mutable.Buffer.empty
 
-  private var hasTimeInALiteral = false
-
   /** Whether the script reads the clock, or takes a sample without a seed. */
-  def dependsOnItsNight: Boolean = hasTimeInALiteral || sources.exists(fixed.isNeededBy)
+  def dependsOnItsNight: Boolean = fixed.wasNeededEarly || sources.exists(fixed.isNeededBy)
 
   // Spark's substitution would read the driver's environment, and drop a name that it doesn't know.
   session.conf.set(SQLConf.VARIABLE_SUBSTITUTE_ENABLED.key, value = false)
@@ -204,7 +202,6 @@ private[plan] final class SqlScript(
       case setting: SetCommand => setting
       case asWritten =>
         val timed = fixed.inText(filled)
-        hasTimeInALiteral ||= timed != filled
         if (timed == filled) asWritten else planOf(timed)
     }
     SqlSandbox.checkStatement(parsed)

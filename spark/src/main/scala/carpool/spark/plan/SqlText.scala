@@ -27,8 +27,9 @@ object SqlText {
 
   /** All but comments and spaces, by Spark's own lexer. Take their text from `text`, by their places. */
   def wordsOf(text: String): List[Token] = {
-    // It knows the R of a raw string only in upper case.
-    val lexer = new SqlBaseLexer(CharStreams.fromString(text.replace('r', 'R')))
+    // It knows keywords only in upper case. Changing one code point at a time keeps their places.
+    val upper = text.codePoints.map(Character.toUpperCase(_)).toArray
+    val lexer = new SqlBaseLexer(CharStreams.fromString(new String(upper, 0, upper.length)))
     lexer.removeErrorListeners()
     val tokens = lexer.getAllTokens.asScala.toList.filter(_.getChannel == Token.DEFAULT_CHANNEL)
     if (lexer.has_unclosed_bracketed_comment) throw new UserError("a /* comment is never closed")
@@ -39,6 +40,10 @@ object SqlText {
     val chars = CharStreams.fromString(text)
     wordsOf(text).map(word => chars.getText(Interval.of(word.getStartIndex, word.getStopIndex)))
   }
+
+  /** The lexer's places count code points. */
+  private[plan] def textOf(text: String, first: Int, last: Int): String =
+    CharStreams.fromString(text).getText(Interval.of(first, last))
 
   /** A semicolon in a string or a comment ends no statement. */
   def statementsOf(script: String): Seq[Statement] = {

@@ -130,16 +130,23 @@ class SqlScriptTest {
       "SELECT DATE 'today'",
       "SELECT CAST('now' AS TIMESTAMP)",
       "SELECT to_date('yesterday')",
+      "SELECT timestamp(nvl(NULL, 'now'))",
+      "SELECT * FROM range(unix_date(current_date), unix_date(current_date) + 1)",
       "SELECT to_timestamp(id || ':30') FROM range(3)",
       "SET spark.sql.timeType.enabled=true; SELECT string(current_time())"
     )
-    for (script <- scripts) {
+    // A setting's name has only one case.
+    for (script <- scripts ++ scripts.filterNot(_.startsWith("SET")).map(_.toLowerCase)) {
       val plans = Seq(1L, 1L, 1L << 50).map(planAt(script, _))
       assertEquals(Seq(true, false), plans.tail.map(_.stages.id == plans.head.stages.id), script)
       assertEquals(false, plans.head.isRepeatable, script)
     }
     for (
-      script <- Seq(s"$ids SELECT * FROM $sample REPEATABLE (7)", "SELECT DATE 'epoch', 'now'")
+      script <- Seq(
+        s"$ids SELECT * FROM $sample REPEATABLE (7)",
+        s"$ids SELECT * FROM $sample repeatable (7)",
+        "SELECT DATE 'epoch', 'now'"
+      )
     ) {
       assertEquals(planAt(script, 1).stages.id, planAt(script, 2).stages.id, script)
       assertEquals(true, planAt(script, 1).isRepeatable, script)
@@ -206,6 +213,36 @@ class SqlScriptTest {
       planAt(s"SET spark.sql.session.timeZone=+09:00; SELECT $columns", 23 * 3600000000L + 1)
     val row = spark.rows(plan.physical).head.toSeq(plan.physical.schema)
     assertEquals(expected.map(_._2), row.map(_.toString))
+  }
+
+  @Test def whatSparksAnalyserEvaluatesSeesTheNightsTime(): Unit = {
+    val views = "CREATE TEMP VIEW v19700103 AS SELECT id + 2 AS c19700103 FROM range(1);"
+    val days = "(SELECT id, date_from_unix_date(int(id)) AS day FROM range(0, 5, 1, 1))"
+    for (
+      today <- Seq("current_date", "CURRENT_DATE()", "date(now())", "'today'::date");
+      day = s"date_format($today, 'yyyyMMdd')";
+      range = s"range(unix_date($today), (unix_date($today) + 1))";
+      query <- Seq(
+        s"SELECT /* \uD83D\uDE9A */ * FROM IDENTIFIER('v' || $day)",
+        s"WITH c AS (SELECT identifier('c' || $day) FROM v19700103) SELECT * FROM c",
+        s"CREATE TEMP VIEW w AS SELECT * FROM $range; SELECT * FROM w",
+        s"CREATE TEMP FUNCTION f() RETURNS TABLE (id LONG) RETURN SELECT * FROM $range; SELECT * FROM f()",
+        s"CREATE TEMP FUNCTION f(c19700103 INT) RETURNS INT RETURN IDENTIFIER('c' || $day); SELECT f(2)",
+        s"SELECT * FROM $days PIVOT (sum(id) FOR day IN ($today AS tonight))"
+      )
+    ) {
+      val plan = planAt(views + query, 2 * 86400000000L)
+      assertEquals(
+        "2",
+        spark.rows(plan.physical).flatMap(_.toSeq(plan.physical.schema)).mkString,
+        query
+      )
+      assertEquals(false, plan.isRepeatable, query)
+    }
+    assertEquals(
+      true,
+      planAt(s"$views SELECT * FROM IDENTIFIER('v' || 19700103), range(1 + 1)", 1).isRepeatable
+    )
   }
 
   @Test def aVariableThatReadsTheClockMakesAJobUnrepeatable(): Unit = {
