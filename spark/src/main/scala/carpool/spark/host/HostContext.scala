@@ -1,8 +1,11 @@
 package carpool.spark.host
 
+import scala.jdk.OptionConverters._
+
 import java.nio.file.Path
 
 import carpool.metadata.Pool
+import carpool.metadata.catalog.Table
 import carpool.metadata.journal.Attempt
 import carpool.metadata.spec.PoolSpec
 import carpool.node.store.StoreClient
@@ -25,4 +28,6 @@ trait HostContext extends StageContext {
   private[spark] def programProcesses: ProgramProcesses
 
   final override def spec: PoolSpec = pool.spec
+
+  final override def latestTable(name: String): Option[Table] = pool.catalog.table(name).toScala
 }

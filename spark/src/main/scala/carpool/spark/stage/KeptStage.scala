@@ -6,6 +6,7 @@ import scala.jdk.CollectionConverters._
 import scala.jdk.OptionConverters._
 
 import carpool.link.{Digest, Meter}
+import carpool.metadata.catalog.Table
 import carpool.metadata.common.Variable
 import carpool.shuffle.protocol.{KeptRun, Messages}
 import carpool.spark.kept._
@@ -160,7 +161,7 @@ private[spark] object KeptStage {
         _ <- directory.load(run => mayReuse && isIgnored(run))
         listed = directory.slices
         unwanted <- podContext.background {
-          listed.filter(hasLeftTheTable(stage)) ++
+          listed.filter(hasLeftTheTable(podContext, stage)) ++
             (if (mayReuse) Nil else SliceCover.usable(family.chunks, listed))
         }
         _ <- directory.drop(unwanted)
@@ -186,10 +187,14 @@ private[spark] object KeptStage {
 
   /**
    * Jobs with other filters on partition columns share the family, so a slice that this stage cannot use
-   * may serve one of them. It stays until it expires, unless its first chunk has left the table.
+   * may serve one of them. It stays until it expires, unless its first chunk has left the table. A chunk
+   * that the stage's snapshot lacks may instead have been appended since. The test may block.
    */
-  private def hasLeftTheTable(stage: Stage): Slice => Boolean = {
-    val inTable = stage.scans.head.snapshot.table.chunks.asScala.map(_.digest).toSet
-    slice => !inTable(slice.firstChunk)
+  private def hasLeftTheTable(podContext: StageContext, stage: Stage): Slice => Boolean = {
+    def chunksOf(table: Table) = table.chunks.asScala.map(_.digest).toSet
+    val asRead = stage.scans.head.snapshot.table
+    val inSnapshot = chunksOf(asRead)
+    lazy val inLatest = podContext.latestTable(asRead.name).map(chunksOf)
+    slice => !inSnapshot(slice.firstChunk) && !inLatest.exists(_(slice.firstChunk))
   }
 }

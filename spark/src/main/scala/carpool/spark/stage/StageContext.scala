@@ -36,6 +36,9 @@ trait StageContext extends Timers {
   /** The table with this pod's holders. If the pod does not store it, its nodes fetch the chunks. */
   final def viewOf(table: Table): Table = table.inPod(spec, podId).orElse(table)
 
+  /** Blocks. The table as the catalog has it now, which may be newer than a night's snapshot. */
+  def latestTable(name: String): Option[Table]
+
   /** Which nodes are available, and calls to their daemons. */
   def pod: NodeTracker
 

@@ -4,6 +4,7 @@ import java.util.concurrent.CompletableFuture
 import java.util.concurrent.TimeUnit.MILLISECONDS
 
 import carpool.link.Digest
+import carpool.metadata.catalog.Table
 import carpool.node.store.Receipt
 import carpool.shuffle.coordinator.Part
 import carpool.shuffle.protocol.PartitionHandle
@@ -15,6 +16,7 @@ private final class WithSimulatedStore(real: PodContext) extends StageContext {
   override def onLoop = real.onLoop
   override def background[T](body: => T) = real.background(body)
   override def every(millis: Long)(body: => Unit): Unit = real.every(millis)(body)
+  override def latestTable(name: String): Option[Table] = real.latestTable(name)
   override def podId = real.podId
   override def spec = real.spec
   override def nodes = real.nodes

@@ -6,7 +6,7 @@ import scala.util.Try
 import carpool.metadata.common.UserError
 import carpool.metadata.jobs.{Job, JobRecord, Preparation}
 import carpool.node.TwoNodes
-import carpool.spark.driver.InProcessDriver
+import carpool.spark.driver.{InProcessDriver, LocalTaskLauncher}
 import carpool.spark.scratch.Damage
 import org.junit.jupiter.api.Assertions.{assertEquals, assertThrows, assertTrue}
 import org.junit.jupiter.api.Test
@@ -32,6 +32,25 @@ class BetweenNightsTest extends NightAfterNight {
     assertThrows(classOf[UserError], () => local.record("gaps@prepare").completeOutput)
     val second = run(driver, jobs).values
     assertEquals(Set(chunks("ready") -> 0), second.map(it => reusedChunks(it) -> remakes(it)).toSet)
+  }
+
+  @Test def aNightOnAnOlderSnapshotLeavesTheRunsOfLaterChunks(): Unit = {
+    val log = new Log("growing", days = 3)
+    def lag(rows: Int) =
+      s"SELECT lag(ts, $rows) OVER (PARTITION BY parcel ORDER BY ts) AS x FROM growing"
+    val needs = java.util.Map.of("gate", "gate")
+    val late = new Job("late", Job.SQL, lag(1), java.util.Map.of(), java.util.List.of(), needs)
+    local.withDriver(new LocalTaskLauncher(neverStarts = _.contains("gate"))) { driver =>
+      driver.serve()
+      local.submitJobs(again = false, Seq(new Job("gate", Job.SQL, "SELECT id FROM t"), late))
+      log.addDay()
+      prepare(driver, Seq("next" -> lag(2)))
+    }
+    local.withDriver() { driver =>
+      driver.serve()
+      assertEquals(9000, local.rowsOf(local.awaitEnd("late").output).size)
+      assertEquals(chunks("growing"), reusedChunks(run(driver, Seq("next" -> lag(2)))("next")))
+    }
   }
 
   @Test def anEditedJobThatRunsAloneReadsTheRunsOfItsSharedScan(): Unit = local.withDriver() {
