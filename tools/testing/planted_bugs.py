@@ -102,4 +102,8 @@ BUGS = [
         "reply-drops-a-needed-sort", "does not get its rows in order", "Replies",
         "withLastMarked(withMissingSorts(best))", "withLastMarked(if (revision < 0) withMissingSorts(best) else best)",
         test="RepliesTest", method="aRankingOrASortAggregateAboveAJoinGetsItsRowsInOrder"),
+    PlantedBug(
+        "bound-stage-drops-a-needed-sort", "does not get its rows in order", "RedundantSteps",
+        "(child.outputOrdering, order)", "(child.outputOrdering, order.take(child.outputOrdering.size))",
+        test="CheckedRulesTest", method="theOperatorsOfABoundStageGetTheirRowsInOrder"),
 ]

@@ -1,8 +1,11 @@
 package carpool.spark.plan
 
+import scala.util.Try
+import scala.util.chaining._
+
 import carpool.metadata.jobs.Decisions.StripedKey
 import carpool.spark.common.Identified
-import carpool.spark.plan.rules.StableSortExec
+import carpool.spark.plan.rules.{Checked, StableSortExec}
 import carpool.spark.task.{KeySpanExec, Stripes}
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.InternalRow
@@ -106,8 +109,8 @@ private[plan] final case class KeyStripes(
   import KeyStripes._
 
   /** For a whole query that has been prepared. */
-  def inQuery(plan: SparkPlan): SparkPlan =
-    sortOf(plan).filter(sort => servesSort && isOf(of)(sort.use)).fold(inPart(plan)) { sort =>
+  def inQuery(plan: SparkPlan): SparkPlan = checked(plan) {
+    sortOf(plan).filter(sort => servesSort && isOf(of)(sort.use)).fold(inStages(plan)) { sort =>
       val striped = sort.exchange.copy(outputPartitioning = ByStripes(sort.first.child, of))
       StripeFilesExec(
         sort.order,
@@ -115,14 +118,18 @@ private[plan] final case class KeyStripes(
         plan.transformDown { case it if it eq sort.exchange => striped }
       )
     }
+  }
+
+  /** For a part of such a query. */
+  def inPart(plan: SparkPlan): SparkPlan = checked(plan)(inStages(plan))
 
   /** All the shuffles that one stage reads change together, so equal keys still meet. */
-  def inPart(plan: SparkPlan): SparkPlan = {
+  private def inStages(plan: SparkPlan): SparkPlan = {
     val isStriped = hashKeys(plan, of).flatMap(_.references).exists(key => keys(key.exprId))
     def changed(step: SparkPlan): SparkPlan = step match {
       case exchange @ ShuffleExchangeExec(HashPartitioning(Seq(key), _), rows, _, _) if isStriped =>
-        exchange.copy(outputPartitioning = ByStripes(key, of), child = inPart(rows))
-      case _: Exchange => step.mapChildren(inPart)
+        exchange.copy(outputPartitioning = ByStripes(key, of), child = inStages(rows))
+      case _: Exchange => step.mapChildren(inStages)
       case _ => step.mapChildren(changed)
     }
     changed(plan)
@@ -166,6 +173,21 @@ object KeyStripes {
       if (!isFree(at) || !pays(sort, striped.keys.toSeq.flatMap(riders), striped.values)) plans
       else plans.indices.map((striped + (at -> plans(at).withStripes(key))).orElse(plans))
     }
+  }
+
+  /** The plan with stripes if it is valid, and otherwise `plan`. */
+  private[spark] def checked(plan: SparkPlan)(withStripes: => SparkPlan): SparkPlan = {
+    val valid = Try(withStripes.tap(it => Checked.required("KeyStripes", plan)(asHashes(it))))
+    Checked.unlessFailed("KeyStripes", valid).getOrElse(plan)
+  }
+
+  /**
+   * Spark's operators cannot reason about stripes, so each is validated as a hash of its key. That hash
+   * has one partition more, which makes it match other stripes, but not the plan's real hashes.
+   */
+  private def asHashes(plan: SparkPlan): SparkPlan = plan.transformUp {
+    case exchange @ ShuffleExchangeExec(ByStripes(key, of), _, _, _) =>
+      exchange.copy(outputPartitioning = HashPartitioning(Seq(key), of.partitions + 1))
   }
 
   /** If the stripes turn out uneven, the sort's other columns have been sent for nothing. */

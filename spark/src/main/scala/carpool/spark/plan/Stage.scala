@@ -6,22 +6,16 @@ import carpool.link.Digest
 import carpool.metadata.common.UserError
 import carpool.metadata.spec.StoredFile
 import carpool.shuffle.tasks.Reruns
-import carpool.spark.aggregate.BatchedAggregates
 import carpool.spark.common.{Identified, Settings}
 import carpool.spark.plan.rules.{
   CheaperExpressions,
-  ColumnarMaps,
-  GroupSizeLimits,
+  Checked,
   HiddenRandomness,
   KnownDeterministic,
-  PagedRows,
   PrecompiledExec,
-  RedundantSteps,
-  SortInputs,
   TodaysDate
 }
 import carpool.spark.task._
-import carpool.spark.window.{CompiledMergeJoins, CompiledWindows}
 import org.apache.spark.broadcast.Broadcast
 import org.apache.spark.carpool.Internals
 import org.apache.spark.rdd.RDD
@@ -234,18 +228,9 @@ class Stage(
       case files: StripeFilesExec => files.child
       case operator: Bindable => operator.bind(binder.chunk)
     }
-    // These change no row, which is why the id need not know of them.
-    val aggregated = BatchedAggregates(RedundantSteps(bound))
-    val faster = SortInputs(CheaperExpressions(GroupSizeLimits(CompiledWindows(aggregated))))
-    val transitions = ApplyColumnarRulesAndInsertTransitions(Nil, outputsColumnar = false)
-    val withRows =
-      if (partitioning.isEmpty) transitions(faster) else ColumnarMaps(faster, transitions(_))
-    val joined = CompiledMergeJoins(PagedRows.within(withRows))
-    val compiled = CollapseCodegenStages()(
-      if (partitioning.nonEmpty) PagedRows.intoShuffle(joined)
-      else if (binder.writesFiles) PagedRows.intoFile(joined)
-      else joined
-    )
+    val valid = Checked.withinAStage.required("Binding", plan)(bound)
+    val compiled =
+      CollapseCodegenStages()(FasterOperators(valid, partitioning.nonEmpty, binder.writesFiles))
     // Metrics are created lazily and need the session, which a task does not have. Some operators,
     // such as that of MERGE, first use theirs in a task.
     compiled.foreach(_.metrics)

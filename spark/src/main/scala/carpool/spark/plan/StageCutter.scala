@@ -5,7 +5,7 @@ import scala.util.chaining._
 
 import carpool.metadata.common.UserError
 import carpool.planner.Limits.ENOUGH_PARTITIONS
-import carpool.spark.plan.rules.{NeighbourPartitioning, UserFunctions}
+import carpool.spark.plan.rules.{Checked, NeighbourPartitioning, UserFunctions}
 import org.apache.spark.carpool.EnterFile
 import org.apache.spark.sql.catalyst.expressions.{ScalarSubquery => _, _}
 import org.apache.spark.sql.catalyst.plans.physical._
@@ -36,7 +36,7 @@ private[plan] final class StageCutter(
         StageBroadcast(once(exchange)(broadcast(cut(child))), mode, child.output)
     }
     own.foreach(requireKnownFiles)
-    own.transformAllExpressions(cutSubquery)
+    Checked.withinAStage.required("StageCutter", plan)(own).transformAllExpressions(cutSubquery)
   }
 
   /** Reads the exchange's own stage, and not a shortcut. */

@@ -5,7 +5,7 @@ import carpool.spark.sort.{Page, PageRow}
 import org.apache.spark.{Partition, TaskContext}
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.InternalRow
-import org.apache.spark.sql.catalyst.expressions.Attribute
+import org.apache.spark.sql.catalyst.expressions.{Attribute, AttributeSet}
 import org.apache.spark.sql.execution.{SparkPlan, UnaryExecNode}
 import org.apache.spark.sql.types.{LongType, StructType}
 import org.apache.spark.sql.vectorized._
@@ -21,6 +21,8 @@ import org.apache.spark.sql.execution.vectorized.OnHeapColumnVector
  */
 final case class ColumnarMapExec(output: Seq[Attribute], batchColumns: Seq[Int], child: SparkPlan)
     extends UnaryExecNode {
+
+  override def producedAttributes: AttributeSet = outputSet
 
   override protected def doExecute(): RDD[InternalRow] = {
     val (fields, columns) = (schema, batchColumns.toArray)
@@ -39,6 +41,8 @@ final case class ColumnarMapExec(output: Seq[Attribute], batchColumns: Seq[Int],
 final case class NumberedBatchesExec(columns: Seq[Int], number: Attribute, child: SparkPlan)
     extends UnaryExecNode {
   override def output: Seq[Attribute] = columns.map(child.output) :+ number
+
+  override def producedAttributes: AttributeSet = AttributeSet(number)
 
   override def supportsColumnar: Boolean = true
 

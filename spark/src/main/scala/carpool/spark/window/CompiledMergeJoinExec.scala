@@ -43,6 +43,8 @@ final case class CompiledMergeJoinExec(
 
   override def outputOrdering: Seq[SortOrder] = sparksJoin.outputOrdering
 
+  override def requiredChildOrdering: Seq[Seq[SortOrder]] = sparksJoin.requiredChildOrdering
+
   /** Where code is not generated, Spark's own operator does the work. */
   override protected def doExecute(): RDD[InternalRow] =
     GroupSizeLimits.guard(sparksJoin, firstIndex = 0).execute()

@@ -3,7 +3,7 @@ package carpool.spark.adaptive
 import java.nio.file.Path
 
 import carpool.spark.adaptive.Decision.Made
-import carpool.spark.plan.{Draft, LastStage}
+import carpool.spark.plan.{ByStripes, ChunkScan, Draft, KeyStripes, LastStage, StripedColumn}
 import carpool.spark.plan.rules.Checked
 import carpool.spark.task.{Choice, InputCountExec}
 import org.apache.spark.sql.catalyst.plans.physical.HashPartitioning
@@ -57,6 +57,34 @@ class CheckedRulesTest {
     val failure = assertThrows(classOf[IllegalStateException], () => Checked("Rule", plan)(invalid))
     assertTrue(failure.getMessage.contains(flaw), failure.getMessage)
   }
+
+  @Test def stripesOnOneSideOfAJoinAreInvalid(): Unit = {
+    val join = jobs.plan("SELECT a.id, b.j FROM t a JOIN t b USING (k)").physical
+    val column = join.collectFirst { case scan: ChunkScan =>
+      StripedColumn(scan.snapshot, 1, 8)
+    }.get
+    def striped(sides: Set[String]) = join.transformUp {
+      case exchange @ ShuffleExchangeExec(HashPartitioning(Seq(key), _), rows, _, _)
+          if rows.output.exists(it => sides(it.name)) =>
+        exchange.copy(outputPartitioning = ByStripes(key, column))
+    }
+    val both = striped(Set("id", "j"))
+    assertSame(both, KeyStripes.checked(join)(both))
+    val failure =
+      assertThrows(
+        classOf[IllegalStateException],
+        () => KeyStripes.checked(join)(striped(Set("j")))
+      )
+    assertTrue(failure.getMessage.contains("the partitions"), failure.getMessage)
+  }
+
+  /** The table is in order of each column, so only the validation could miss a sort. */
+  @Test def theOperatorsOfABoundStageGetTheirRowsInOrder(): Unit = for (
+    sql <- Seq(
+      "SELECT a.id, b.j FROM t a JOIN t b USING (k)",
+      "SELECT id, rank() OVER (PARTITION BY k ORDER BY j) FROM t"
+    )
+  ) jobs.checked(sql)
 
   @Test def operatorsWhoseShufflesAreSpeltOutAreValid(): Unit = {
     val joins =

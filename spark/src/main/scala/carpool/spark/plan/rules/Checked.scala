@@ -12,8 +12,9 @@ import org.apache.spark.sql.execution.SparkPlan
  * gives an invalid plan, leaves the plan as it was.
  *
  * @param isStrict whether such a rule fails the job instead, so that a test cannot miss it
+ * @param checksPartitions false for the plan of one stage, whose leaves declare no partitioning
  */
-class Checked(isStrict: Boolean) extends Logging {
+class Checked(isStrict: Boolean, checksPartitions: Boolean = true) extends Logging {
 
   /** The optional rule's plan, or `before` if the rule fails. */
   def apply(rule: String, before: SparkPlan)(rewrite: => SparkPlan): SparkPlan =
@@ -22,9 +23,12 @@ class Checked(isStrict: Boolean) extends Logging {
   /** For a rule without which the plan cannot run. Throws rather than risk wrong rows. */
   def required(rule: String, before: SparkPlan)(rewrite: => SparkPlan): SparkPlan =
     rewrite.tap { after =>
-      for (flaw <- PlanFlaws.added(before, after).headOption)
+      for (flaw <- PlanFlaws.added(before, after, checksPartitions).headOption)
         throw new IllegalStateException(s"$rule made an invalid plan, in which $flaw")
     }
+
+  /** Checks only columns and orders, for a plan that has been cut at its exchanges. */
+  def withinAStage: Checked = new Checked(isStrict, checksPartitions = false)
 
   /** What an optional rule gave, unless it threw. */
   def unlessFailed[A](rule: String, outcome: Try[A]): Option[A] = {
@@ -36,4 +40,4 @@ class Checked(isStrict: Boolean) extends Logging {
 }
 
 /** It is strict where Java's assertions are on, as they are in the unit tests. */
-object Checked extends Checked(classOf[Checked].desiredAssertionStatus)
+object Checked extends Checked(classOf[Checked].desiredAssertionStatus, checksPartitions = true)

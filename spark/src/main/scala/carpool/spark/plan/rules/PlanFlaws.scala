@@ -14,15 +14,15 @@ private[plan] object PlanFlaws {
    * What is wrong with `after` that was not wrong with `before`, in words. Spark's own plans have a
    * few flaws in name only, such as an operator that does not declare the columns that it makes.
    */
-  def added(before: SparkPlan, after: SparkPlan): Seq[String] =
+  def added(before: SparkPlan, after: SparkPlan, checksPartitions: Boolean): Seq[String] =
     if (after eq before) Nil
     else if (!haveSameColumns(before, after))
       Seq(
         s"the columns are ${after.output.mkString(", ")}, and not ${before.output.mkString(", ")}"
       )
     else {
-      lazy val known = in(before).toSet
-      in(after).filterNot(flaw => known(flaw))
+      lazy val known = in(before, checksPartitions).toSet
+      in(after, checksPartitions).filterNot(flaw => known(flaw))
     }
 
   /** Whether the child gives its rows in the order that its parent requires. */
@@ -38,13 +38,14 @@ private[plan] object PlanFlaws {
       old.exprId == now.exprId && DataTypeUtils.sameType(old.dataType, now.dataType)
     }
 
-  private def in(plan: SparkPlan): Seq[String] = plan.flatMap { operator =>
-    val isSorted = operator.children.lazyZip(operator.requiredChildOrdering).forall(isInOrder)
-    operator.missingInput.toSeq.map(column => s"no child gives the column $column") ++
-      Option.unless(isSorted)(s"${operator.nodeName} does not get its rows in order") ++
-      Option.unless(isDistributed(operator))(
-        s"${operator.nodeName} does not get the partitions that it needs"
-      )
+  private def in(plan: SparkPlan, checksPartitions: Boolean): Seq[String] = plan.flatMap {
+    operator =>
+      val isSorted = operator.children.lazyZip(operator.requiredChildOrdering).forall(isInOrder)
+      operator.missingInput.toSeq.map(column => s"no child gives the column $column") ++
+        Option.unless(isSorted)(s"${operator.nodeName} does not get its rows in order") ++
+        Option.when(checksPartitions && !isDistributed(operator))(
+          s"${operator.nodeName} does not get the partitions that it needs"
+        )
   }
 
   private def isDistributed(operator: SparkPlan): Boolean = operator match {

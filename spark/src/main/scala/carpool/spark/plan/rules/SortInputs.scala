@@ -90,6 +90,8 @@ case class SortBatchesExec(
 ) extends SortInput
     with ColumnarToRowTransition {
 
+  @transient override lazy val references: AttributeSet = AttributeSet(conditions ++ columns)
+
   def boundFilter: Option[Expression] =
     conditions.reduceOption(And).map(bindReference(_, child.output))
 
