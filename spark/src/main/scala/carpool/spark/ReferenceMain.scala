@@ -63,7 +63,7 @@ object ReferenceMain {
               tables,
               _ => decisions,
               clock = Option(decisions.clock),
-              revision = revisionOf(record)
+              revision = Choices.revisionOf(record)
             )
           requireSameRanges(record, plan)
           reference.write(plan, folder)
@@ -71,11 +71,6 @@ object ReferenceMain {
       }
     }
   }
-
-  /** An earlier release's output stands for as long as its job and its tables do. */
-  private def revisionOf(record: JobRecord): Int =
-    if (record.state != JobRecord.State.COMPLETE) Choices.Revision
-    else Option(record.output.choices).fold(0)(_.revision)
 
   /**
    * The releases that recorded no choices drew a sort's sample from each chunk separately. Some

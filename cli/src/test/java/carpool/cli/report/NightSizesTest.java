@@ -37,7 +37,7 @@ class NightSizesTest {
     JobRecord job =
         JobRecord.queued(new Job("leaks", Job.SQL, "SELECT 1"), "night")
             .withState(JobRecord.State.RUNNING)
-            .withOutput(new Output("fingerprint", List.of(), "{}", Map.of(), null, false))
+            .withOutput(new Output("fingerprint", List.of(), "{}", Map.of(), null))
             .withState(JobRecord.State.COMPLETE)
             .withStages(List.of(stages));
     return new NightSizes(List.of(), List.of(job)).toToml();

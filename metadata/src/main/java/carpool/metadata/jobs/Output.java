@@ -4,6 +4,7 @@ import carpool.link.Digest;
 import carpool.metadata.catalog.Segment;
 import carpool.metadata.catalog.Table;
 import carpool.metadata.spec.StoredFile;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -15,6 +16,8 @@ import java.util.Optional;
  * @param counters what its scripts counted, by {@code group.counter}
  * @param choices null for a program's output, and for one that an earlier release wrote
  * @param varies whether its job is known to give other bytes each time it runs
+ * @param programRevision of the planning rules by which a program wrote it. Null for other jobs,
+ *     whose choices have it, and before release 0.5.0.
  */
 public record Output(
     String fingerprint,
@@ -22,7 +25,8 @@ public record Output(
     String schemaJson,
     Map<String, Long> counters,
     PlanChoices choices,
-    boolean varies) {
+    boolean varies,
+    @JsonInclude(JsonInclude.Include.NON_NULL) Integer programRevision) {
   public Output {
     files = List.copyOf(files);
     counters = counters == null ? Map.of() : Map.copyOf(counters);
@@ -34,7 +38,7 @@ public record Output(
       String schemaJson,
       Map<String, Long> counters,
       PlanChoices choices) {
-    this(fingerprint, files, schemaJson, counters, choices, false);
+    this(fingerprint, files, schemaJson, counters, choices, false, null);
   }
 
   public Output(
@@ -64,11 +68,15 @@ public record Output(
     return files.stream().filter(file -> !file.name().equals(ApplicationSpec.PRINTED)).toList();
   }
 
+  public Output withProgramRevision(int revision) {
+    return new Output(fingerprint, files, schemaJson, counters, choices, varies, revision);
+  }
+
   public Output withFiles(List<StoredFile> files) {
-    return new Output(fingerprint, files, schemaJson, counters, choices, varies);
+    return new Output(fingerprint, files, schemaJson, counters, choices, varies, programRevision);
   }
 
   public Output withVaries(boolean varies) {
-    return new Output(fingerprint, files, schemaJson, counters, choices, varies);
+    return new Output(fingerprint, files, schemaJson, counters, choices, varies, programRevision);
   }
 }

@@ -78,7 +78,7 @@ private object PrepareRun {
 
   /** No plan has its fingerprint, so the next `prepare` always checks the runs again. */
   private val NoOutput =
-    new Output("prepared", java.util.List.of(), new StructType().json, null, null, false)
+    new Output("prepared", java.util.List.of(), new StructType().json, null)
 
   /** A node makes a partition's runs when a task first asks for a row of it. This stage asks for one. */
   private def readerOf(kept: Stage): Stage = kept.plan.session.withActive {

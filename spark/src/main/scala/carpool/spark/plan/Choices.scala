@@ -5,7 +5,7 @@ import java.nio.charset.StandardCharsets.UTF_8
 import scala.jdk.CollectionConverters._
 
 import carpool.link.Digest
-import carpool.metadata.jobs.{Decisions, PlanChoices}
+import carpool.metadata.jobs.{Decisions, JobRecord, PlanChoices}
 import carpool.spark.common.Settings
 import carpool.spark.task.{Choice, MakesChoices, Router}
 import org.apache.spark.SPARK_VERSION
@@ -24,6 +24,19 @@ object Choices {
    * revision on. The reference plans a job by the revision that ran it.
    */
   val Revision = 4
+
+  private val RevisionOfRelease04 = 3
+
+  /**
+   * The revision that made a complete job's output, which may be an earlier release's. Programs have
+   * recorded it since 0.5.0. Of the releases before, only 0.4.0 recorded who had submitted a job.
+   */
+  def revisionOf(record: JobRecord): Int =
+    if (record.state != JobRecord.State.COMPLETE) Revision
+    else if (record.output.choices != null) record.output.choices.revision
+    else if (record.output.programRevision != null) record.output.programRevision
+    else if (record.job.isProgram && record.identity.submitter != null) RevisionOfRelease04
+    else 0
 
   /** @param stages those that were bound, and the job's last stage at the end */
   def of(plan: JobPlan, stages: Seq[(Stage, Stage.Bound)]): PlanChoices = {

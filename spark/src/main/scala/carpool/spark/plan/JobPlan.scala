@@ -25,6 +25,7 @@ import carpool.spark.plan.rules.{
 }
 import carpool.spark.plan.sandbox.SqlSandbox
 import carpool.spark.task.{AttachExec, PartFormat}
+import org.apache.spark.sql.types.StructType
 import org.apache.spark.sql.{classic, AnalysisException, SparkSession}
 import org.apache.spark.sql.catalyst.expressions.Alias
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan
@@ -237,10 +238,7 @@ object JobPlan {
         decisions,
         !script.dependsOnItsNight && script.sources.forall(isRepeatable) &&
           !TodaysDate.mayBeReadBy(physical),
-        PartFormat.Parquet(
-          ParquetPart.withDistinctNestedNames(physical.schema),
-          if (revision > 2) ParquetPart.MAX_TRIAL_BYTES else Int.MaxValue
-        ),
+        parquet(ParquetPart.withDistinctNestedNames(physical.schema), revision),
         Option.when(script.sources.exists(UserFunctions.areCalledBy))(codeSalt),
         script.statements.toSeq,
         withoutReply
@@ -251,6 +249,10 @@ object JobPlan {
     else if (decisions.stripedKey != null) planOf(query.executedPlan, None)
     else planOf(executed, Some(() => planOf(query.executedPlan, None)))
   }
+
+  /** The format in which that revision wrote these columns. */
+  def parquet(columns: StructType, revision: Int): PartFormat =
+    PartFormat.Parquet(columns, if (revision > 2) ParquetPart.MAX_TRIAL_BYTES else Int.MaxValue)
 
   /** A subquery or a cached query may have to agree with another copy of an operator, ties and all. */
   private def withFewerExchanges(plan: SparkPlan, revision: Int): SparkPlan =
@@ -323,16 +325,24 @@ object JobPlan {
   }
 
   /** The last stage of one of an application's queries. */
-  def stagesOf(query: SparkPlan, salt: String, shortcuts: Shortcuts = Shortcuts.Absent): Stage =
-    new Draft(withoutCodegen(query), Choices.Revision, salt, shortcuts).asPlanned(prepare(query))
+  def stagesOf(
+      query: SparkPlan,
+      salt: String,
+      shortcuts: Shortcuts = Shortcuts.Absent,
+      revision: Int = Choices.Revision
+  ): Stage =
+    if (revision == 0) new StageCutter(salt, _ => None).lastStage(prepare(query))
+    else new Draft(withoutCodegen(query), revision, salt, shortcuts).asPlanned(prepare(query))
 
   private[plan] def regroupsPartitions(physical: SparkPlan): Boolean = physical
     .collectWithSubqueries { case step @ (_: CoalesceExec | _: CartesianProductExec) => step }
     .exists(_.exists(_.isInstanceOf[ShuffleExchangeExec]))
 
   /** For one of an application's queries. None if no reply would pay. */
-  def withReplies(query: SparkPlan): Option[SparkPlan] =
-    Some(Replies(withoutCodegen(query), Choices.Revision)).filter(Replies.originalOf(_).nonEmpty)
+  def withReplies(query: SparkPlan, revision: Int): Option[SparkPlan] =
+    Option
+      .when(revision > 0)(Replies(withoutCodegen(query), revision))
+      .filter(Replies.originalOf(_).nonEmpty)
 
   def segmentsOf(tables: Seq[Snapshot]): java.util.Map[String, java.util.List[String]] =
     tables.map(snapshot => snapshot.table.name -> snapshot.segmentIds.asJava).toMap.asJava

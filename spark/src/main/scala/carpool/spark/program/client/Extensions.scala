@@ -128,7 +128,7 @@ private object Extensions {
     ProgramSettings.SessionKeys.foreach(key => session.conf.set(key, Settings.Sql(key)))
     val experimental = session.experimental
     if (!experimental.extraOptimizations.contains(DistinctsInQueryOrder)) {
-      experimental.extraOptimizations ++= JobPlan.optimizations()
+      experimental.extraOptimizations ++= JobPlan.optimizations(Application.current.launch.revision)
     }
     Application.current.tables.lostBy(plan).foreach { table =>
       throw new UserError(

@@ -62,6 +62,8 @@ private final case class PoolExec(@transient query: SparkPlan, isWritten: Boolea
   @transient lazy val lastStageToCache: Stage =
     adapted(keepsLayout = query.outputPartitioning.isInstanceOf[HashPartitioning])
 
+  private def revision = Application.current.launch.revision
+
   private def adapted(keepsLayout: Boolean): Stage = {
     val last = AdaptivePlanner(planned, keepsLayout).await(Application.current.actions.fetch)
     // A program has no recorded plan from which its report could take these.
@@ -83,7 +85,7 @@ private final case class PoolExec(@transient query: SparkPlan, isWritten: Boolea
     val shortcuts =
       Application.current.sharedWork
         .fold[Shortcuts](Shortcuts.Absent)(_.shortcutsFor(withReplies, salt))
-    session.withActive(JobPlan.stagesOf(recursion.unroll(withReplies), salt, shortcuts))
+    session.withActive(JobPlan.stagesOf(recursion.unroll(withReplies), salt, shortcuts, revision))
   }
 
   /**
@@ -93,7 +95,7 @@ private final case class PoolExec(@transient query: SparkPlan, isWritten: Boolea
   @transient lazy val withReplies: SparkPlan = {
     def tables = query.collect { case scan: ChunkScan => scan.snapshot }
     Option
-      .when(isWritten && children.isEmpty)(session.withActive(JobPlan.withReplies(query)))
+      .when(isWritten && children.isEmpty)(session.withActive(JobPlan.withReplies(query, revision)))
       .flatten
       .filter(_ => Application.current.fileTables.changesTo(tables).isEmpty)
       .getOrElse(query)

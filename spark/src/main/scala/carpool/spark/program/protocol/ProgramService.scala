@@ -136,6 +136,7 @@ final class ProgramService(
     }
     val schema = Option.when(written.size == 1)(written.head._2._1.schema.json)
     new Output(launch.run, files.asJava, schema.orNull, java.util.Map.of())
+      .withProgramRevision(launch.revision)
   }
 
   /** Call it once the application has ended. */
