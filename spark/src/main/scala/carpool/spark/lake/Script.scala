@@ -7,8 +7,8 @@ import scala.util.control.NonFatal
 import carpool.link.Digest
 import carpool.metadata.common.UserError
 import carpool.metadata.jobs.Redactor
-import carpool.spark.plan.SqlText
-import carpool.spark.plan.SqlText.Statement
+import carpool.spark.plan.text.SqlText
+import carpool.spark.plan.text.SqlText.Statement
 import org.apache.commons.lang3.StringUtils
 import org.apache.commons.lang3.exception.ExceptionUtils
 import org.apache.spark.sql.AnalysisException

@@ -4,7 +4,7 @@ import scala.jdk.CollectionConverters._
 
 import carpool.metadata.jobs.{CodeInSql, Job, SparkSettings}
 import carpool.metadata.jobs.SparkSettings.Scope
-import carpool.spark.plan.SqlText
+import carpool.spark.plan.text.SqlText
 import carpool.spark.plan.sandbox.SqlSandbox.refusal
 import carpool.spark.plan.sandbox.{SandboxedFunctions, SqlSandbox}
 import org.apache.spark.sql.catalyst.analysis.{

@@ -24,6 +24,7 @@ import carpool.spark.plan.rules.{
   UserFunctions
 }
 import carpool.spark.plan.sandbox.SqlSandbox
+import carpool.spark.plan.text.SeedsAndClock
 import carpool.spark.task.{AttachExec, PartFormat}
 import org.apache.spark.sql.types.StructType
 import org.apache.spark.sql.{classic, AnalysisException, SparkSession}

@@ -5,7 +5,8 @@ import scala.util.matching.Regex
 
 import carpool.metadata.catalog.Table
 import carpool.metadata.common.UserError
-import carpool.spark.plan.SqlText.{statementsOf, wordTextsOf, Reference, Statement, Variable}
+import carpool.spark.plan.text.SeedsAndClock
+import carpool.spark.plan.text.SqlText.{statementsOf, wordTextsOf, Reference, Statement, Variable}
 import carpool.spark.plan.sandbox.SqlSandbox
 import org.apache.spark.sql.catalyst.{InternalRow, TableIdentifier}
 import org.apache.spark.sql.catalyst.analysis.{

@@ -1,6 +1,6 @@
 package carpool.spark.task
 
-import org.apache.spark.carpool.Internals
+import carpool.spark.common.NestedTypes.typesIn
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.catalyst.expressions._
@@ -60,7 +60,7 @@ object ReplyExec {
   /** Spark rejects a map or a variant. It accepts the spatial types, but then fails on their values. */
   private def canBeHashed(column: Attribute): Boolean =
     new XxHash64(Seq(column)).checkInputDataTypes().isSuccess &&
-      !Internals.hasTypeThat(column.dataType) {
+      !typesIn(column.dataType).exists {
         case _: GeometryType | _: GeographyType => true
         case _ => false
       }

@@ -31,7 +31,7 @@ public final class Comparison {
    */
   public static List<Verdict> of(TestPool pool, JobFolder folder, String... runOptions)
       throws Exception {
-    Outcome load = pool.carpool("load", "--coding", 3, "--all", folder.tables());
+    Outcome load = pool.carpool("load", "--coding", 3, "--follow-links", "--all", folder.tables());
     System.err.print(load.status() == 0 ? "" : load.err()); // A refused table's jobs will fail.
     List<String> jobs = folder.jobNames();
     for (int first = 0; first < jobs.size(); first += JOBS_PER_NIGHT) {

@@ -4,6 +4,7 @@ import java.time.{Instant, ZoneOffset}
 
 import scala.util.Try
 
+import carpool.spark.common.NestedTypes.typesIn
 import org.apache.spark.sql.SparkSession
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.expressions.variant.VariantGet
@@ -133,11 +134,4 @@ object TodaysDate {
   }
 
   private def holds(whole: DataType, part: DataType): Boolean = typesIn(whole).contains(part)
-
-  private def typesIn(whole: DataType): Seq[DataType] = whole +: (whole match {
-    case array: ArrayType => typesIn(array.elementType)
-    case map: MapType => typesIn(map.keyType) ++ typesIn(map.valueType)
-    case struct: StructType => struct.flatMap(field => typesIn(field.dataType))
-    case _ => Nil
-  })
 }

@@ -20,7 +20,6 @@ import org.apache.spark.rdd.{AsyncRDDActions, EmptyRDD, ParallelCollectionRDD, R
 import org.apache.spark.scheduler.JobWaiter
 import org.apache.spark.scheduler.carpool.CancellingScheduler
 import org.apache.spark.sql.catalyst.expressions.NamedExpression
-import org.apache.spark.sql.types.DataType
 import org.apache.spark.storage.BroadcastBlockId
 import org.apache.spark.storage.{RDDBlockId, StorageLevel}
 import org.apache.spark.util.{AccumulatorContext, AccumulatorV2, CallSite, ThreadUtils, Utils}
@@ -35,11 +34,6 @@ import org.apache.spark.{
 
 /** The rest of what applications need of Spark's internals. */
 object Internals {
-
-  /** Whether the type, or any type that is nested in it, passes the test. */
-  def hasTypeThat(whole: DataType)(test: DataType => Boolean): Boolean =
-    whole.existsRecursively(test)
-
   private val SpareIds = 1000
 
   /**

@@ -1,4 +1,4 @@
-package carpool.spark.plan
+package carpool.spark.plan.text
 
 import java.time.{Instant, ZonedDateTime, ZoneId}
 import java.util.{Locale, SplittableRandom}

@@ -1,4 +1,4 @@
-package carpool.spark.plan
+package carpool.spark.plan.text
 
 import scala.util.Try
 
