@@ -6,8 +6,8 @@
 
 **Cause.** The client filled in `today` and `yesterday` from its clock at each submission, and the pool took the result for an edited job.
 
-**Fix.** The journal keeps the date of the last 1,000 runs, by night file and run id (`RunDates`). A retry uses it, and says so. If the first attempt had no id or ran in an earlier release, the date is that of its submission. `--set today=...` still prevails.
+**Fix.** The journal keeps the date of the last 200 runs, by run id and jobs (`RunDates`). A retry uses it, and says so. If the first attempt had no id or ran in an earlier release, the date is that of its submission. `--set today=...` still prevails.
 
 **Test.** `RunIdTest.aRetryOnALaterDayHasTheDateOfItsFirstAttempt`.
 
-**Cost.** A night file with a run id makes one more small write to ZooKeeper. Whoever gave one id to every night must now give each its own.
+**Cost.** The first attempt of a night file with a run id reads the history, and makes one more write to ZooKeeper. Whoever gave one id to every night must now give each its own.

@@ -36,10 +36,15 @@ final class StringUses {
   private static final Pattern BINDING = pattern("\\b(?:INTO|USING)\\b");
   private static final Pattern LITERAL_STATEMENT =
       pattern("\\s*r?" + STRING + "\\s*(?:INTO|USING)\\b");
-  private static final Pattern PASSES_A_MARKER_ON =
-      pattern("IDENTIFIER|\\b(?:DECLARE|VAR|VARIABLE|FUNCTION|OPTIONS)\\b|\\bUSING\\s*[?:]");
+  private static final Pattern PASSES_A_VALUE_ON =
+      pattern(
+          "IDENTIFIER|\\b(?:DECLARE|VAR|VARIABLE|FUNCTION|VIEW|CACHE|OPTIONS)\\b|\\bUSING\\s*[?:]");
   private static final Pattern IN_COMMAND =
       pattern("\\bUSING\\s*((?:" + STRING_OR_VARIABLE + "\\s*)*+)r?$");
+
+  /** After {@code USING}, a name is the source of a {@code MERGE}. A command is a string. */
+  private static final Pattern NAME = pattern("\\w");
+
   private static final Pattern NAME_CLAUSE = pattern("\\bIDENTIFIER\\s*\\(");
   private static final Pattern INTO =
       pattern("\\bEXECUTE\\s+IMMEDIATE\\b.*?\\bINTO\\b(.*?)(?:\\bUSING\\b|$)");
@@ -52,6 +57,7 @@ final class StringUses {
   private static final Pattern DECLARATION =
       pattern(
           "\\s*(?:DECLARE\\s+(?:OR\\s+REPLACE\\s+)?(?:VAR(?:IABLE)?\\s+)?"
+              + "|CACHE\\s+(?:LAZY\\s+)?TABLE\\s+"
               + "|CREATE\\s[\\w\\s]*?\\b(?:FUNCTION|VIEW)\\s+(?:IF\\s+NOT\\s+EXISTS\\s+)?)"
               + "((?:[\\w.`]+\\s*,\\s*)*+[\\w.`]+)");
   private static final Pattern ASSIGNMENT = pattern("\\s*SET\\s+VAR(?:IABLE)?\\b");
@@ -59,11 +65,20 @@ final class StringUses {
 
   private final String sql;
   private final String code;
+
+  /** The script with all but the insides of its strings blanked. */
+  private final String strings;
+
   private final Map<Integer, Use> found = new HashMap<>();
 
   StringUses(String sql) {
     this.sql = sql;
     this.code = SqlOutline.of(sql).code();
+    var quoted = new StringBuilder();
+    for (int at = 0; at < code.length(); at++) {
+      quoted.append(code.charAt(at) == '_' ? sql.charAt(at) : ' ');
+    }
+    strings = quoted.toString();
   }
 
   /**
@@ -92,7 +107,7 @@ final class StringUses {
       return isWhole ? Use.SQL : isBound && bindsOnlyData(statement, at) ? Use.DATA : Use.UNKNOWN;
     }
     var command = IN_COMMAND.matcher(head);
-    if (command.find()) {
+    if (command.find() && !startsAt(NAME, at)) {
       return command.group(1).isEmpty() && startsAt(ONE_STRING, at) ? Use.COMMAND : Use.UNKNOWN;
     }
     if (OPTIONS.matcher(head).find()
@@ -109,11 +124,8 @@ final class StringUses {
   /** A statement that is not written out in its place may be made of any earlier string. */
   private boolean bindsOnlyData(int statement, int value) {
     var literal = LITERAL_STATEMENT.matcher(code).region(statement, value);
-    var strings = new StringBuilder();
-    for (int at = literal.lookingAt() ? statement : 0; at < value; at++) {
-      strings.append(code.charAt(at) == '_' ? sql.charAt(at) : ' ');
-    }
-    return !PASSES_A_MARKER_ON.matcher(strings).find();
+    int start = literal.lookingAt() ? statement : 0;
+    return !PASSES_A_VALUE_ON.matcher(strings).region(start, value).find();
   }
 
   /** Whether the bracket before {@code start} is not closed. */
@@ -135,11 +147,26 @@ final class StringUses {
     var into = INTO.matcher(head + code.substring(at).split(";", 2)[0]);
     boolean staysData =
         variablesAssignedIn(into.find() ? "SET VAR " + into.group(1) + "=" : head)
-            .flatMap(
-                name ->
-                    placesAfterStatement(at, code, "\\b" + Pattern.quote(name) + "\\b").stream())
-            .allMatch(read -> of(read) == Use.DATA);
+            .allMatch(name -> isReadOnlyAsData(name, at));
     return staysData ? Use.DATA : Use.UNKNOWN;
+  }
+
+  /** A dynamic statement can read the name too, and any string may be a part of one. */
+  private boolean isReadOnlyAsData(String name, int at) {
+    String word = "\\b" + Pattern.quote(name) + "\\b";
+    List<Integer> inCode = placesAfterStatement(at, code, word);
+    List<Integer> inStrings =
+        DYNAMIC.matcher(code).find() ? placesAfterStatement(at, strings, word) : List.of();
+    return inCode.stream().allMatch(read -> of(read) == Use.DATA)
+        && (inStrings.isEmpty() || !PASSES_A_VALUE_ON.matcher(strings).find())
+        && inStrings.stream().allMatch(this::isPassedOnOnlyAsData);
+  }
+
+  private boolean isPassedOnOnlyAsData(int inString) {
+    if (!found.containsKey(inString)) {
+      found.put(inString, laterUse(inString));
+    }
+    return found.get(inString) == Use.DATA;
   }
 
   /** Spark pastes a setting's value with its quotes, but without those of a quoted name. */

@@ -153,6 +153,10 @@ class GivenValuesTest {
         "EXECUTE IMMEDIATE 'SELECT TRANSFORM(1) USING ?' USING '${v}'",
         "EXECUTE IMMEDIATE 'SET VAR q = ?' USING '${v}'; EXECUTE IMMEDIATE q",
         "CREATE OR REPLACE TEMPORARY FUNCTION q() RETURN '${v}'; EXECUTE IMMEDIATE q()",
+        "DECLARE t = '${v}'; EXECUTE IMMEDIATE 'FROM IDENTIFIER(t)'",
+        "DECLARE t = '${v}'; EXECUTE IMMEDIATE 'SELECT t' INTO q; EXECUTE IMMEDIATE q",
+        "CACHE TABLE t AS SELECT '${v}'; SET VAR q = (FROM t); EXECUTE IMMEDIATE q",
+        "EXECUTE IMMEDIATE 'CREATE TEMP VIEW t AS SELECT ?' USING '${v}'",
         "DECLARE q = 'SELECT ${v}'; EXECUTE IMMEDIATE q",
         "DECLARE a = '${v}'; SET VAR q = 'SELECT ' || a; EXECUTE IMMEDIATE q",
         "CREATE TEMP VIEW r USING jdbc OPTIONS (query 'SELECT ${v}')",
@@ -163,6 +167,17 @@ class GivenValuesTest {
     String setting = "sql = '''" + sql + " '''";
     assertThatThrownBy(() -> job(setting, "", "it's")).hasMessageContaining("cannot --set v");
     assertThat(job(setting, "", "Oslo").text()).contains("Oslo");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "CREATE TEMP VIEW late AS SELECT '${v}'; MERGE INTO t USING late ON true",
+        "DECLARE city = '${v}'; EXECUTE IMMEDIATE 'FROM t WHERE name = city'",
+        "DECLARE q = 'FROM t WHERE name = ?'; EXECUTE IMMEDIATE q USING '${v}'"
+      })
+  void aStringThatStaysDataMayBeAnything(String sql) throws IOException {
+    assertThat(job("sql = '''" + sql + " '''", "", "New York").text()).contains("'New York'");
   }
 
   @Test

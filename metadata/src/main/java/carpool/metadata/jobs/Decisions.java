@@ -49,6 +49,10 @@ public record Decisions(
     this(partitions, salt, tableSegments, clock, programReads, null);
   }
 
+  public Decisions withClock(Clock time) {
+    return new Decisions(partitions, salt, tableSegments, time, programReads, stripedKey);
+  }
+
   public Decisions withStripedKey(StripedKey key) {
     return new Decisions(partitions, salt, tableSegments, clock, programReads, key);
   }

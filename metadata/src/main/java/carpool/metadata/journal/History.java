@@ -6,6 +6,7 @@ import carpool.metadata.client.Documents;
 import carpool.metadata.client.Session;
 import carpool.metadata.client.Transaction;
 import carpool.metadata.common.ZnodePaths;
+import carpool.metadata.jobs.Decisions;
 import carpool.metadata.jobs.Job;
 import carpool.metadata.jobs.JobRecord;
 import carpool.metadata.jobs.JobStore;
@@ -57,6 +58,14 @@ public final class History {
         newestFirst().stream().limit(most).map(id -> ZnodePaths.of(ZnodePaths.NIGHTS, id)).toList();
     Map<String, Document<Night>> nights = documents.read(paths, Night.class);
     return paths.stream().flatMap(path -> nights.get(path).optional().stream()).toList();
+  }
+
+  /** The kept nights that have this run id and any of these jobs, newest first. */
+  List<Night> attemptsAt(String runId, List<String> jobs) {
+    return nights(Integer.MAX_VALUE).stream()
+        .filter(night -> night.effectiveRunId().equals(runId))
+        .filter(night -> night.jobs().stream().map(Job::name).anyMatch(jobs::contains))
+        .toList();
   }
 
   /**
@@ -178,7 +187,10 @@ public final class History {
   }
 
   private static JobRecord summary(JobRecord record) {
-    JobRecord brief = record.withJob(record.job().abridged()).withDecisions(null).withOutput(null);
+    Decisions all = record.decisions();
+    Decisions clock =
+        all == null ? null : new Decisions(all.partitions(), "", Map.of(), all.clock());
+    JobRecord brief = record.withJob(record.job().abridged()).withDecisions(clock).withOutput(null);
     return switch (record.state()) {
       case COMPLETE ->
           (record.missingOutput() == null

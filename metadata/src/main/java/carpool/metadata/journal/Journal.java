@@ -76,7 +76,7 @@ public final class Journal {
   }
 
   public RunDates runDates() {
-    return new RunDates(this, documents);
+    return new RunDates(history, documents);
   }
 
   /** Makes nights that would replace any of this one's jobs wait, until it is closed. */

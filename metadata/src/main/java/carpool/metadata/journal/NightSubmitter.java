@@ -194,8 +194,10 @@ final class NightSubmitter {
     }
 
     RetryRules.Outcome outcome = RetryRules.apply(night, restarts, jobs);
+    Map<String, JobRecord> records = new HashMap<>(outcome.records());
+    restoreClocks(night, jobs, records);
     for (int i = 0; i < names.size(); i++) {
-      store.put(transaction, entries.get(i), outcome.records().get(names.get(i)));
+      store.put(transaction, entries.get(i), records.get(names.get(i)));
     }
     outcome.runs().forEach((name, runs) -> remember(transaction, logs.get(logPath(name)), runs));
 
@@ -207,6 +209,40 @@ final class NightSubmitter {
             transaction,
             orphan,
             journal.ended(orphan.record(), JobRecord.State.CANCELLED, ORPHANED));
+      }
+    }
+  }
+
+  /**
+   * A retry has the time and the seeds of its first attempt. If another run has had a job's name
+   * since, only the history still knows them.
+   */
+  private void restoreClocks(Night night, List<SubmittedJob> jobs, Map<String, JobRecord> records) {
+    List<String> names =
+        jobs.stream()
+            .filter(job -> !job.isRetry() && !job.joins() && job.next().decisions() != null)
+            .map(SubmittedJob::name)
+            .filter(name -> records.get(name).state() == JobRecord.State.QUEUED)
+            .collect(Collectors.toCollection(ArrayList::new));
+    if (night.runId() == null || night.again() || names.isEmpty()) {
+      return;
+    }
+    for (Night attempt : journal.history().attemptsAt(night.runId(), names)) {
+      for (JobRecord past : journal.history().jobsOf(attempt)) {
+        Decisions.Clock clock = past.decisions() == null ? null : past.decisions().clock();
+        String name = past.job().name();
+        if (clock != null
+            && clock.night().equals(past.identity().firstAttemptOf(night))
+            && names.remove(name)) {
+          JobRecord next = records.get(name);
+          RunIdentity request = next.identity();
+          RunIdentity run =
+              past.identity()
+                  .sharedWith(night)
+                  .withRequest(request.parameters(), request.submitter());
+          records.put(
+              name, next.withIdentity(run).withDecisions(next.decisions().withClock(clock)));
+        }
       }
     }
   }

@@ -3,52 +3,51 @@ package carpool.metadata.journal;
 import carpool.metadata.client.Document;
 import carpool.metadata.client.Documents;
 import carpool.metadata.common.ZnodePaths;
-import carpool.metadata.jobs.JobRecord;
 import carpool.metadata.jobs.ProgramState;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.ZonedDateTime;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 
 /** Remembers each run's {@code ${today}}, so that a retry after midnight computes the same day. */
 public final class RunDates {
-  private static final int MAX_RUNS = 1000;
+  private static final int MAX_RUNS = 200;
 
-  /** Schedulers give one id to several nights, so the night's file is part of the key. */
-  record Run(String file, String runId, String today) {}
+  /** Schedulers give one id to several nights, so a retry must also have a job in common. */
+  record Run(String runId, List<String> jobs, String today) {}
 
   record Log(List<Run> runs) {}
 
-  private final Journal journal;
+  private final History history;
   private final Documents documents;
 
-  RunDates(Journal journal, Documents documents) {
-    this.journal = journal;
+  RunDates(History history, Documents documents) {
+    this.history = history;
     this.documents = documents;
   }
 
   /**
    * The date of the run's first attempt, which may be this one.
    *
-   * @param file the name of the night file, without its folder
    * @param jobs the names of its jobs
    */
-  public LocalDate settle(String file, String runId, List<String> jobs, ZonedDateTime now) {
+  public LocalDate settle(String runId, List<String> jobs, ZonedDateTime now) {
     return documents.transact(
         null,
         transaction -> {
           Document<Log> log = documents.read(ZnodePaths.RUN_DATES, Log.class);
           List<Run> runs = new ArrayList<>(log.optional().map(Log::runs).orElse(List.of()));
           for (Run run : runs) {
-            if (run.file().equals(file) && run.runId().equals(runId)) {
+            if (run.runId().equals(runId) && !Collections.disjoint(run.jobs(), jobs)) {
               return LocalDate.parse(run.today());
             }
           }
           Instant first = firstSubmission(runId, jobs).orElse(now.toInstant());
           LocalDate today = LocalDate.ofInstant(first, now.getZone());
-          runs.add(new Run(file, runId, today.toString()));
+          runs.add(new Run(runId, jobs, today.toString()));
           transaction.put(log, new Log(ProgramState.last(MAX_RUNS, runs)));
           return today;
         });
@@ -56,12 +55,8 @@ public final class RunDates {
 
   /** A first attempt left no date here if it had no run id, or if an earlier release made it. */
   private Optional<Instant> firstSubmission(String runId, List<String> jobs) {
-    return journal.jobs().stream()
-        .filter(record -> jobs.contains(record.job().name()))
-        .map(JobRecord::identity)
-        .filter(run -> run.runIds().get(0).equals(runId))
-        .flatMap(run -> journal.night(run.nights().get(0)).stream())
+    return history.attemptsAt(runId, jobs).stream()
         .map(night -> Instant.ofEpochMilli(night.submittedAtMillis()))
-        .min(Instant::compareTo);
+        .reduce((later, earlier) -> earlier);
   }
 }

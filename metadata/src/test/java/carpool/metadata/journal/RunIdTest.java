@@ -13,6 +13,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import carpool.metadata.OneKeeper;
 import carpool.metadata.Samples;
+import carpool.metadata.jobs.Decisions;
 import carpool.metadata.jobs.Job;
 import carpool.metadata.jobs.JobRecord;
 import carpool.metadata.jobs.Night;
@@ -20,7 +21,9 @@ import carpool.metadata.jobs.StreamSpec;
 import carpool.metadata.jobs.WriteLog;
 import carpool.metadata.jobs.WriteLog.Write;
 import java.time.ZonedDateTime;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -522,16 +525,38 @@ class RunIdTest extends OneKeeper {
     RunDates dates = pool.journal().runDates();
     var monday = ZonedDateTime.parse("2027-01-04T23:00Z");
     var tuesday = monday.plusHours(2);
-    dates.settle("night.toml", "7", List.of(), monday);
+    dates.settle("7", List.of("a", "b"), monday);
 
-    assertThat(dates.settle("night.toml", "7", List.of(), tuesday)).isEqualTo("2027-01-04");
-    assertThat(dates.settle("night.toml", "8", List.of(), tuesday)).isEqualTo("2027-01-05");
-    assertThat(dates.settle("other.toml", "7", List.of(), tuesday)).isEqualTo("2027-01-05");
+    assertThat(dates.settle("7", List.of("b"), tuesday)).isEqualTo("2027-01-04");
+    assertThat(dates.settle("8", List.of("b"), tuesday)).isEqualTo("2027-01-05");
+    assertThat(dates.settle("7", List.of("c"), tuesday)).isEqualTo("2027-01-05");
 
     long millis = monday.toInstant().toEpochMilli();
     pool.journal().submit(new Night("no-id", List.of(query), 0, true, false, millis));
-    assertThat(dates.settle("night.toml", "no-id", List.of("query"), tuesday))
-        .isEqualTo("2027-01-04");
+    nights.complete(query);
+    nights.run("later").submit(query);
+    assertThat(dates.settle("no-id", List.of("query"), tuesday)).isEqualTo("2027-01-04");
+  }
+
+  @Test
+  void aRetryAfterAnotherRunHasTheClockAndTheSeedsOfItsFirstAttempt() {
+    Map<String, Decisions.Clock> clocks = new HashMap<>();
+    for (String day : List.of("monday", "tuesday")) {
+      nights.run(day).submit(query);
+      clocks.put(day, new Decisions.Clock(nights.record(query).night(), clocks.size()));
+      nights.update(
+          query, now -> now.withDecisions(new Decisions(1, "", Map.of(), clocks.get(day))));
+      nights.fail(query);
+    }
+
+    for (String day : List.of("monday", "tuesday", "monday")) {
+      nights.run(day).submit(query);
+      JobRecord retry = nights.record(query);
+      assertThat(retry.decisions().clock()).isEqualTo(clocks.get(day));
+      assertThat(retry.identity().firstAttemptOf(pool.journal().night(retry.night()).get()))
+          .isEqualTo(clocks.get(day).night());
+      nights.fail(query);
+    }
   }
 
   @Test

@@ -149,9 +149,8 @@ public final class RunCommand extends PoolCommand {
     return submitting.run(
         local,
         pool -> {
-          String file = paths.get(0).getFileName().toString();
           List<String> jobs = order.jobs().stream().map(it -> it.job().name()).toList();
-          LocalDate today = pool.journal().runDates().settle(file, runId, jobs, now);
+          LocalDate today = pool.journal().runDates().settle(runId, jobs, now);
           if (today.equals(now.toLocalDate())) {
             return order;
           }
