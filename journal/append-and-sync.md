@@ -109,6 +109,8 @@ If the new files may hold rows that the table already has, the append changes no
 | A file in a partition has other content than before, or has moved to another partition | Is refused |
 | A file outside partition folders equals one of the same name that is still in another folder | Is refused, because it may be a copy or the next day's export |
 | A file outside partition folders has other content, such as each night's `export.csv` | Is refused |
+| Files have gone, and another partition of the same day has gained files, or one of any day has their sampled rows | [Is refused](bugs/append-doubles-a-compaction-into-a-new-partition.md) |
+| A file in a partition equals one from another folder, of which its own is no whole copy | [Is refused](bugs/append-passes-over-a-depots-equal-file.md) |
 | Files were only deleted | Keeps their rows |
 
 After a refusal, use [`--sync`](../docs/tables.md#syncing) if the files were rewritten. If old files were merely cleared away and the new ones hold only new rows, add `--confirm-new`.

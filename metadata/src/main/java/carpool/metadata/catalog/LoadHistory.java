@@ -85,8 +85,8 @@ public record LoadHistory(
    * @param version a hash of its size, time and the like. While that is the same, so is its stamp,
    *     and it need not be read again.
    * @param isEarlier whether an earlier release made the stamp, which then says nothing of content
-   * @param rowHashes of a few of its rows, if it is in no partition folder. An append finds by them
-   *     that a file which has replaced this one repeats its rows.
+   * @param rowHashes of a few of its rows, without the columns of its folders. An append finds by
+   *     them that a file which has replaced this one repeats its rows.
    * @param isRetired whether the file is gone, and the user has confirmed that no other has its
    *     rows
    */

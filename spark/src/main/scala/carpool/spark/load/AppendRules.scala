@@ -31,7 +31,7 @@ private[load] final class AppendRules(
   def newIn(source: Source): Source =
     if (addsAgain) {
       val all = loaded.identify(source, source.files, trustsTimes = false)
-      source.identified(all.map(_.copy(isNew = true)))
+      source.identified(loaded.asNew(all))
     } else {
       val namesOneFolder = !isShard && !source.scope.isGlob && source.paths.headOption.exists {
         file =>
@@ -64,6 +64,7 @@ private[load] final class AppendRules(
         .toSeq
       val replaced = absent.filterNot(_.seen.isRetired)
       val moved = missing.movedTo(added)
+      val movedRows = new MovedRows(loaded, fresh, missing)
       if (!isConfirmed) {
         requireCompleteHistory(fresh)
         loaded.earlier.requireNoneUnknown(fresh.identities.values.toSeq)
@@ -73,13 +74,18 @@ private[load] final class AppendRules(
           replaced.partition(it => it.partition.isEmpty && it.state == Rewritten)
         if (lost.nonEmpty) throw restated(fresh, added, lost, missing)
         refuseMoved(moved, missing)
-        requireNoDoubtfulCopy(fresh, missing)
-        requireNoSampledRow(fresh, absent, missing)
+        for (doubt <- doubtAboutCopies(missing))
+          throw new UserError(s"nothing was appended, because $doubt")
+        movedRows.requireNoneLostOnSameDate()
+        movedRows.requireNoneRepeated(partition => !partitions(AppendRules.keyOf(partition)))
+        requireNoSampledRow(fresh, absent.filter(_.partition.isEmpty), missing)
         val known = added.filter(_.isChanged).map(_.path)
         if (known.nonEmpty) throw rewritten(fresh, Units.listedPaths(known))
         if (changed.nonEmpty) throw rewritten(fresh, missing.describe(changed))
       }
-      val settled = missing.withoutOtherSuccessors(replaced ++ moved.map(_._1))
+      val settled = missing.withoutOtherSuccessors(
+        (replaced ++ moved.map(_._1) ++ movedRows.lostOnSameDate).distinct
+      )
       settled.groupMap(_.rootIndex)(_.seen.retired).toSeq.map { case (index, files) =>
         loaded.roots.all(index).withFiles(files.asJava)
       }
@@ -175,19 +181,16 @@ private[load] final class AppendRules(
       gone: Seq[MissingFile],
       missing: MissingFiles
   ): Unit = {
-    val samples = gone.flatMap(file => file.seen.rowHashes.asScala.map(_.longValue -> file)).toMap
-    if (samples.nonEmpty) loaded.workers.map(fresh.slices) { slice =>
-      val hash = RowSampler.newHasher(fresh.schema)
-      // Counting names the line of a malformed record, and reading does not.
-      fresh.whileUnchanged(slice)(fresh.reader.count(slice))
-      for (old <- fresh.reader.read(slice)(_.flatMap(row => samples.get(hash(row))).nextOption()))
-        throw new UserError(
-          s"${ReadErrors.shown(slice.toPath.toString)} repeats rows that $name has had from " +
-            s"${if (old.state == Rewritten) "an earlier version of " else ""}" +
-            s"${missing.describe(Seq(old))}, so nothing was appended. Run " +
-            s"${syncCommand(fresh.scope.path)} to make the table hold only what is there now. If " +
-            "those rows are to count twice, give --confirm-new"
-        )
+    val samples = gone.flatMap(file => file.samples.map(_ -> file)).toMap
+    for ((sample, path) <- RowSampler.find(samples.keySet, fresh, loaded.workers).headOption) {
+      val old = samples(sample)
+      throw new UserError(
+        s"${ReadErrors.shown(path.toString)} repeats rows that $name has had from " +
+          s"${if (old.state == Rewritten) "an earlier version of " else ""}" +
+          s"${missing.describe(Seq(old))}, so nothing was appended. Run " +
+          s"${syncCommand(fresh.scope.path)} to make the table hold only what is there now. If " +
+          "those rows are to count twice, give --confirm-new"
+      )
     }
   }
 
@@ -200,16 +203,13 @@ private[load] final class AppendRules(
           "partition is gone. If they are to count in both, give --confirm-new"
       )
 
-  /** Without partition folders, a copy of yesterday's export looks like an equal export of today. */
-  private def requireNoDoubtfulCopy(fresh: Source, missing: MissingFiles): Unit = for {
-    file <- fresh.identities.values if file.place.isPlain && !file.isNew && !file.isKnownHere
-    folder <- missing.folderOfOriginal(file)
-  } throw new UserError(
-    s"nothing was appended, because ${ReadErrors.shown(file.path.toString)} has the name and " +
-      s"content of a file that $name has had from ${ReadErrors.shown(folder.toString)}. If its " +
-      "rows are to count too, name it with --append --again. If it is a copy, give --confirm-new " +
-      "to add only the other files"
-  )
+  /** A copy looks like an equal export of the next day, or of another depot. */
+  private def doubtAboutCopies(missing: MissingFiles): Option[String] =
+    Some(missing.doubtfulCopies).filter(_.nonEmpty).map { files =>
+      s"$name has had the name and content of ${Units.listedPaths(files.map(_.path))} from another " +
+        "folder. If those rows are to count too, name each such file with --append --again. If " +
+        "they are copies, --confirm-new adds only the other files"
+    }
 
   private def rewritten(fresh: Source, files: String) = new UserError(
     s"nothing was appended, because $name has had another version of $files, whose rows may come " +
@@ -244,7 +244,8 @@ private[load] final class AppendRules(
         s"${missing.describe(replaced)}, which the table has had, and gained " +
         s"${Units.listedPaths(gained.map(_.path))}. If the files were rewritten, compacted or " +
         s"renamed, run ${syncCommand(folderToSync(fresh, gained.head))} to $effect$option. If the new " +
-        "files hold only new rows, give --confirm-new"
+        "files hold only new rows, give --confirm-new" +
+        doubtAboutCopies(missing).fold("")(". Besides, " + _)
     )
   }
 

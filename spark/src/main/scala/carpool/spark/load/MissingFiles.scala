@@ -25,7 +25,9 @@ private[load] final case class MissingFile(
     rootIndex: Int,
     root: Option[Path],
     seen: SeenFile
-)
+) {
+  def samples: Seq[Long] = seen.rowHashes.asScala.toSeq.map(_.longValue)
+}
 
 private[load] object MissingFile {
 
@@ -64,6 +66,7 @@ private[load] final class MissingFiles(loaded: LoadedFiles, source: Source) {
   private val fileSystem = source.scope.path.getFileSystem(source.conf)
   private val unconfined = LoadedFiles.unconfined(fileSystem)
   private val listings = mutable.Map.empty[(Path, String), Map[Long, (String, FileStatus)]]
+  private val trees = mutable.Map.empty[Path, Map[Long, (String, FileStatus)]]
 
   private val recorded = loaded.roots
   private val opened = mutable.Map.empty[Path, Option[SourceRoot]]
@@ -119,6 +122,15 @@ private[load] final class MissingFiles(loaded: LoadedFiles, source: Source) {
   /** Those of a folder of the table. Files that no release has recorded a place for are left out. */
   def in(folder: PartitionFolder): Seq[MissingFile] =
     sightingsIn(folder).map(_.minBy(it => (it.state.rank, !it.seen.isRetired)))
+
+  /** Those of [[in]] that are no longer where they were. No file is read while all are in place. */
+  def goneFrom(folder: PartitionFolder): Seq[MissingFile] = {
+    def isGone(stamp: Long) = loaded.sightings.getOrElse(stamp, Nil).forall { case (index, seen) =>
+      ownRoots.get(index).orElse(reachable(index)).forall(find(_, folder.path, seen).isEmpty)
+    }
+    val gone = LoadedFiles.stampsIn(Seq(folder)).diff(namedStamps).filter(isGone)
+    if (gone.isEmpty) Nil else in(folder).filter(it => gone(it.seen.stamp) && it.state != Elsewhere)
+  }
 
   /** Those of [[in]] that did not lie where the user's path points, or may not have. */
   def foreignIn(folder: PartitionFolder): Seq[MissingFile] = {
@@ -199,12 +211,43 @@ private[load] final class MissingFiles(loaded: LoadedFiles, source: Source) {
     }
   }
 
-  /** Another folder that still has the plain file which the table has had with this name and content. */
-  def folderOfOriginal(file: FileIdentity): Option[Path] =
-    loaded.sightings
-      .getOrElse(file.stamp, Nil)
-      .flatMap { case (index, _) => reachable(index) }
-      .find(listingOf(_, "").contains(file.seen.path))
+  /**
+   * The named files that the table knows only from other folders, and that may be equal deliveries
+   * rather than copies. A plain file may be one while the original is in place.
+   */
+  def doubtfulCopies: Seq[FileIdentity] = {
+    def originsOf(file: FileIdentity) = loaded.sightings.getOrElse(file.stamp, Nil).map(_._1).toSet
+    val (plain, partitioned) =
+      named.filterNot(it => it.isNew || it.isKnownHere).partition(_.place.isPlain)
+    val doubtful = plain.filter { file =>
+      originsOf(file).flatMap(reachable).exists(listingOf(_, "").contains(file.seen.path))
+    } ++ partitioned.groupBy(it => (it.root, originsOf(it))).flatMap {
+      case ((root, origins), files) =>
+        if (origins.isEmpty || origins.exists(isCopyOf(root, _))) Nil else files
+    }
+    doubtful.sortBy(_.path.toString)
+  }
+
+  /**
+   * A folder is a copy of a recorded root if it has given the table no file of its own, and has all
+   * the table's files that are still in that root. If that root is gone, the folder is its new place
+   * unless the two have given different files under one name.
+   */
+  private def isCopyOf(root: SourceRoot, origin: Int): Boolean = {
+    def filesOf(index: Int) =
+      recorded.all(index).files.asScala.filter(it => loaded.stamps(it.stamp))
+    val theirs = filesOf(origin)
+    val (paths, stamps) = (theirs.map(_.path).toSet, theirs.map(_.stamp).toSet)
+    val own = recorded
+      .presumed(root)
+      .flatMap(filesOf)
+      .filterNot(it => stamps(it.stamp))
+    reachable(origin) match {
+      case Some(path) if folderAt(path).isEmpty => !own.exists(it => paths(it.path))
+      case other =>
+        own.isEmpty && other.forall(treeOf(_).keys.filter(paths).forall(treeOf(root.path).contains))
+    }
+  }
 
   /** The history has only hashes of paths, but most segments list their files for recorded plans. */
   def pathOf(file: MissingFile): Option[Path] = for {
@@ -224,9 +267,7 @@ private[load] final class MissingFiles(loaded: LoadedFiles, source: Source) {
   } yield hash(below) -> below).toMap
 
   private def stateOf(partition: String, rootIndex: Int, seen: SeenFile): State = {
-    def findIn(root: Path) = spellingsOf(partition)
-      .flatMap(folders => listingOf(root, folders).get(seen.path))
-      .headOption
+    def findIn(root: Path) = find(root, partition, seen)
     def isAsSeen(found: (String, FileStatus)) = isUnchanged(seen, found._1, found._2)
     // Rotation moves a plain file to another folder, and begins a new one under its name.
     def isStillThere(found: (String, FileStatus)) = partition.nonEmpty || isAsSeen(found)
@@ -234,10 +275,26 @@ private[load] final class MissingFiles(loaded: LoadedFiles, source: Source) {
       case Some(Some(found)) => if (isAsSeen(found)) Unnamed else Rewritten
       case Some(None) => Deleted
       case None if reachable(rootIndex).forall(findIn(_).exists(isStillThere)) => Elsewhere
-      case None if partition.nonEmpty && formerRoots.contains(rootIndex) => Deleted
+      case None if partition.nonEmpty && formerRoots.contains(rootIndex) =>
+        if (findIn(formerRoots(rootIndex)).exists(isAsSeen)) Unnamed else Deleted
       case None => LostElsewhere
     }
   }
+
+  /** The spelling of a partition's folder is known only if the user has named a file in it. */
+  private def find(root: Path, partition: String, seen: SeenFile): Option[(String, FileStatus)] =
+    spellingsOf(partition).flatMap(listingOf(root, _).get(seen.path)).headOption.orElse {
+      if (partition.isEmpty || spellings.contains(partition)) None else treeOf(root).get(seen.path)
+    }
+
+  /** The files in all the partition folders of a root, by the hashes of their paths. */
+  private def treeOf(root: Path): Map[Long, (String, FileStatus)] = trees.getOrElseUpdate(
+    root,
+    visibleIn(root)
+      .filter(it => it.isDirectory && FilePlace.isKeyed(it.getPath))
+      .flatMap(it => listingOf(root, it.getPath.getName))
+      .toMap
+  )
 
   private lazy val sourcePaths = sourceRoots.map(_.path).toSet
 

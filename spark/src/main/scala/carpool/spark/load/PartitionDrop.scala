@@ -2,6 +2,7 @@ package carpool.spark.load
 
 import java.nio.file.Path
 
+import scala.collection.concurrent.TrieMap
 import scala.jdk.CollectionConverters._
 
 import carpool.metadata.Pool
@@ -20,7 +21,12 @@ private[load] final class PartitionDrop(
     filters: Seq[PartitionFilter],
     workers: Workers
 ) {
-  private def isDropped(partition: String) = filters.exists(_.matches(partition))
+
+  /** The partitions of a program's rows are known only once those have been read. */
+  private val decided = TrieMap.empty[String, Boolean]
+
+  private def isDropped(partition: String) =
+    decided.getOrElseUpdate(partition, filters.exists(_.matches(partition)))
 
   /** Returns what was done. */
   def run(): String = Uploader.againIfCollected { () =>
@@ -32,6 +38,7 @@ private[load] final class PartitionDrop(
       // One whose rows were dropped by age is now dropped by its value too.
       val withExpired = partitions ++ table.history.expiredFolders.asScala.map(_.path)
       requireEachFound(withExpired ++ table.history.droppedPartitions.asScala)
+      filters.foreach(_.requireOneOrder(withExpired ++ decided.keys))
       val folders =
         filters.flatMap(filter => withExpired.filter(filter.matches).map(filter.folderOf))
       def dropped(latest: Table) = {

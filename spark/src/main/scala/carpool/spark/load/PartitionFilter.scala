@@ -48,8 +48,7 @@ private[load] final class PartitionFilter(
     FolderPaths.prefix(partition, partitionColumns.indexOf(columns.last) + 1)
 
   def matches(partition: String): Boolean =
-    columns.map(_.name).forall(FolderPaths.columns(partition).contains) && {
-      val values = FolderPaths.values(partition, columns.map(DataTypeUtils.toAttribute))
+    valuesOf(partition).exists { values =>
       val firstDifference =
         columns.indices.iterator
           .map(i => columns(i) -> compare(columns(i), values(i), bounds(i)))
@@ -61,6 +60,39 @@ private[load] final class PartitionFilter(
         case other => !isUpperBound && other.isEmpty
       }
     }
+
+  /** Throws a `UserError` if the table's partitions may be dates whose order is not their types'. */
+  def requireOneOrder(partitions: Seq[String]): Unit = if (isUpperBound) {
+    val rows = partitions.flatMap(valuesOf).filterNot(_.contains(null))
+    def order(values: Seq[Any], i: Int) =
+      TypeUtils.getInterpretedOrdering(columns(i).dataType).compare(values(i), bounds(i)).sign
+    def textOf(values: Seq[Any], i: Int) =
+      Cast(Literal(values(i), columns(i).dataType), StringType, Some("UTC")).eval().toString
+    def levelAt(i: Int) = columns(i).name -> textOf(bounds, i)
+    for (i <- columns.indices) {
+      val isLower = rows.map(values => textOf(values, i) -> (order(values, i) < 0)).toMap
+      for (value <- PartitionTimes.misordered(isLower, textOf(bounds, i)))
+        throw unordered(columns(i), value, textOf(bounds, i))
+    }
+    for {
+      inner <- columns.indices
+      outer <- 0 until inner if PartitionTimes.areReversed(levelAt(outer), levelAt(inner))
+      if rows.exists(values => order(values, outer) * order(values, inner) < 0)
+    } throw new UserError(
+      s"'$text' would compare ${columns(outer).name} before ${columns(inner).name}, which is not " +
+        "the order of time. Name the partitions to drop with --partition"
+    )
+  }
+
+  private def valuesOf(partition: String): Option[Seq[Any]] =
+    Option.when(columns.map(_.name).forall(FolderPaths.columns(partition).contains)) {
+      FolderPaths.values(partition, columns.map(DataTypeUtils.toAttribute))
+    }
+
+  private def unordered(column: StructField, value: Any, bound: Any) = new UserError(
+    s"${column.name} is a ${column.dataType.sql}, and its order of '$value' and '$bound' " +
+      "may not be the one that you mean. Name the partitions to drop with --partition"
+  )
 
   /** All of 2025 is before `year=2026/month=3`, but depot 3 is not before `depot=7/month=3`. */
   private def requirePartOfATime(outer: StructField, partition: String): Unit =
@@ -80,11 +112,7 @@ private[load] final class PartitionFilter(
         case DoubleType => PartitionFilter.sortAsFractions(value.toString, bound.toString)
         case _ => true
       })
-      if (!isOrdered)
-        throw new UserError(
-          s"${column.name} is a ${column.dataType.sql}, and its order of '$value' and '$bound' " +
-            "may not be the one that you mean. Name the partitions to drop with --partition"
-        )
+      if (!isOrdered) throw unordered(column, value, bound)
       Some(TypeUtils.getInterpretedOrdering(column.dataType).compare(value, bound))
     }
 
@@ -131,12 +159,9 @@ private object PartitionFilter {
   private val Sortable =
     """(\p{L}+[-_ ]?)?(\d{1,3}|(\d{4}(?=\D)|(19|2\d)\d\d)([-_/.: TWQHM]{0,2}\d)*Z?)""".r
 
-  private val TimeUnits =
-    "(year|quarter|month|week|day|date|hour|minute)s?|y+r?|m+|d+|h+r?|mon|dt|ds".r
-
   private def isPartOfATime(column: StructField): Boolean =
     Seq(DateType, TimestampType, TimestampNTZType).contains(column.dataType) ||
-      column.name.split("_|(?<=[a-z])(?=[A-Z])").map(Columns.lower).exists(TimeUnits.matches)
+      PartitionTimes.unitsIn(column.name).nonEmpty
 
   private val Dotted = """(\d+)\.(\d+)""".r
 

@@ -9,23 +9,21 @@ import org.apache.spark.sql.catalyst.expressions.{
   InterpretedUnsafeProjection,
   XXH64
 }
-import org.apache.spark.sql.types.StructType
 
 import carpool.metadata.catalog.SourceFiles
-import carpool.spark.load.source.{Source, Survey}
+import carpool.spark.load.source.{Source, Survey, Workers}
 
 /**
- * Hashes a few evenly spaced rows of each file outside partition folders, from its first to its
- * last, as the [[Cutter]] passes them. A file that later replaces it is taken to repeat its rows if
- * it has one of those. Thread-safe.
+ * Hashes a few evenly spaced rows of each file, from its first to its last, as the [[Cutter]] passes
+ * them. They show whether a file that later replaces it repeats its rows. Thread-safe.
  */
 private[load] final class RowSampler(source: Source, survey: Survey) {
-  private val gaps = RowSampler.rowsOfEachFile(source.fileCount) - 1
   private val fileOfRow: Map[Long, Path] = for {
     (path, slices) <- survey.slices.groupBy(_.file.toPath)
     // Every daemon holds the catalog in memory.
     if source.fileCount <= SourceFiles.MAX_FILES
-    if source.identities.get(path).exists(_.place.isPlain)
+    file <- source.identities.get(path).toSeq
+    gaps = RowSampler.rowsOfEachFile(source.fileCount, file.place.isPlain) - 1
     (first, last) = (slices.head.firstRow, slices.last.endRow - 1)
     gap <- 0 to gaps
   } yield first + (last - first) * gap / gaps -> path
@@ -38,7 +36,7 @@ private[load] final class RowSampler(source: Source, survey: Survey) {
     wantedRows.lift(wantedRows.search(row).insertionPoint).getOrElse(-1L)
 
   def record(number: Long, row: InternalRow): Unit =
-    hashes(number) = RowSampler.newHasher(source.schema)(row)
+    hashes(number) = RowSampler.newHasher(source)(row)
 
   def hashesByFile: Map[Path, Seq[Long]] =
     hashes.toSeq.sorted.groupMap(it => fileOfRow(it._1))(_._2).view.mapValues(_.distinct).toMap
@@ -46,13 +44,27 @@ private[load] final class RowSampler(source: Source, survey: Survey) {
 
 private[load] object RowSampler {
 
-  /** The catalog keeps every hash, so a load of many files takes fewer from each. */
-  private def rowsOfEachFile(files: Int): Int = if (files <= 256) 17 else 3
+  /** The catalog keeps every hash, so it takes fewer from each file where there are many. */
+  private def rowsOfEachFile(files: Int, isPlain: Boolean): Int =
+    if (!isPlain) 2 else if (files <= 256) 17 else 3
 
-  /** The function that it returns is for one thread. */
-  def newHasher(schema: StructType): InternalRow => Long = {
-    val toBytes = InterpretedUnsafeProjection.createProjection(schema.zipWithIndex.map {
-      case (column, index) => BoundReference(index, column.dataType, nullable = true)
+  /** Those of the samples that are rows of the source, each with a file that has it. */
+  def find(samples: Set[Long], source: Source, workers: Workers): Map[Long, Path] =
+    workers
+      .map(if (samples.isEmpty) IndexedSeq.empty else source.slices) { slice =>
+        // Counting names the line of a malformed record, and reading does not.
+        source.whileUnchanged(slice)(source.reader.count(slice))
+        val found = source.reader.read(slice)(_.map(newHasher(source)).filter(samples).toSet)
+        found.map(_ -> slice.toPath)
+      }
+      .flatten
+      .toMap
+
+  /** It leaves out the folders' columns, which change when a row moves. It is for one thread. */
+  private def newHasher(source: Source): InternalRow => Long = {
+    val toBytes = InterpretedUnsafeProjection.createProjection(source.schema.zipWithIndex.collect {
+      case (column, index) if !source.folderColumns.contains(column) =>
+        BoundReference(index, column.dataType, nullable = true)
     })
     row => {
       val bytes = toBytes(row)

@@ -151,6 +151,10 @@ private[load] final class SyncPlan(loaded: LoadedFiles, source: Source, deletes:
     }
   }
 
+  /** Throws a `UserError` if the files to store repeat the rows of a partition that would stay. */
+  def requireNoMovedRows(): Unit =
+    new MovedRows(loaded, fresh, new MissingFiles(loaded, fresh)).requireNoneRepeated(!changes(_))
+
   /** @param origin completes "the table has rows ..." */
   def wouldRemove(partition: String, origin: String): UserError = new UserError(
     s"${if (isPartitioned) s"$partition of " else ""}${table.name} has rows $origin, and a sync " +

@@ -26,6 +26,7 @@ private[load] final class TableSync(request: LoadRequest, pool: Pool, load: Tabl
     val plan = new SyncPlan(loaded, all, request.deletes)
     plan.requireOnlyOwnRows()
     val schemaJson = load.schemaOf(plan.fresh)
+    plan.requireNoMovedRows()
     val survey = load.surveyOf(plan.fresh)
     if (survey.rows == 0 && plan.fresh.fileCount == all.fileCount)
       throw SyncPlan.emptySource(all, table.name)

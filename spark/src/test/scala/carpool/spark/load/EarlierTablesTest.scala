@@ -113,6 +113,19 @@ class EarlierTablesTest extends SourceChanges {
     assertRefused(sync("logs"), "city=MalmÃ¶", "city=Malmö")
   }
 
+  @Test def aValueThatVersion4MisspeltDoesNotGetASecondSpelling(): Unit = {
+    write("logs/day=1/city=Malm%C3%83%C2%B6/a.csv", 1)
+    append("logs")
+    move("logs/day=1/city=Malm%C3%83%C2%B6", "logs/day=1/city=Malm%C3%B6")
+    write("logs/day=2/city=Malm%C3%B6/a.csv", 2)
+    assertRefused(append("logs/day=2"), "city=MalmÃ¶", "city=Malmö", "0.4.0", "--again")
+    assertRefused(sync("logs/day=2"), "two spellings")
+    commands.drop("t", "city=MalmÃ¶")
+    append("logs/day=1", "--again")
+    append("logs")
+    assertIds(1, 2)
+  }
+
   private def loadAsVersion2(): Unit = {
     write("logs/day=2/a.csv", 2)
     append("logs")

@@ -83,13 +83,6 @@ class PartitionDropTest extends SourceChanges {
   }
 
   @Test def stringsAreComparedOnlyWhereTheirOrderIsKnown(): Unit = {
-    def loadInOrder(values: String): String = {
-      commands.pool.catalog.drop("t")
-      val (folder, names) = (values.hashCode, values.split(' '))
-      for ((value, id) <- names.zipWithIndex) write(s"$folder/p=$value/a.csv", id)
-      append(s"$folder")
-      s"p=${names(1)}"
-    }
     for (
       values <- Seq("2026-Feb 2026-Mar 2026-Apr", "Jan Feb", "28022026 01032026", "11AM 01PM") ++
         Seq("31-01-26 01-02-26", "Q4-25 Q1-26")
@@ -137,6 +130,46 @@ class PartitionDropTest extends SourceChanges {
     assertRefused(dropBefore("depot=7/day=3"), "depot=3/day=", "--partition")
     dropBefore("depot=3/day=3")
     assertIds(35, 71, 75)
+  }
+
+  @Test def datesThatEndInTheYearAreNotTakenForNumbers(): Unit = {
+    val doubtful = Seq(
+      "11.2025 12.2025 1.2026",
+      "28022026 31032026 30042026",
+      "12302025 12312025 1012026",
+      "512025 522025 12026",
+      "280226 310326 300426",
+      "11.25 12.25 1.26",
+      "122025 12026"
+    )
+    for (values <- doubtful) {
+      val second = loadInOrder(values)
+      assertRefused(dropBefore(second), "its order of", "--partition")
+    }
+    val plain = Seq("20251231 20260101", "201112 201201", "1912 2001", "11.2025 12.2025")
+    for (values <- plain :+ "125 215 260") {
+      dropBefore(loadInOrder(values))
+      assertIds(1 to values.count(_ == ' '): _*)
+    }
+  }
+
+  @Test def aYearInsideItsMonthIsNotComparedLast(): Unit = {
+    write("logs/month=12/year=2025/a.csv", 1)
+    write("logs/month=1/year=2026/a.csv", 2)
+    append("logs")
+    for (bound <- Seq("month=12/year=2025", "year=2026/month=1"))
+      assertRefused(dropBefore(bound), "month before year", "--partition")
+    dropBefore("year=2026")
+    assertIds(2)
+  }
+
+  /** Loads a partition for each of the values, and returns the second. */
+  private def loadInOrder(values: String): String = {
+    commands.pool.catalog.drop("t")
+    val (folder, names) = (values.hashCode, values.split(' '))
+    for ((value, id) <- names.zipWithIndex) write(s"$folder/p=$value/a.csv", id)
+    append(s"$folder")
+    s"p=${names(1)}"
   }
 
   private def dropBefore(filter: String) = commands.drop("t", filter, isUpperBound = true)

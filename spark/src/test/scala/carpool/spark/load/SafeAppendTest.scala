@@ -64,6 +64,93 @@ class SafeAppendTest extends SourceChanges {
     assertIds(1, 1)
   }
 
+  @Test def aCompactionIntoAnotherPartitionOfItsDayIsRefused(): Unit =
+    for ((outer, inner) <- Seq("a/day=1" -> "batch", "b/day=1" -> "hour", "c" -> "run")) {
+      commands.pool.catalog.drop("t")
+      for (id <- 1 to 2) write(s"$outer/$inner=$id/a.csv", id)
+      append(outer.take(1))
+      delete(outer)
+      write(s"$outer/$inner=3/b.csv", 11, 12)
+      for (name <- Seq(outer.take(1), s"$outer/$inner=3"))
+        assertRefused(append(name), s"$inner=1/a.csv", s"--sync --delete t '$dir/$outer'")
+      sync(outer, "--delete")
+      assertIds(11, 12)
+    }
+
+  @Test def aCompactionIntoAnotherDayIsRefusedByItsRows(): Unit = {
+    for (day <- 1 to 2) write(s"logs/day=$day/a.csv", day, 10 + day)
+    append("logs")
+    delete("logs")
+    Seq("logs", "other").foreach(root => write(s"$root/day=3/b.csv", 12, 11, 3, 2, 1))
+    for (name <- Seq("logs", "logs/day=3", "other")) {
+      assertRefused(append(name), "day=1/a.csv", "--delete")
+      assertRefused(sync(name), "day=1/a.csv", "--delete")
+    }
+    sync("logs", "--delete")
+    assertIds(1, 2, 3, 11, 12)
+  }
+
+  @Test def daysThatUpstreamHasDeletedNeedNoOption(): Unit =
+    for (form <- Seq("day=%d", "hub=1/p=2026-03-0%d", "y=2026/m=3/d=%d/batch=1", "p=2026030%d12")) {
+      commands.pool.catalog.drop("t")
+      val root = form.hashCode.toString
+      for (day <- 1 to 3) {
+        write(s"$root/${form.format(day)}/a.csv", day)
+        append(root)
+        delete(root)
+      }
+      assertIds(1, 2, 3)
+    }
+
+  @Test def snapshotsThatRepeatTheRowsOfDeletedOnesNeedNoOption(): Unit = {
+    for (day <- 1 to 2) write(s"stock/day=$day/a.csv", 1 to day: _*)
+    append("stock")
+    delete("stock/day=1")
+    write("stock/day=3/a.csv", 1, 2, 3)
+    append("stock")
+    assertIds(1, 1, 1, 2, 2, 3)
+  }
+
+  @Test def aPartitionIsLostOnlyIfItsFilesAreAndIsAskedAboutOnce(): Unit = {
+    for ((city, id) <- Seq("Malm%C3%B6", "Oslo").zipWithIndex) {
+      write(s"logs/city=$city/a.csv", id)
+      append(s"logs/city=$city")
+    }
+    delete("logs/city=Oslo")
+    write("logs/city=Rome/a.csv", 2)
+    append("logs", "--confirm-new")
+    write("logs/city=Bern/a.csv", 3)
+    append("logs")
+    assertIds(0, 1, 2, 3)
+  }
+
+  @Test def aDepotsEqualFileIsNotPassedOver(): Unit = {
+    for ((depot, id) <- Seq("oslo" -> 7, "rome" -> 9)) {
+      write(s"$depot/day=1/vans.csv", id)
+      append(depot)
+    }
+    Seq("oslo", "rome", "bern").foreach(depot => write(s"$depot/day=2/vans.csv", 5))
+    append("oslo")
+    for (name <- Seq("rome", "rome/day=2", "bern"))
+      assertRefused(append(name), "day=2/vans.csv", "--again", "--confirm-new")
+    move("oslo", "away")
+    assertRefused(append("rome"), "day=2/vans.csv", "--again")
+    move("away", "oslo")
+    append("rome/day=2/vans.csv", "--again")
+    copy("oslo", "copy")
+    Seq("rome", "oslo", "copy").foreach(append(_))
+    assertIds(5, 5, 7, 9)
+  }
+
+  @Test def aSyncKeepsTheRowsOfAnotherDepotsEqualFile(): Unit = {
+    Seq("oslo", "rome").foreach(depot => write(s"$depot/day=1/vans.csv", 5))
+    append("oslo")
+    append("rome", "--again")
+    assertRefused(sync("oslo"), "rome/day=1/vans.csv")
+    sync("{oslo,rome}")
+    assertIds(5, 5)
+  }
+
   @Test def aConfirmedLossIsNotAskedAboutAgain(): Unit = {
     write("logs/hub=north/1.csv", 1)
     append("logs")

@@ -37,17 +37,23 @@ private[load] object FolderNames {
       }
   )
 
-  /** Releases up to 0.4.0 misread such escapes, so a table of theirs could get a partition twice. */
+  /**
+   * Releases up to 0.4.0 misread such escapes, so a table of theirs could get one value in two
+   * spellings. A garbled value is no such mistake if the source really has it.
+   */
   def requireNoneMisspelt(loaded: LoadedFiles, source: Source): Unit = {
-    val live = loaded.liveFolders.map(_.path).toSet
-    val partitions = source.files.distinctBy(_.toPath.getParent).map(source.folderOf).toSet
+    def levelsOf(partitions: Seq[String]) = partitions.flatMap(_.split('/')).toSet
+    val liveLevels = levelsOf(loaded.liveFolders.map(_.path))
+    val levels = levelsOf(source.files.distinctBy(_.toPath.getParent).map(source.folderOf))
     for {
-      partition <- partitions
-      misspelt = new String(partition.getBytes(UTF_8), ISO_8859_1)
-      if live(misspelt) && !partitions(misspelt)
+      level <- levels
+      misspelt = new String(level.getBytes(UTF_8), ISO_8859_1)
+      if liveLevels(misspelt) && !levels(misspelt)
+      name = loaded.table.get.name
     } throw new UserError(
-      s"an earlier release loaded $partition into ${loaded.table.get.name} as $misspelt. Load " +
-        "the whole table again, or drop that partition and give its folder to --append --again"
+      s"$name has $misspelt, which is how releases up to 0.4.0 misread $level, so it would get " +
+        "that value in two spellings. Load the whole table again, or run " +
+        s"`carpool drop $name --partition '$misspelt'` and give those folders to --append --again"
     )
   }
 }

@@ -148,6 +148,19 @@ private[load] final class LoadedFiles(
     withDistinctStamps(identities, addsCopies = !trustsTimes)
   }
 
+  /**
+   * Marks all the files as new. One that equals another folder's gets a stamp of its own, so that a
+   * sync of that folder does not take its rows for a repetition.
+   */
+  def asNew(files: Seq[FileIdentity]): Seq[FileIdentity] = {
+    val (live, taken) = (stampsIn(liveFolders), mutable.Set.from(stamps ++ files.map(_.stamp)))
+    files.map { file =>
+      val isTwin = !file.isKnownHere && live(file.stamp)
+      val stamp = if (isTwin) twinStamps(file.stamp).find(taken.add).get else file.stamp
+      file.copy(seen = file.seen.withStamp(stamp), isNew = true)
+    }
+  }
+
   /** A hash of each file's name and content, for the files of `all` that `fresh` was taken from. */
   def stampsOf(all: Source, fresh: Source): Map[Path, Long] =
     workers

@@ -323,13 +323,23 @@ class LoadedFilesTest {
                   !onDisk.get(root + file.drop(2)).contains(row) =>
               row
           }
+          // An equal file in a folder that is no whole copy could be another depot's delivery.
+          def isCopyOf(other: String) = onDisk.forall { case (file, row) =>
+            if (seenIn(row)(other)) onDisk.contains(root + file.drop(2)) else !seenIn(row)(root)
+          }
+          val hasDoubtfulCopy = inSource.values.map(seenIn).exists { roots =>
+            roots.nonEmpty && !roots(root) && !roots.exists(isCopyOf)
+          }
           val unconfirmed = Try(fresh(origin))
-          if (!uncopied.forall(askedAbout)) assertTrue(unconfirmed.isFailure, s"step $step")
+          if (hasDoubtfulCopy || !uncopied.forall(askedAbout))
+            assertTrue(unconfirmed.isFailure, s"step $step")
           askedAbout ++= uncopied
           inSource.values.foreach(seenIn(_) += root)
           val added = unconfirmed
             .recover {
-              case e: UserError if uncopied.nonEmpty && e.getMessage.contains("--confirm-new") =>
+              case e: UserError
+                  if (hasDoubtfulCopy || uncopied.nonEmpty) && e.getMessage
+                    .contains("--confirm-new") =>
                 fresh(origin, isConfirmed = true)
             }
             .map(store(_).map(_.takeWhile(_ != '|')))

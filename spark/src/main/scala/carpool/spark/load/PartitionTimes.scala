@@ -1,0 +1,98 @@
+package carpool.spark.load
+
+import scala.math.Ordering.Implicits.seqOrdering
+
+import org.apache.spark.sql.execution.datasources.PartitioningUtils.parsePathFragmentAsSeq
+
+import carpool.spark.load.format.Columns
+
+/** Recognises times in the names and values of partition folders. */
+private[load] object PartitionTimes {
+
+  /** The longest first. `m` is both a month and a minute. */
+  private val UnitNames = Seq(
+    "years?|y+r?",
+    "quarters?",
+    "months?|mon|m+",
+    "weeks?",
+    "days?|dates?|d+|dt|ds",
+    "hours?|h+r?",
+    "minutes?|m+"
+  ).map(_.r)
+  private val YearUnit = 0
+  private val DayUnit = 4
+
+  private val Year = """(?:19|20)\d\d"""
+  private val Month = "(?:0[1-9]|1[0-2])"
+  private val Day = """(?:0[1-9]|[12]\d|3[01])"""
+  private val Week = """(?:0[1-9]|[1-4]\d|5[0-3])"""
+
+  /** A month or a day that begins with its year, and then perhaps a time of day. */
+  private val YearFirst =
+    raw"""($Year[-_]?$Month$$|$Year[-_]?$Month[-_]?$Day)[-_T :.\dZ]*""".r
+
+  /** The units of time that a column's name has among its words. A lower number is a longer unit. */
+  def unitsIn(column: String): Seq[Int] = {
+    val words = column.split("_|(?<=[a-z])(?=[A-Z])").map(Columns.lower)
+    UnitNames.indices.filter(unit => words.exists(UnitNames(unit).matches))
+  }
+
+  /** Whether the inner of two `(column, value)` levels is the longer, as in `month=12/year=2025`. */
+  def areReversed(outer: (String, String), inner: (String, String)): Boolean = {
+    val innerUnits = if (inner._2.matches(Year)) Seq(YearUnit) else unitsIn(inner._1)
+    !outer._2.matches(s"$Year.*") &&
+    unitsIn(outer._1).minOption.exists(unit => innerUnits.maxOption.exists(_ < unit))
+  }
+
+  /** The values in a partition's path that tell its day, or a longer period. There may be none. */
+  def dateOf(partition: String): Seq[String] =
+    parsePathFragmentAsSeq(partition).collect {
+      case (_, YearFirst(date)) => date
+      case (column, value) if unitsIn(column).exists(_ <= DayUnit) => value
+      case (_, value) if value.matches(raw"$Year\D\w{1,3}|(\w{1,3}\W){1,2}$Year") => value
+    }
+
+  /**
+   * A way to write a date whose order is not that of its digits.
+   *
+   * @param order the indexes of the parts, from the longest unit to the shortest
+   */
+  private final class DateForm(parts: Seq[String], order: Seq[Int]) {
+    private val unpadded = parts.map(_.replace("0[1-9]", "0?[1-9]"))
+    private val patterns = Seq((unpadded.head +: parts.tail) -> "", unpadded -> "[.]").map {
+      case (groups, separator) => groups.map(it => s"($it)").mkString(separator).r
+    }
+
+    val hasFullYear: Boolean = parts.last == Year
+
+    def read(value: String): Option[Seq[Int]] =
+      patterns.flatMap(_.unapplySeq(value)).headOption.map(groups => order.map(groups(_).toInt))
+  }
+
+  private val DateForms = Seq(Year, """[1-4]\d""").flatMap { year =>
+    Seq(
+      new DateForm(Seq(Day, Month, year), Seq(2, 1, 0)),
+      new DateForm(Seq(Month, Day, year), Seq(2, 0, 1)),
+      new DateForm(Seq(if (year == Year) Week else Month, year), Seq(1, 0))
+    )
+  }
+
+  /**
+   * One of a column's values that is on the other side of the bound if both are read as dates that
+   * end in the year. Many a serial number looks like a date with a year of two digits, so that
+   * reading counts only if it fits all the values.
+   *
+   * @param isLower for each value, whether the column's type puts it before the bound
+   */
+  def misordered(isLower: Map[String, Boolean], bound: String): Option[String] = {
+    def beginsWithYear(value: String) = YearFirst.matches(value) || value.matches(Year)
+    val doubtful = isLower.keys.filterNot(it => beginsWithYear(it) && beginsWithYear(bound))
+    val found = for {
+      form <- DateForms if form.hasFullYear || isLower.keys.forall(form.read(_).nonEmpty)
+      limit <- form.read(bound).toSeq
+      value <- doubtful
+      date <- form.read(value) if Ordering[Seq[Int]].lt(date, limit) != isLower(value)
+    } yield value
+    found.minOption
+  }
+}
