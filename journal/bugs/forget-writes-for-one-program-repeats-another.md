@@ -10,4 +10,4 @@
 
 **Test.** `RunIdTest.forgettingTheWritesOfAFailedProgramSparesTheLaterRowsOfACompleteOne`.
 
-**Cost.** The record has one more field. The reference of a program that was kept in this way runs its new code.
+**Cost.** The record has one more field. Each later retry with the edited code needs `--keep` again.

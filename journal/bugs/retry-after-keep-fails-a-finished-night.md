@@ -7,6 +7,7 @@
 **Cause.** The kept program's record still named the outputs that it had run with.
 
 **Fix.** Such a program waits until the jobs that it needs are complete, and then records their outputs as the ones that the user has accepted.
+A first attempt recorded them in place of those that it had run with. `--forget-writes` could then no longer run it on the new ones.
 
 **Test.** `RunIdTest.aNightThatWasFinishedWithKeepStaysFinished`.
 

@@ -87,6 +87,23 @@ class RetriesTest {
   }
 
   @Test
+  void aRefusedRetryOfAnEarlierRunSaysWhyAndLeavesTheLaterRun() {
+    String jobs =
+        """
+        jobs.charge = { file = "append.py", args = ["grams", "charges"] }
+        jobs.one.sql = "SELECT 1 AS n"
+        """;
+    Path night = pool.folder().write("charges.toml", jobs);
+    List.of("monday", "tuesday")
+        .forEach(id -> pool.carpool("run", "--run-id", id, night).succeeds());
+
+    pool.carpool("run", "--run-id", "monday", night).failsSaying("a later run", "--forget-writes");
+    pool.folder().write("charges.toml", jobs.replace("charges", "edited"));
+    pool.carpool("run", "--run-id", "tuesday", "--keep", "charge", night).succeeds();
+    assertThat(rowsOf("charges")).isEqualTo(4);
+  }
+
+  @Test
   void aMapperSeesAChangedFileUnlessItsJobIsRetried() throws IOException {
     Path rate = pool.folder().write("rate", "5\n");
     Object[] fees = {"stream", "fees", "--input", "grams", "--mapper", "cat " + rate};

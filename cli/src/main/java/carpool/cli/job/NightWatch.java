@@ -163,7 +163,10 @@ public final class NightWatch {
   private Map<String, JobRecord> stillOurs() {
     Map<String, JobRecord> ours = new HashMap<>();
     pool.journal().jobs().stream()
-        .filter(record -> jobs.contains(record.job()) && record.mayServe(night))
+        .filter(
+            record ->
+                record.night().equals(night.id())
+                    || jobs.contains(record.job()) && record.mayServe(night))
         .forEach(record -> ours.put(record.job().name(), record));
     for (boolean shrank = true; shrank; ) {
       Set<String> names = Set.copyOf(ours.keySet());

@@ -1,5 +1,6 @@
 package carpool.metadata.jobs;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -17,6 +18,7 @@ import java.util.stream.Stream;
  *     it needs, as they were when it was given to a pod. Empty if release 0.3.0 or an earlier one
  *     ran it.
  * @param generation {@link #GENERATION} as it was when the run began, or 0 before release 0.5.0
+ * @param acceptedOutputs other versions with which {@code --keep} let the run stand, or null
  */
 public record RunIdentity(
     List<String> runIds,
@@ -24,7 +26,8 @@ public record RunIdentity(
     String parameters,
     String submitter,
     Map<String, String> neededOutputs,
-    int generation) {
+    int generation,
+    @JsonInclude(JsonInclude.Include.NON_NULL) Map<String, String> acceptedOutputs) {
   /** Raise it in a release whose jobs may give the same rows in other bytes. */
   private static final int GENERATION = 1;
 
@@ -45,17 +48,18 @@ public record RunIdentity(
         parameters,
         night.submitter(),
         Map.of(),
-        GENERATION);
+        GENERATION,
+        null);
   }
 
   /** For a record that has no identity. Its nights had no run ids, so their own ids serve. */
   public static RunIdentity ofNights(String firstNight, String lastNight) {
     List<String> ids = Stream.of(firstNight, lastNight).distinct().toList();
-    return new RunIdentity(ids, ids, "", null, Map.of(), GENERATION);
+    return new RunIdentity(ids, ids, "", null, Map.of(), GENERATION, null);
   }
 
   RunIdentity ofAnEarlierRelease() {
-    return new RunIdentity(runIds, nights, parameters, submitter, neededOutputs, 0);
+    return new RunIdentity(runIds, nights, parameters, submitter, neededOutputs, 0, null);
   }
 
   /** The id of the night that began the run, if this night is a retry of it, or else its own. */
@@ -70,16 +74,22 @@ public record RunIdentity(
         parameters,
         submitter,
         neededOutputs,
-        generation);
+        generation,
+        acceptedOutputs);
   }
 
   /** For a new run under the same ids. */
   public RunIdentity withRequest(String parameters, String submitter) {
-    return new RunIdentity(runIds, nights, parameters, submitter, neededOutputs, GENERATION);
+    return new RunIdentity(runIds, nights, parameters, submitter, neededOutputs, GENERATION, null);
   }
 
   public RunIdentity withNeededOutputs(Map<String, String> versions) {
-    return new RunIdentity(runIds, nights, parameters, submitter, versions, generation);
+    return new RunIdentity(runIds, nights, parameters, submitter, versions, generation, null);
+  }
+
+  public RunIdentity withAcceptedOutputs(Map<String, String> versions) {
+    return new RunIdentity(
+        runIds, nights, parameters, submitter, neededOutputs, generation, versions);
   }
 
   /** If so, an output that it needed may now differ only because of the upgrade. */

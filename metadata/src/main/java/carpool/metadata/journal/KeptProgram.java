@@ -65,7 +65,7 @@ public final class KeptProgram {
     }
     if (state.pendingKeep() == PendingKeep.ANYWAY) {
       var accepted = NeededRun.versionsFor(pending.job(), jobs);
-      return kept(pending.withIdentity(pending.identity().withNeededOutputs(accepted)));
+      return kept(pending.withIdentity(pending.identity().withAcceptedOutputs(accepted)));
     }
     if (state.pendingKeep() == PendingKeep.OR_REFUSE) {
       return pending
@@ -88,7 +88,9 @@ public final class KeptProgram {
   }
 
   private static boolean needsAreUnchanged(JobRecord program, Function<String, JobRecord> jobs) {
-    return NeededRun.versionsFor(program.job(), jobs).equals(program.identity().neededOutputs());
+    var now = NeededRun.versionsFor(program.job(), jobs);
+    return now.equals(program.identity().neededOutputs())
+        || now.equals(program.identity().acceptedOutputs());
   }
 
   private static JobRecord withoutCosts(JobRecord program, State state, PendingKeep pending) {

@@ -103,14 +103,18 @@ public final class RetryRules {
     JobRecord earlier = job.earlier();
     boolean hasCompleted = job.isBatchProgram() && earlier != null && earlier.hasCompleted();
     if (options.keep().contains(job.name())) {
-      if (!hasCompleted
-          || !job.isRetry() && !ApplicationSpec.isSameProgram(earlier.job(), job.job())) {
+      boolean isSame = hasCompleted && ApplicationSpec.isSameProgram(earlier.job(), job.job());
+      boolean isEdited =
+          hasCompleted && job.isRetry() && earlier.job().needs().equals(job.job().needs());
+      if (!isSame && !isEdited) {
         throw RetryMessages.cannotKeep(job.name());
       }
       if (!earlier.mayServe(night)) {
         throw RetryMessages.cannotKeepAnotherRun(earlier);
       }
-      return KeptProgram.keptOnRequest(shared(earlier.withJob(job.job())), records::get);
+      // The record must go on naming the code that ran.
+      JobRecord kept = isSame ? earlier.withJob(job.job()) : earlier;
+      return KeptProgram.keptOnRequest(shared(kept), records::get);
     }
     if (job.joins()) {
       JobRecord joined = shared(job.next());
@@ -143,7 +147,11 @@ public final class RetryRules {
       if (mayRunAnew && night.runId() != null) {
         remembered.put(job.name(), runsBeside(job, run));
       }
-      return KeptProgram.keptOrPending(shared(earlier), records::get, mayRunAnew);
+      JobRecord kept = shared(earlier);
+      if (forgetsCompleteRuns(job)) {
+        kept = kept.withIdentity(kept.identity().withAcceptedOutputs(null));
+      }
+      return KeptProgram.keptOrPending(kept, records::get, mayRunAnew);
     }
     if (repeated == null) {
       return started(job, null, WriteLog.EMPTY);

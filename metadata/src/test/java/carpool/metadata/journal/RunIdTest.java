@@ -492,6 +492,7 @@ class RunIdTest extends OneKeeper {
         .hasMessageContainingAll("later changes to ledger", "--keep billing");
     assertThat(retry.keep("billing").submit(edited(billing), after))
         .containsExactly(COMPLETE, QUEUED);
+    assertThat(nights.record(billing).job()).isEqualTo(billing);
   }
 
   @Test
