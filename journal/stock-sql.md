@@ -76,6 +76,24 @@ wrongly, and 31 more for want of their `CHAR` table. The review counted 15 failu
 The first judge had two faults. It shuffled rows in memory, where Spark has no file names either, so it passed an empty `input_file_name()` as "another
 order". And it gave an empty table an empty file, on which Spark runs a task and can fail, where Spark's own test has no file.
 
+### With every threshold at its lowest
+
+`tools/spark-sql-tests --lowest-thresholds` sets the least rows for hot keys, replies and stripes to 0, and does the same for the least bytes of kept runs, sorted runs and divided shares.
+A rule that throws or that gives an invalid plan then fails its job. One whole run for 0.5.0 found no difference.
+
+| Jobs | |
+|---:|---|
+| 9,504 | Spark's columns and rows. Three of them match Spark only when it reads the rows in another order |
+| 774 | Fail on both, with the same error |
+| 213 | Refused, for the reasons above |
+| 0 | Differ, fail or are undetermined |
+
+It took about an hour on 12 shared cores. To save time, all shards but the first two called `carpool get` inside the test's own JVM, on a pool without a metered link.
+Half of the shards ran before bound stages were validated, and before split windows kept their order.
+
+In the one shard whose log was read, 27 of 294 jobs had a reply, and none had lanes or stripes. The tables are too small for the rules that sample whole chunks, which need eight of them.
+So this run says little about those rules. `RandomPlansTest` and `RandomExpressionsTest` use larger tables.
+
 ## What an SQL job may hold
 
 A job ends in one `SELECT`, whose result is its output. These may come before it:

@@ -9,5 +9,6 @@
 **Fix.** `Router.ByValues` looks each key up among the table's partition values. A key that the table lacks goes by its hash.
 
 **Test.** `IcebergTest` compares two such full joins with stock Spark.
+The test was seen to fail with the fix undone.
 
 **Cost.** None.

@@ -14,5 +14,9 @@ The other rules that record nothing change a plan only beneath an aggregate or a
 Running all recorded rules first, on unshared stages, was not built. Each sample would then have run in full the shuffles that sharing and those rules are there to save.
 
 **Test.** `SamplesInANightTest` compares the choices and the files of windows and joins, alone and in a night.
+The test was seen to fail with the fix undone.
+
+`otherCutsGiveTheLastStageAnotherName` shows why a retry cannot mix two sets of cuts. On a real pool, the driver was also killed while such a job wrote its files, after its neighbour had completed.
+The next driver kept 12 finished parts, and the output had the reference's bytes.
 
 **Cost.** The stages beneath a sample are named twice while planning. No stage more is run.

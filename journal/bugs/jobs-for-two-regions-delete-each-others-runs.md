@@ -9,5 +9,6 @@
 **Fix.** A stage deletes only the slices whose first chunk has left the table. With `--again` it also deletes those that it could have used. The others expire.
 
 **Test.** `BetweenNightsTest.jobsForOtherFoldersOfTheSameChunksKeepTheirOwnRuns`.
+The test was seen to fail with the fix undone.
 
 **Cost.** A slice that no job can use any more, such as one whose last day was restated, stays for up to eight days. Its room still counts as free.

@@ -9,5 +9,6 @@
 **Fix.** It deletes them only if the latest table lacks the chunk too.
 
 **Test.** `BetweenNightsTest.aNightOnAnOlderSnapshotLeavesTheRunsOfLaterChunks`.
+The test was seen to fail with the fix undone.
 
 **Cost.** A stage that finds such runs reads its table from the catalog once more.

@@ -9,5 +9,6 @@
 **Fix.** An output's name (`JobPlan.outputId`) also covers the job's statements with their variables filled in, its number of partitions and the revision of the planning rules. Its settings were covered already. Stages keep their names.
 
 **Test.** `PlansFromRowsTest.anOutputStandsOnlyIfNothingHasChangedThatTheRulesRead`.
+The test was seen to fail with the fix undone.
 
 **Cost.** A job runs again after any edit of its text, even of a comment.

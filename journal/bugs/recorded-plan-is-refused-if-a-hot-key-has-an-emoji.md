@@ -9,5 +9,6 @@
 **Fix.** `PlanChoices.Choice` holds every value as it would be stored. Cutting by code points instead would have changed the text of any long key with an emoji, and so refused the earlier plans that have one.
 
 **Test.** `ChoicesTest.aKeyThatIsCutInsideAnEmojiEqualsItsStoredForm`.
+The test was seen to fail with the fix undone.
 
 **Cost.** None.

@@ -9,5 +9,6 @@
 **Fix.** The files of every complete job are compared. If they differ they are delivered all the same, and the command names one and exits with 1. For a job that is not complete, it says that it compared nothing.
 
 **Test.** `RecordedPlanTest.aReferenceThatDiffersFromThePoolsFilesIsDeliveredButFails`.
+The test was seen to fail with the fix undone.
 
 **Cost.** The files are read once more. A script that took the reference of a job that is not deterministic now sees it fail.

@@ -12,5 +12,6 @@ Functions such as `nvl` are spelled out before a text is tested for 'today'.
 Fixing the clock in the function registry would have missed `CURRENT_DATE` without brackets and `'today'::date`, and would have renamed columns.
 
 **Test.** `SqlScriptTest.whatSparksAnalyserEvaluatesSeesTheNightsTime`.
+The test was seen to fail with the fix undone.
 
 **Cost.** A statement with one of those keywords is parsed up to twice more. An error that quotes such an argument shows the added call, `carpool_tonight`.

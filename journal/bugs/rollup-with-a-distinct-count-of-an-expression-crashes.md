@@ -10,5 +10,6 @@
 With Java's assertions on, as in the unit tests, it still fails the job. A sampling stage that fails also does, or a fault could choose the job's bytes.
 
 **Test.** `AggregatesFromSamplesTest.groupingSetsMayCountTheDistinctValuesOfAnExpression` and `CheckedRulesTest`.
+The test was seen to fail with the fix undone.
 
 **Cost.** None.

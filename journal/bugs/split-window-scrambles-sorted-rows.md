@@ -14,5 +14,7 @@ Leaving the window whole wherever its order can be seen was the other choice. Ev
 A first attempt gave Spark's own partitioning a computed expression. Spark then no longer knew that a range's rows are together, and shuffled them again. `ByList` declares it.
 
 **Test.** `SplitWindowsTest.aKeysRowsStayInTheWindowsOrder`.
+The test was seen to fail with the fix undone.
 
-**Cost.** A key that fills all partitions now has about four consecutive ranges in each. If the window's order follows the table's, a chunk's rows go to fewer owners, so its shuffle may code less well.
+**Cost.** A key that fills all partitions now has about four consecutive ranges in each. If the window's order follows the table's, a chunk's rows go to fewer owners, so its shuffle codes less well.
+A ranking of the night's log by its event id sent 5.6 MB, where 0.4.0 sent 3.4 MB and no coding would send 12.0. That is one run of each, on six nodes at r=3 with a lowered threshold. Both stayed within 4% of their computed loads.

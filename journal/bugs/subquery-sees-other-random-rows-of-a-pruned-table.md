@@ -11,5 +11,6 @@ A broadcast of a small side, a split of a hot key and a reply could do the same,
 The same holds for a limit, a window or an aggregate that depends on order, such as a sum of doubles, if a subquery has one over the same tables. It applies from revision 4 of the planning rules, so earlier plans replay as they ran.
 
 **Test.** `RepeatedReadsTest`, above each of seven rewrites.
+Five of its cases were seen to fail with the fix undone. The random split did so only once its readers were two copies of a query, as those of a view are, and not one CTE.
 
 **Cost.** Such a query reads the folders that a subquery or a join would have pruned, and its hot keys are not split. Pruning every copy alike would avoid the first, but subqueries are never planned again.

@@ -16,5 +16,6 @@ The check at first failed sound outer joins without equal keys. `NestedLoops` de
 After that, the check passed the first plans of 2,426 queries from Spark's own tests of joins, windows, aggregates and subqueries.
 
 **Test.** `RepliesTest.aRankingOrASortAggregateAboveAJoinGetsItsRowsInOrder` and `CheckedRulesTest`. The planted bug `reply-drops-a-needed-sort` is caught from the plan alone.
+With both the fix and the check undone, the first test still passed, because its join cast a key and so kept the sort. It now has a join without a cast too, and then fails on wrong rows.
 
 **Cost.** Such a job sorts each chunk once more. Each rule that changes a plan is followed by one walk over that plan.

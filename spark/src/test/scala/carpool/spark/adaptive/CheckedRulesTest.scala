@@ -78,7 +78,7 @@ class CheckedRulesTest {
     assertTrue(failure.getMessage.contains("the partitions"), failure.getMessage)
   }
 
-  /** The table is in order of each column, so only the validation could miss a sort. */
+  /** The table is in order of each column, so only the validation notices a missing sort. */
   @Test def theOperatorsOfABoundStageGetTheirRowsInOrder(): Unit = for (
     sql <- Seq(
       "SELECT a.id, b.j FROM t a JOIN t b USING (k)",

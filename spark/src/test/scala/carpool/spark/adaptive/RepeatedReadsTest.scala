@@ -66,10 +66,14 @@ class RepeatedReadsTest {
   }
 
   @Test def aRandomSplitHasEachRowOnce(): Unit = forEachSource { rows =>
-    val sql = s"WITH v AS (SELECT id, rand(7) AS x FROM ($rows)) " +
-      "SELECT /*+ COALESCE(1) */ id FROM v WHERE x < 0.8 UNION ALL SELECT id FROM v WHERE x >= 0.8"
     val all = jobs.onStockSpark(s"SELECT id FROM ($rows)")
-    assertTrue(all == jobs.run(sql, Scaled).sorted, sql)
+    val drawn = s"(SELECT id, kg, rand(7) AS x FROM ($rows))"
+    // Spark gives the readers of a CTE equal plans. It fits a view to each, as it does these copies.
+    for (v <- Seq("v", drawn)) {
+      val sql = s"WITH v AS $drawn SELECT /*+ COALESCE(1) */ id FROM $v WHERE x < 0.8 " +
+        s"UNION ALL SELECT id FROM $v WHERE x >= 0.8 AND kg >= 0"
+      assertTrue(all == jobs.run(sql, Scaled).sorted, sql)
+    }
   }
 
   @Test def noReplyChangesASampleThatIsReadTwice(): Unit = {

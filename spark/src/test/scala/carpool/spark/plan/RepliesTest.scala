@@ -106,9 +106,13 @@ class RepliesTest {
 
   /** Spark sorts nothing for these, since the merge join leaves its rows in their order. */
   @Test def aRankingOrASortAggregateAboveAJoinGetsItsRowsInOrder(): Unit = {
-    val joined = "SELECT s.*, p.speed FROM scans s JOIN pings p ON p.truck = s.truck AND " +
-      "p.speed = s.parcel"
+    // Spark drops the ranking's sort only above the second of these, whose keys need no cast.
+    val sides =
+      Seq("pings", "(SELECT int(id % 40) truck, int(id DIV 40) speed FROM range(0, 36000, 1, 2))")
     for (
+      side <- sides;
+      joined = s"SELECT s.*, p.speed FROM scans s JOIN $side p " +
+        "ON p.truck = s.truck AND p.speed = s.parcel";
       sql <- Seq("rank()", "dense_rank()").map { function =>
         s"SELECT * FROM (SELECT *, $function OVER (PARTITION BY truck ORDER BY parcel) AS n " +
           s"FROM ($joined)) WHERE n = 1"
