@@ -127,6 +127,7 @@ final class CongestionWindow {
     release(wireBytes, nowNanos);
     lossRate -= lossRate * LOSS_RATE_GAIN;
     framesSinceCut++;
+    share.onAcked(wireBytes);
     lastAckedNanos = nowNanos;
     share.onAcked(wireBytes);
     if (sentNanos - roundStartNanos >= 0 && roundLeastTripNanos != Long.MAX_VALUE) {

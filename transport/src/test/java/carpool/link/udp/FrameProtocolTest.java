@@ -183,6 +183,7 @@ class FrameProtocolTest {
     pod.meanStallMillis = 5;
     pod.offerMirroredLoad(8000, megabits / 1000);
     pod.run();
+    assertThat(pod.costPerPayloadByte()).isLessThan(1.15);
     long bytesWhenFast = pod.meter.bytes();
     pod.idle(2);
 
@@ -190,7 +191,17 @@ class FrameProtocolTest {
     pod.offerMirroredLoad(8000, megabits / mbit);
     pod.run();
 
-    assertThat((double) (pod.meter.bytes() - bytesWhenFast) / bytesWhenFast).isLessThan(1.4);
+    assertThat((double) (pod.meter.bytes() - bytesWhenFast) / bytesWhenFast).isLessThan(1.3);
+    assertThat(pod.missed()).isZero();
+  }
+
+  @Test
+  void sendersOutgrowTheirShareOfAQueueThatOthersKeepLong() {
+    SimulatedPod pod = new SimulatedPod(secret, 1000, 9000);
+    pod.delayMillis = 40;
+    pod.offerLoad(15, 0.5);
+
+    assertThat(pod.run()).as("their first shares would need over 20 s").isLessThan(10);
     assertThat(pod.missed()).isZero();
   }
 

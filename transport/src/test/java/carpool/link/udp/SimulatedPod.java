@@ -31,7 +31,7 @@ final class SimulatedPod {
   private static final double QUEUE_SECONDS = 0.05;
   private static final InetSocketAddress MULTICAST = new InetSocketAddress(Header.MAX_NODE + 1);
 
-  private record Packet(byte[] datagram, int from, InetSocketAddress to) {
+  private record Packet(byte[] datagram, int from, InetSocketAddress to, long sentNanos) {
     int wireBytes() {
       return WireCost.ofDatagram(datagram.length);
     }
@@ -62,7 +62,7 @@ final class SimulatedPod {
               mtu,
               receivers -> MULTICAST,
               InetSocketAddress::new,
-              (bytes, to) -> enqueue(new Packet(bytes, self, to)));
+              (bytes, to) -> enqueue(new Packet(bytes, self, to, nowNanos)));
       payloadBytes = network.maxPayloadBytes();
       endpoint =
           new Endpoint(secret, self, random.nextLong(), network, this::nextFrame, inbox, -self);
@@ -119,6 +119,9 @@ final class SimulatedPod {
   final List<Node> nodes = new ArrayList<>();
   final Meter meter = new Meter();
   double lossRate;
+
+  /** How long every packet waits behind the traffic of others. */
+  double delayMillis;
 
   /** How long a node waits for a processor, after running for 10 ms on average. */
   double meanStallMillis;
@@ -259,7 +262,9 @@ final class SimulatedPod {
   private void step() {
     nowNanos += STEP_NANOS;
     linkCreditBytes = Math.min(0, linkCreditBytes) + linkBytesPerSecond / 1e9 * STEP_NANOS;
-    while (linkCreditBytes > 0 && !link.isEmpty()) {
+    while (linkCreditBytes > 0
+        && !link.isEmpty()
+        && nowNanos - link.element().sentNanos >= delayMillis * 1e6) {
       Packet packet = link.remove();
       queuedBytes -= packet.wireBytes();
       linkCreditBytes -= packet.wireBytes();
