@@ -1,5 +1,76 @@
 # Every job against its computed load
 
+P6 says that a job sends at most 1.5 times its computed load. This page holds each of the night's 40 jobs and the eight deeper ones against that, cold and on the next night.
+
+**Jobs 1 to 36 and 41 to 48 kept it in every run. Jobs 37 to 40 did not, where their loads were under 60 kB.** They are [the known bug of small shuffles](bugs/small-shuffles-exceed-their-load.md).
+
+## The method
+
+Each run had a new pool of 2,10,3 nodes with a shared executor, on a link of 294 Mbit/s, at 96530673. It ran the jobs, appended 1/32 of each large table, and ran them again.
+The host was overloaded by other work, so there are no times. There is one run of each case. These commands take the same steps, and print the jobs that are over their load:
+
+```sh
+benchmarks/bin/night generate /tmp/night --rows 8000000
+benchmarks/bin/night carpool /tmp/night --link 294 --next --up=--share-executors
+```
+
+For the other cases add `--no-multicast`, `--load='--code mirrored'` or `--workload benchmarks/deep`.
+
+## The results
+
+*Worst* is the highest ratio of any job but 37 to 40. *Report* is the sum of the shuffles and the outputs' copies. No task fetched a chunk.
+
+| Jobs | Tables | Multicast | Night | All jobs | Worst | Over 1.5 | Report, MB | Kernel, MB |
+|---|---|---|---|--:|--:|---|--:|--:|
+| 1-40 | standard | yes | cold | 1.04 | 1.08 | 40 | 607 | 652 |
+| | | | next | 1.07 | 1.43 | 38-40 | 130 | 166 |
+| | | no | cold | 1.02 | 1.06 | 40 | 1,217 | 1,267 |
+| | | | next | 1.07 | 1.42 | 38-40 | 635 | 676 |
+| | mirrored | yes | cold | 1.08 | 1.23 | 38, 40 | 842 | 863 |
+| | | | next | 1.03 | 1.18 | 37-40 | 153 | 183 |
+| | mirrored, 30 million rows | no | cold | 1.06 | 1.12 | 38, 40 | 4,234 | 4,353 |
+| | | | next | 1.03 | 1.10 | 37-40 | 2,103 | 2,158 |
+| 41-48 | standard | yes | cold | 1.03 | 1.04 | | 1,285 | 1,324 |
+| | | | next | 1.03 | 1.05 | | 1,035 | 1,073 |
+| | | no | cold | 1.02 | 1.03 | | 1,810 | 1,855 |
+| | | | next | 1.03 | 1.04 | | 1,533 | 1,574 |
+| | mirrored | yes | cold | 1.02 | 1.06 | | 1,346 | 1,373 |
+| | | | next | 1.02 | 1.02 | | 807 | 832 |
+| | | no | cold | 1.03 | 1.06 | | 1,671 | 1,707 |
+| | | | next | 1.02 | 1.03 | | 1,426 | 1,460 |
+
+No fault was injected, but two cold runs reported one. In the run of 30 million rows a sound node was taken for slow, and in the first run of jobs 41 to 48 a node "lost a task's result". Neither was looked into.
+
+## What the kernel counts beyond the report
+
+It is 21 to 55 MB a night, or 0.2 to 0.6 MB a stage, however much the night sends. Only the run with the slow node had more.
+`benchmarks/bin/wide-pod /tmp/night --nodes 2,10,3 --link 294 --runs '*'` counts packets by who sent them to whom. In one such night the report had 727.7 MB and the kernel 772.1.
+Spark's tasks and results took 31.1 MB of the difference and ZooKeeper 8.3, both of which [the report leaves out](dashboard.md#what-a-report-counts). That leaves 5 MB, or 0.6%.
+
+## The floor
+
+This is what a job that broke the ratio sent beyond its load. The wide pods had one mirrored table of two million rows, and the join and the repartition kept a thousandth of it.
+
+| Job | Nodes | Load | Beyond it |
+|---|--:|--:|--:|
+| 37 to 40, in any run above | 15 | 0.4 to 58 kB | at most 29 kB |
+| A `GROUP BY` of two groups | 40 | 10 kB | 26 kB |
+| | 53 | 20 kB | 177 kB |
+| A repartition | 40 | 63 kB | 110 kB |
+| | 53 | 69 kB | 160 kB |
+| A join, with `auto` | 40 | 149 kB | 274 kB |
+| | 53 | 167 kB | 683 kB |
+| The same at r=4 | 40 | 101 kB | 397 kB |
+| | 53 | 129 kB | 834 kB |
+
+The step from 40 to 53 nodes fits the handshakes of a daemon that keeps only 48 connections. There a join with a load of 0.95 MB still sent 1.68, and one of 2.76 MB sent 3.52.
+So the tests' allowance of 500 kB would not hold on such a pod. Wider pods were not measured.
+
+## A join with a large output, without multicast
+
+On 16 machines, [job 25 had sent up to 2.3 times its load](scale-model.md#still-open). On mirrored pairs without multicast it is now at 1.06 cold and 1.02 on the next night, in the run above.
+On 6,26,8 nodes it was at 1.02 and 1.05, beside jobs 1, 3, 4, 5, 21, 23 and 24. The 16 machines have not been used again.
+
 ## A small table joined to a mirrored one
 
 On 53 nodes at r=2, [such a table once sent 4.5 times its load](choosing-r.md#mirrored-tables-and-a-wide-pods-fixed-costs), nearly all in pulls. Both sides of a join have gone to the same partners since ae19a740, but nobody had run the case again.

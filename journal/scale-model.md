@@ -116,7 +116,7 @@ The reads include the scrubber's, which go by the clock and so flatter the short
 ## Still open
 
 - Job 25 sent 1.9 times its computed load on the third try and 2.3 times on the next night, with no fault, which breaks P6. On the third try one stage caused that: its shipments, joined with their customers, took 367 MB for a computed 106.
-  On the unlimited link, where outputs are copied, `ba2a6b0e` sent 1.03 times the job's load. So we suspect that replica writers fetch whole shares of that stage, but have not shown it.
+  On the unlimited link, where outputs are copied, `ba2a6b0e` sent 1.03 times the job's load. So we suspect that replica writers fetch whole shares of that stage, but have not shown it. [Such a bug](bugs/join-that-shares-a-shuffle-fetches-its-other-side-again.md) has since been fixed.
 - `carpool report` gave the lost node's fault as a slow network.
 
 ## Repeating this

@@ -9,6 +9,6 @@
 **Fix.** The replica writers of a shared shuffle now follow from the partitions' owners, so a share has one writer however it is cut.
 That cannot be done for an output that another job needs, or where writers go to the nodes that keep runs. There the further copies of a share are priced, and the files are copied instead if that is cheaper. Otherwise they count as the output's second copy.
 
-**Test.** `ReplicaWriterLoadTest.aJoinMayTakeOverTheReplicaWritersOfASharedShuffle` sent 1.66 times its load without the fix, and 1.02 times with it. [The run on 16 machines](../scale-model.md#still-open), which probably met this bug, has not been repeated.
+**Test.** `ReplicaWriterLoadTest.aJoinMayTakeOverTheReplicaWritersOfASharedShuffle` sent 1.66 times its load without the fix, and 1.02 times with it. [The run on 16 machines](../scale-model.md#still-open), which probably met this bug, has not been repeated there. On one host [its job is now at 1.02 to 1.06](../jobs-against-their-load.md#a-join-with-a-large-output-without-multicast).
 
 **Cost.** On unequal nodes, one writer makes the second copy of all of a large node's parts. If it lags, those parts are copied. That was not measured.

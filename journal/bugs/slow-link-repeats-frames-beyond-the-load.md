@@ -21,16 +21,18 @@ This is what the simulated pod sent, over its payload, for 90 kB a node just aft
 | 16 | 1.68 → 1.11 | 1.52 → 1.02 | 1.16 → 1.02 | 1.01 → 1.02 |
 | 40 | 2.47 → 1.29 | 1.96 → 1.12 | 1.50 → 1.02 | 1.18 → 1.02 |
 | 60 | 3.15 → 1.19 | 2.32 → 1.07 | 1.66 → 1.06 | 1.27 → 1.08 |
-| 150 | not run | 3.39 → 1.08 | 2.48 → 1.05 | 1.73 → 1.19 |
+| 150 | not run | 3.39 → 1.09 | 2.48 → 1.05 | 1.73 → 1.19 |
 
 On the 40 real daemons that first showed it, the worst of three runs at 10, 5 and 5 Mbit/s sent 3.83 MB for a load of 3.50.
 
 **What failed.** The longer pause without the smaller start left 2.06 for 40 nodes at 5 Mbit/s. Pausing by the longest recent round trip, and not the last, saved no bytes and took up to twice as long.
 A first version let the previous stage's unfinished round count as proof that the link was fast, which left 150 nodes at 1.6.
+The first version that was merged never told `QueueShare` what had arrived, as a tester saw in the code. Behind a standing queue of 80 ms, a simulated round then took 27 s, and now takes under 10.
 
 **What is left.** Every sender must risk one frame. With only 40 kB a node, 40 simulated nodes at 5 Mbit/s sent 1.58 times their payload, against 2.85 before. That belongs to [the floor of small shuffles](small-shuffles-exceed-their-load.md).
 
 **Cost.** A sender that has been idle for a second needs one or two more round trips to reach its old first window. A short round that loses a frame at its start can end about a second later:
 in the simulation, 60 nodes at 100 Mbit/s took 1.6 s where they took 0.5. With 400 kB a node, no simulated case took over 5% longer.
 
-**Test.** `FrameProtocolTest.aShortRoundOnALinkThatHasBecomeSlowRepeatsFewFrames`. All seven of its cases fail without the fix.
+**Test.** `FrameProtocolTest.aShortRoundOnALinkThatHasBecomeSlowRepeatsFewFrames`. All seven of its cases fail without the fix. `sendersOutgrowTheirShareOfAQueueThatOthersKeepLong` shows the standing queue.
+The simulation now reads every socket before it counts missed frames. With the new pacing, a test of 150 nodes had ended while a stalled receiver still had frames unread.

@@ -44,6 +44,9 @@ Rows do not ride on one host, for a program, or for the sides of a join.
 
 In one run of the full night, at 30 million rows on 15 nodes of one host, only job 40 broke the ratio: it sent 46 kB for a load of 21. Jobs 38 and 37 came next, at 1.35 and 1.27.
 
+**The next night, and wide pods.** [A later measurement](../jobs-against-their-load.md#the-floor) has the floors for both. On a next night job 40 has a load of 430 bytes, which is less than one call to each node.
+No further fix was built for that. Counting calls and reports in the load would meet the ratio, but P6 would then no longer bound them.
+
 **Cost.** A small stage sends nothing until all its maps are done, and one node reduces it. Daemons keep up to 16 more idle connections.
 
 **For users.** A shuffle of under 2 kB a node, or a join or repartition of under about 1 MB, can send several times its load.

@@ -88,6 +88,9 @@ class SharesTest {
     assertThat(pool.get("many").files())
         .filteredOn(it -> it.toString().endsWith(".parquet"))
         .hasSize(200);
+    assertThat(
+            (double) many.figure("computed_shuffle_bytes") / unset.figure("computed_shuffle_bytes"))
+        .isLessThan(1.7);
     assertThat((double) linkBytes(many) / linkBytes(unset)).isBetween(1.0, 1.2);
   }
 

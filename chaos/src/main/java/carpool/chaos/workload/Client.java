@@ -269,15 +269,20 @@ public final class Client {
     history.add(new Event.Answered(job, expected, given));
   }
 
-  /** Notes the bytes of a job that met no fault, with the chunks that its tasks fetched. */
+  /** Notes the bytes of a job that met no fault, without and with its fetched chunks. */
   public void measure(String job) throws IOException {
     JobRecord record = observer.job(job);
     CostMetrics figures = record.figures();
     long shuffles = record.stages().stream().filter(it -> it.figures().shuffleBytes() > 0).count();
     int nodes = observer.nodesInLargestPod();
-    long sent = figures.shuffleBytes() + figures.fetchedChunkBytes();
-    long computed = figures.computedShuffleBytes() + figures.computedChunkBytes();
-    history.add(new Event.Measured(job, sent, computed, shuffles, nodes));
+    history.add(
+        new Event.Measured(
+            job, figures.shuffleBytes(), figures.computedShuffleBytes(), shuffles, nodes));
+    if (figures.fetchedChunkBytes() > 0) {
+      long sent = figures.shuffleBytes() + figures.fetchedChunkBytes();
+      long computed = figures.computedShuffleBytes() + figures.computedChunkBytes();
+      history.add(new Event.Measured(job, sent, computed, shuffles, nodes));
+    }
   }
 
   /** The job must be complete, and nobody may submit it meanwhile. */
