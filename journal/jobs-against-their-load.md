@@ -77,3 +77,19 @@ On 53 nodes at r=2, [such a table once sent 4.5 times its load](choosing-r.md#mi
 On 7,35,11 nodes at 200 Mbit/s, a table of 280,000 rows was joined to a mirrored one of two million, with `--coding 2` and the hint `MERGE`.
 With two copies, its stage sent 2.78 MB for a load of 2.51. Mirrored, it sent 1.75 for 1.40. Neither pulled anything, whether the job wrote the rows or one total. The four jobs as a whole were at 1.09 to 1.12.
 `SharesTest.theSidesOfAJoinGoToTheSamePartners` guards it.
+
+## The standard night, against 0.4.0
+
+This is `night carpool --link 294 --next` on 30 million rows, with an executor for each node, on a 32-core machine that ran nothing else. b43e1cb6 and 5c7b02fa took turns, three times each.
+
+| Median (range) | b43e1cb6 | 5c7b02fa |
+|---|---|---|
+| Cold, seconds | 71.6 (69.3-81.7) | 82.0 (72.5-84.0) |
+| Cold, MB on the link | 1,037 (1,035-1,047) | 1,061 (1,052-1,108) |
+| Next night, seconds | 36.3 (35.1-37.3) | 35.4 (34.5-37.0) |
+| Next night, MB on the link | 328 (327-328) | 326 (326-326) |
+
+In the newer build, job 40 was over its load cold, and 39 and 40 on the next night. Jobs 1 to 36 were at most at 1.04 cold and 1.32 next. The kernel counted 61 to 69 MB beyond the report. One run's outputs were checked, and all equal DuckDB's.
+
+The cold night copies 18 MB more of outputs, in jobs 24 and 26. Which fix causes that is not known. In the run of 1,108 MB, job 9 sent twice its usual bytes, within its computed load.
+The three runs of over 80 s were those whose processors waited longest for their host. The quietest pair took 69.3 and 72.5 s, so a cost of some percent is likely, and the medians' 15% is not established.
