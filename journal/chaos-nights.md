@@ -28,7 +28,7 @@ Every node has two disks. The table has seven days of 400,000 rows. Before each 
 | Restart | Each of those four in turn, while `carpool restart` takes the driver's node and another | A driver or an executor is killed, paused or slowed, just as the first node is to restart |
 
 A fault waits until the nodes' files show its phase or a later one. A job counts as struck if the fault left evidence, and took effect between the job's start and its end.
-Its paths are then read from its record. If a path was missed, the same fault is aimed at another night, at most three times in all. The history keeps every night, so this cannot hide a violation.
+Its paths are then read from its record. If a path was missed, the same fault is aimed at another night, at most three times in all, and the last time as early as it can. The history keeps every night, so this cannot hide a violation.
 A path that no fault has met is a violation.
 
 Every SQL job audits its rows, has a row count that is known without Spark, and is compared with a reference of its own. The script prints counts that show a lost or repeated statement.

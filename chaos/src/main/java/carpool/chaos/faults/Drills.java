@@ -3,6 +3,7 @@ package carpool.chaos.faults;
 import carpool.chaos.history.DefaultPath;
 import carpool.chaos.history.Event;
 import carpool.chaos.history.Kind;
+import carpool.chaos.history.Phase;
 import carpool.chaos.testbed.ChaosContext;
 import carpool.chaos.testbed.Metastore;
 import carpool.chaos.testbed.Threads;
@@ -76,7 +77,7 @@ public final class Drills {
     }
   }
 
-  /** Returns the paths that ran under the fault. */
+  /** Returns the paths that ran under the fault. The last try strikes as early as it can. */
   private Set<DefaultPath> carryOut(Drill drill, boolean isLastTry)
       throws IOException, InterruptedException {
     Night night = nextNight(drill.subject(), drill.round());
@@ -96,7 +97,8 @@ public final class Drills {
                 restart.finish();
               }));
     }
-    Event.Fault fault = nemesis.strike(drill.fault(), running);
+    Event.Fault fault =
+        nemesis.strike(isLastTry ? drill.fault().in(Phase.MAP) : drill.fault(), running);
     if (isLastTry || !Nemesis.isHarmlessMiss(fault)) {
       nemesis.record(fault);
     }

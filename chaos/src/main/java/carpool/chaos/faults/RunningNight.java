@@ -17,20 +17,26 @@ final class RunningNight implements Target {
   private final Night night;
   private final Observer observer;
   private final CountDownLatch struck = new CountDownLatch(1);
-  private final Future<?> command;
+  private final Threads threads;
+  private Future<?> command;
   private volatile boolean completed;
   private volatile long struckAtMillis = Long.MAX_VALUE;
 
-  /** Submits the night. */
   RunningNight(Night night, Observer observer, Threads threads) {
     this.night = night;
     this.observer = observer;
-    command = threads.begin(() -> completed = night.run());
+    this.threads = threads;
   }
 
-  /** A later phase will do too. A fault that waited for the commit would mostly come too late. */
+  /**
+   * Submits the night only now, because finding a victim may take longer than it runs. A later
+   * phase will do too. A fault that waited for the commit would mostly come too late.
+   */
   @Override
   public Set<Phase> await(Phase wanted) throws InterruptedException {
+    if (command == null) {
+      command = threads.begin(() -> completed = night.run());
+    }
     Phase earliest = wanted == Phase.COMMIT || wanted == Phase.LOAD ? Phase.REDUCE : wanted;
     while (!command.isDone()) {
       Set<Phase> phases = night.phases(observer.phases(false));

@@ -60,6 +60,10 @@ public record PlannedFault(
     return new PlannedFault(Kind.WIPED_DISK, victim, phase, holdMillis, false, seed);
   }
 
+  public PlannedFault in(Phase other) {
+    return new PlannedFault(kind, role, other, holdMillis, lasting, seed);
+  }
+
   /** Whether it is brief and takes no node or driver away, so that it may overlap any other. */
   public boolean isMild() {
     return !lasting
