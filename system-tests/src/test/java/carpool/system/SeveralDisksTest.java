@@ -182,6 +182,7 @@ class SeveralDisksTest {
 
     pool.carpool("disks", "big2", "--remove", "../d2/big2").succeeds();
     pool.carpool("disks", "plain1", "--add", "../added").succeeds();
+    assertFewMapsWereRepeated(runJob("meanwhile"));
     awaitExecutorOfPlainNode();
     runJob("added");
     pool.run(2, pool.job("joined", Parcels.broadcastJoin("last")));
@@ -189,7 +190,7 @@ class SeveralDisksTest {
 
     assertThat(blobsIn("added")).isNotEmpty();
     assertThat(pool.carpool("disks").succeeds().out()).doesNotContain("d2/big2", "used");
-    pool.oracle().assertAnswers(pool.get("spread"), query("spread"));
+    pool.oracle().assertAnswers(pool.get("spread"), query("spread", "parcels"));
   }
 
   @Test
@@ -205,6 +206,53 @@ class SeveralDisksTest {
     assertFewMapsWereRepeated(job.join());
     awaitBlobs(lost, "pool/nodes/plain1");
     assertThat(pool.carpool("doctor", "plain1").out()).contains("added has failed");
+  }
+
+  @Test
+  @Order(7)
+  void aDiskThatFailsWhileItsKeptRunsAreReadIsDropped() {
+    // Runs are kept of tables from 16 MB.
+    load(Parcels.table(pool.oracle(), "large", 2_400_000, 0));
+    runJob("keeping", "large");
+    String disk =
+        Stream.of("d2/big1", "d3/big1", "d1/big1")
+            .filter(it -> !folder(it + "/stages/runs").files().isEmpty())
+            .findFirst()
+            .orElseThrow();
+    var job =
+        CompletableFuture.supplyAsync(
+            () -> runJob("reusing", "large"), SeveralDisksTest::inBackground);
+    Meanwhile.await("a reducer", () -> job.isDone() || isWritingAnOutput());
+    amongNodes("umount --lazy " + disk);
+    assertThat(job).isNotDone();
+
+    assertThat(job.join().json().findValues("kept_chunks")).anyMatch(it -> it.asLong() > 0);
+    awaitDropped(disk, "failed");
+    Report next = runJob("next", "large");
+    assertThat(next.json().findValues("kept_chunks")).anyMatch(it -> it.asLong() > 0);
+  }
+
+  @Test
+  @Order(8)
+  void aDiskThatFailsDuringAShortJobCostsFewMaps() {
+    load(Parcels.table(pool.oracle(), "fine", 800_000, 10));
+    long copies =
+        pool.carpool("tables", "--json")
+            .json()
+            .required("tables")
+            .valueStream()
+            .filter(it -> it.required("name").asText().equals("fine"))
+            .mapToLong(it -> it.required("chunks").asLong() * it.required("copies").asLong())
+            .sum();
+    Meanwhile.await("the earlier jobs' map outputs to go", () -> !hasMapOutput("d1/big2"));
+    var job =
+        CompletableFuture.supplyAsync(
+            () -> runJob("finer", "fine"), SeveralDisksTest::inBackground);
+    Meanwhile.await("a map output on the disk", () -> hasMapOutput("d1/big2"));
+    amongNodes("umount --lazy d1/big2");
+    assertThat(job).isNotDone();
+
+    assertFewMapsWereRepeated(job.join(), copies);
   }
 
   /** A node whose folders change gets a new executor, and jobs do not wait for that. */
@@ -229,30 +277,43 @@ class SeveralDisksTest {
   }
 
   /** Each job's files differ, since a node does not store a file again that it has. */
-  private static String query(String job) {
-    return "SELECT id, max(seal) OVER (PARTITION BY parcel) AS top_" + job + " FROM parcels";
+  private static String query(String job, String table) {
+    return "SELECT id, max(seal) OVER (PARTITION BY parcel) AS top_" + job + " FROM " + table;
+  }
+
+  /**
+   * Without {@code --again}, the first job's kept runs would leave the others no maps to strike.
+   */
+  private Report runJob(String name) {
+    return runJob(name, "parcels", "--again");
   }
 
   /** Checks the job's output, and returns its report. */
-  private Report runJob(String name) {
+  private Report runJob(String name, String table, String... options) {
     pool.carpool(
             "run",
-            // Without it, the first job's kept runs would leave the others no maps to strike.
-            "--again",
+            options,
             "--coding",
             2,
             "--conf",
             "spark.sql.shuffle.partitions=40",
-            pool.job(name, query(name)))
+            pool.job(name, query(name, table)))
         .succeeds();
-    pool.oracle().assertAnswers(pool.get(name), query(name));
+    pool.oracle().assertAnswers(pool.get(name), query(name, table));
     return pool.report().job(name);
   }
 
-  /** The struck node has a fifth of the maps. The rest of the allowance is for speculation. */
   private void assertFewMapsWereRepeated(Report job) {
+    assertFewMapsWereRepeated(job, mapsWithoutFault);
+  }
+
+  /** The struck node has a fifth of the maps. */
+  private static void assertFewMapsWereRepeated(Report job, long mapsWithoutFault) {
+    System.out.printf(
+        "%s ran %d maps for %d copies.%n",
+        job.text("name"), job.figure("maps_run"), mapsWithoutFault);
     assertThat(job.figureOfFaults("repeated_maps")).isLessThanOrEqualTo(mapsWithoutFault / 4);
-    assertThat(job.figure("maps_run")).isLessThanOrEqualTo(mapsWithoutFault * 3 / 2);
+    assertThat(job.figure("maps_run")).isLessThanOrEqualTo(mapsWithoutFault * 5 / 4);
   }
 
   private void awaitDropped(String folder, String state) {
@@ -281,6 +342,13 @@ class SeveralDisksTest {
   private boolean hasMapOutput(String folder) {
     return folder(folder + "/stages").files().stream()
         .anyMatch(file -> file.getFileName().toString().startsWith("map-"));
+  }
+
+  private boolean isWritingAnOutput() {
+    return DISKS.stream()
+        .flatMap(disk -> Stream.of(disk + "/big1/scratch", disk + "/big3/scratch"))
+        .flatMap(scratch -> folder(scratch).files().stream())
+        .anyMatch(file -> file.getFileName().toString().startsWith("part-"));
   }
 
   private List<Path> blobsIn(String folder) {
