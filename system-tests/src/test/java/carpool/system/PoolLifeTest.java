@@ -118,6 +118,9 @@ class PoolLifeTest {
     Outcome load =
         pool.carpool("load", "cities", pool.folder().write("cities.csv", "name\nOslo\n"));
     assertThat(load.failsSaying("carpool up").status()).isEqualTo(Outcome.UNAVAILABLE);
+    Outcome doctor = pool.carpool("doctor", "--sample", 2);
+    assertThat(doctor.out()).as(doctor.err()).contains("does not serve", "Most keepers must be up");
+    assertThat(doctor.status()).isEqualTo(1);
   }
 
   @Test

@@ -183,6 +183,15 @@ class ProgramWritesTest {
     awaitEndOf(tree);
     second.join().failsSaying("was killed", "confirmed: append to table stamps");
     assertThat(rowsOf("stamps")).isEqualTo(20);
+
+    // Nor does a program that ends well leave anything running.
+    pool.folder().resolve("joined").delete();
+    var third = heldAtTheGate("joined", "--forget-writes", run);
+    tree = pidsOf("joined");
+    open("joined");
+
+    third.join().succeeds();
+    awaitEndOf(tree);
   }
 
   @Test

@@ -67,6 +67,23 @@ class StreamTest {
   }
 
   @Test
+  void aJobNeverTakesTheMapOutputsOfOneWithAnotherName() throws IOException {
+    String job =
+        """
+        [jobs.%s]
+        input = "raw_scans"
+        mapper = "wc -l; cat /proc/sys/kernel/random/uuid"
+        reducer = "awk /-/"
+        """;
+    Path night = pool.folder().write("twins.toml", job.formatted("one") + job.formatted("other"));
+    pool.carpool("run", "--coding", 1, night).succeeds();
+
+    assertThat(lines(pool.get("one")))
+        .isNotEmpty()
+        .doesNotContainAnyElementsOf(lines(pool.get("other")));
+  }
+
+  @Test
   void countersCountOnceAndTheMappersOrderSpoilsNothing() throws IOException {
     String mapper =
         """
