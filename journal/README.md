@@ -166,6 +166,7 @@ mostly taken once, on a busy machine; [BENCHMARKS.md](../BENCHMARKS.md) has the 
 - [Simulating the exchange](simulation.md)
 - [Faults on a real pool](chaos.md)
 - [Aiming faults at the default paths](chaos-nights.md)
+- [Tests that had become looser, and statements that had left the guides](looser-tests.md)
 - [Suspected losses and wrong answers, and what became of each](suspicions.md)
 - [Comparing tables and statements with stock Spark](differential-test.md)
 - [Queries that nobody here wrote: TPC-H and TPC-DS](tpc.md)

@@ -41,3 +41,13 @@ The only excuse that applies is that of a `restart` which a fault overlapped, an
 - The script is never struck within its append, where it may have to ask for `--skip` or `--repeat`. `ResumedScriptTest` does that.
 - Loads, clients and the metastore are not struck, nights do not overlap, and there is one pod. P5 and P6 are not judged. The mixed workload has all of these but the metastore.
 - A job that was running when the fault struck may have lost nothing by it. The history has what its report says that it lost.
+
+## The runs
+
+All had `--nodes 4,1,0`, on seven cores of a host whose load average was 100 to 170. No run has found a bug.
+
+| Seed | Options | Faults | Violations | |
+|---|---|--:|--:|---|
+| 3 | `--faults 6` | 7 | 0 | The table had six days and 15.1 MB, so the first night kept no runs, and its drill was repeated. It now has seven |
+| 101 | `--minutes 11` | 13 | 0 | Three failed disks missed their nights, which ended while the victim's disk was still on probation. A night is now submitted only once its victim is chosen |
+| 3 | Those of `ChaosOnNightsTest` | 6 | 0 | Twice, in 357 and 495 s, and 7.4 GiB. No fault missed |

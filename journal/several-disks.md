@@ -48,6 +48,6 @@ In one run of `SeveralDisksTest`, an unmounted disk was dropped within 5 s and a
 - A disk that is only slow is not dropped. Old files are not moved to an added disk, and a working disk cannot be emptied for removal.
 
 `SeveralDisksTest` first allowed 5/4 of the maps that its first job ran, on half the rows in smaller chunks. That count varies with speculation: 30 were seen for 24 copies of chunks.
-It now allows 3/2 of the copies, which is looser whenever the first job repeats nothing.
+For 0.4.0 it allowed 3/2 of the copies, which was looser. It [now allows 5/4 of them](looser-tests.md).
 
 **Tests.** `SeveralDisksTest`; `DiskMonitorTest` and `StoreFoldersTest` in `node`; `SeveralFoldersTest` in the shuffle; `DataDirsTest` in `cli`.
