@@ -15,7 +15,7 @@ Doubting every lost sibling was rejected, since it would refuse each night of a 
 
 **Limit.** Rows that move to another day and also change look like a new day beside a deleted one. So do unchanged ones if their files have no samples, as those of 0.4.0 have not, or if the table's rows recur. A sync has only the second rule.
 
-**Test.** `SafeAppendTest.aCompactionIntoAnotherPartitionOfItsDayIsRefused` and `aCompactionIntoAnotherDayIsRefusedByItsRows`. The three tests after them hold the cases that need no option.
+**Test.** `SafeAppendTest.aCompactionIntoAnotherPartitionOfItsDayIsRefused` and `aCompactionIntoAnotherDayIsRefusedByItsRows`. The three tests after them hold the cases that need no option. Each test that is named here was seen to fail without the fix.
 
 **Cost.** The catalog has two more hashes for each file. An append of one folder also lists those of the table's other partitions. While the table has rows of deleted files, the new files are counted and read once more.
 A source that clears away partitions within a day, or has no dates, needs `--confirm-new`.

@@ -8,6 +8,6 @@
 
 **Fix.** It compares each level by itself. An append or a sync is refused if the table has exactly the misreading of one of the source's values, and the source does not.
 
-**Test.** `EarlierTablesTest.aValueThatVersion4MisspeltDoesNotGetASecondSpelling`, which also follows the refusal's advice.
+**Test.** `EarlierTablesTest.aValueThatVersion4MisspeltDoesNotGetASecondSpelling`, which also follows the refusal's advice. Each test that is named here was seen to fail without the fix.
 
 **Cost.** The garbled partitions must be loaded again before that value gets new rows.

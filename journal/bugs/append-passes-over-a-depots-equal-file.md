@@ -11,6 +11,6 @@ A file that `--again` adds from a second folder now gets a stamp of its own. Bef
 
 **Limit.** A new depot that has all of another's files, byte for byte, cannot be told from a copy. Nor can it be told from a moved source if the other's folder is gone and no name has had two contents.
 
-**Test.** `SafeAppendTest.aDepotsEqualFileIsNotPassedOver` and `aSyncKeepsTheRowsOfAnotherDepotsEqualFile`. `LoadedFilesTest.inRandomSequencesEachFileIsAppendedOnce` demands the refusal too.
+**Test.** `SafeAppendTest.aDepotsEqualFileIsNotPassedOver` and `aSyncKeepsTheRowsOfAnotherDepotsEqualFile`. `LoadedFilesTest.inRandomSequencesEachFileIsAppendedOnce` demands the refusal too. Each test that is named here was seen to fail without the fix.
 
 **Cost.** A partial copy of a source needs `--confirm-new` once.

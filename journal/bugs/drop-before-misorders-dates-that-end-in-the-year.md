@@ -9,6 +9,6 @@
 **Fix.** `PartitionFilter.requireOneOrder` also reads the values as days, weeks or months that end in the year, and refuses if one is then on the other side of the bound. A year of two digits counts only if all the column's values fit, because many serial numbers look like such dates.
 It also refuses if a shorter unit of time lies outside a longer one and the two disagree.
 
-**Test.** `PartitionDropTest.datesThatEndInTheYearAreNotTakenForNumbers` and `aYearInsideItsMonthIsNotComparedLast`.
+**Test.** `PartitionDropTest.datesThatEndInTheYearAreNotTakenForNumbers` and `aYearInsideItsMonthIsNotComparedLast`. Each test that is named here was seen to fail without the fix.
 
 **Cost.** A few numbers that all happen to read as such dates need `--partition`.

@@ -268,6 +268,7 @@ class SafeAppendTest extends SourceChanges {
     write("compacted/january.csv", 1, 2)
     assertRefused(append("compacted"), "01/1.csv", "--confirm-new")
     write("exports/2026/02/3.csv", 3)
+    assertRefused(append("exports/2026/02"), "--confirm-new")
     append("exports/2026/02", "--confirm-new")
     assertRefused(append("compacted"), "repeats rows", "--confirm-new")
     assertIds(1, 2, 3)
