@@ -129,7 +129,6 @@ final class CongestionWindow {
     framesSinceCut++;
     share.onAcked(wireBytes);
     lastAckedNanos = nowNanos;
-    share.onAcked(wireBytes);
     if (sentNanos - roundStartNanos >= 0 && roundLeastTripNanos != Long.MAX_VALUE) {
       // The least of a round, because busy processors add delays that are not the link's.
       queueIsLong = roundLeastTripNanos > SHORT_ROUND_TRIP_NANOS;
