@@ -51,3 +51,4 @@ All had `--nodes 4,1,0`, on seven cores of a host whose load average was 100 to 
 | 3 | `--faults 6` | 7 | 0 | The table had six days and 15.1 MB, so the first night kept no runs, and its drill was repeated. It now has seven |
 | 101 | `--minutes 11` | 13 | 0 | Three failed disks missed their nights, which ended while the victim's disk was still on probation. A night is now submitted only once its victim is chosen |
 | 3 | Those of `ChaosOnNightsTest` | 6 | 0 | Twice, in 357 and 495 s, and 7.4 GiB. No fault missed |
+| 202 | `--minutes 9 --lasting 50 --only pause,partition,full_disk,flipped_bits,wiped_disk,failed_disk` | 10 | 0 | No fault missed |
