@@ -24,6 +24,7 @@ These leads came from reading the code of 0.4.0. Each was tried on a real pool o
 | The lake's cache is stale after DDL | Added columns, changed locations and ORC properties, two partitions at one location, and binary and timestamp partitions under `OR`, against stock Spark |
 | Scripts that share shuffles | Fourteen nights of two scripts with changing files, against DuckDB |
 | A kept process passes state to the next script | One try with `CACHE TABLE`, a global view, `USE` and a setting. It was not confirmed that the process was reused |
+| A repeated overwrite doubles a Hive partition that was not yet registered | On 0.5.0: six kills, stray files, and a metastore that refused the partition, for static and dynamic ones |
 | Iceberg's merge-on-read | Formats 2 and 3 against stock Spark, without faults |
 | Aggregates and hot keys that spill | Four million rows in one partition, with 17 spills in the logs |
 | Merges of tiny kept runs, and lost runs | A late file of 40 rows, with one run in 15 deleted |

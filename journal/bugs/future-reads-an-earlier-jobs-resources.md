@@ -6,7 +6,7 @@
 
 **Cause.** A thread of that pool keeps the class loader of the program that caused its start.
 
-**Fix.** Each program has its own global pool (`OwnRegistries`).
+**Fix.** Each program has its own global pool (`OwnRegistries`). [Parallel collections](parallel-collection-reads-an-earlier-jobs-resources.md) use it too.
 
 **Test.** `TenantsTest`.
 

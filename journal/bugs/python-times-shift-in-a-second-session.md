@@ -12,4 +12,4 @@
 
 **Cost.** Each `sql` and `conf.set` makes one more call to the JVM, which is not measured.
 
-**What it does not cover.** Python follows a change of the session's zone, as docs/python.md says, while under Spark it stays in its machine's zone. [An RDD keeps its zone](rdd-datetimes-shift-when-the-zone-is-set-later.md). A script that sets `TZ` itself keeps one zone throughout.
+**What it does not cover.** Python follows a change of the session's zone, as docs/python.md says, while under Spark it stays in its machine's zone. [It stops once an RDD may hold times](rdd-datetimes-shift-when-the-zone-is-set-later.md). A script that sets `TZ` itself keeps one zone throughout.

@@ -6,13 +6,14 @@
 
 **Cause.** Python follows the session's zone. The list was converted at once, and the RDD only when an action ran.
 
-**Fix.** `PythonZone.fix` gives an RDD's functions their zone when the RDD first runs or becomes a frame. RDDs that are made from it get the same zone, so its cached and shuffled values keep their meaning too.
+**Fix.** Python stops following the session once the script has cached an RDD, or made a frame with timestamps from one. From then on it keeps one zone, as under Spark, until the context stops.
 
-**Not chosen.** Python could stop following the session after its first conversion. That would equal Spark in every case, but would silently change the results of scripts that rely on docs/python.md.
-Fixing a UDF's zone when its frame is made would let the UDF and `collect` disagree about one row.
+**A failed attempt.** Each RDD kept the zone of its first use. That [mixed two zones in one script](cached-lookup-gives-its-zone-to-later-rdds.md).
+
+**Not chosen.** Python could stop following at its first conversion of any time. That would equal Spark in every case, but would change the results of many more scripts that rely on docs/python.md.
 
 **Test.** `StockProgramsTest`, with `one_python_world.py`.
 
-**Cost.** Each action of a script walks its RDD's lineage once more, which is not measured.
+**Cost.** A script that caches an RDD, and sets the session's zone only afterwards, now collects times in the earlier zone. It should set the zone first.
 
-**What it does not cover.** A `datetime` that the script or a UDF hands to Spark after the change is in the new zone, as documented.
+**What it does not cover.** Until Python stops following, a `datetime` that the script or a UDF hands to Spark after a change is in the new zone, as documented.

@@ -10,4 +10,4 @@
 
 **Test.** `TenantsTest`.
 
-**Cost.** With the fixes beside it, an executor changes twelve more classes when it meets its first program. That is not measured.
+**Cost.** With the fixes beside it, an executor changes thirteen more classes when it meets its first program. That is not measured.

@@ -108,6 +108,8 @@ public class Tenant {
             CompletableFuture.supplyAsync(() -> Thread.currentThread().getContextClassLoader(), ExecutionContext.global()).get()
                 == Tenant.class.getClassLoader()),
         seen("a method reference's zone is its own", () -> CompletableFuture.supplyAsync(TimeZone::getDefault).get().equals(TimeZone.getDefault())),
+        seen("a parallel collection's threads are its own", () ->
+            scala.collection.parallel.package$.MODULE$.defaultTaskSupport().environment() == ExecutionContext.global()),
         seen("codec", () -> new CompressionCodecFactory(settings).getCodec(new Path("a.depot"))),
         seen("Hive's day", () -> DateWritable.dateToDays(Date.valueOf("1970-01-10"))),
         seen("Hive's time", () -> new TimestampWritable(Timestamp.valueOf("2027-01-04 12:00:00"))),

@@ -39,11 +39,14 @@ print("TZ" in os.environ)
 show_noon(spark)
 
 # The times of an RDD stay as they are when the session's zone changes.
-listed = spark.createDataFrame([(NOON,)], "at timestamp")
-shuffled = listed.rdd.map(tuple).distinct(1)
-cached = listed.rdd.map(tuple).cache()
-cached.count()
-frames = [spark.sparkContext.parallelize([(NOON,)], 1).toDF("at timestamp"), shuffled.toDF("at timestamp")]
-spark.conf.set("spark.sql.session.timeZone", "Asia/Tokyo")
-frames += [rdd.toDF("at timestamp") for rdd in (shuffled, cached)]
-print([listed.join(frame, "at").count() for frame in frames])
+for is_cached in (False, True):
+    spark.stop()
+    spark = SparkSession.builder.config("spark.sql.session.timeZone", "UTC").getOrCreate()
+    listed = spark.createDataFrame([(NOON,)], "at timestamp")
+    shuffled = listed.rdd.map(tuple).distinct(1)
+    if is_cached:
+        shuffled.cache().count()
+    frames = [] if is_cached else [spark.sparkContext.parallelize([(NOON,)], 1).toDF("at timestamp")]
+    spark.conf.set("spark.sql.session.timeZone", "Asia/Tokyo")
+    frames.append(shuffled.toDF("at timestamp"))
+    print([listed.join(frame, "at").count() for frame in frames], shuffled.first() == listed.first())

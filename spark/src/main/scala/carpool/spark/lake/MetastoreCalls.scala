@@ -1,7 +1,5 @@
 package carpool.spark.lake
 
-import java.io.IOException
-import java.lang.Boolean.TRUE
 import java.sql.SQLNonTransientConnectionException
 import java.util.Locale
 
@@ -10,10 +8,7 @@ import carpool.spark.plan.sandbox.SqlSandbox
 import carpool.spark.program.compat.{BytecodePatch, Interception, WriteRecorder}
 import carpool.spark.program.compat.Interception.Call
 import org.apache.commons.lang3.exception.ExceptionUtils
-import org.apache.hadoop.fs.Path
 import org.apache.spark.sql.catalyst.catalog._
-import org.apache.spark.sql.catalyst.catalog.ExternalCatalogUtils.getPartitionPathString
-import org.apache.spark.sql.classic.SparkSession
 import org.apache.thrift.transport.TTransportException
 
 /**
@@ -38,34 +33,8 @@ object MetastoreCalls {
       throw new IllegalStateException(s"a preview must not call ${call.method.getName}")
     try
       if (!Changes.matches(call.method.getName)) checked(call.proceed())
-      else
-        WriteRecorder.current.get.record(writeOf(call)) {
-          emptyFolderOfNewPartition(call); call.proceed()
-        }
+      else WriteRecorder.current.get.record(writeOf(call))(call.proceed())
     catch { case e: Exception if isLostConnection(e) => throw metastore.unreachable(e) }
-  }
-
-  /**
-   * Hive's overwrite empties only the folder of a partition that it knows, and Spark makes up for that
-   * only in an external table. So the files of a write that was cut short would join the new ones.
-   */
-  private def emptyFolderOfNewPartition(call: Call): Unit = call.arguments match {
-    case Seq(database: String, name: String, source: String, values: Map[_, _], TRUE, _*)
-        if call.method.getName == "loadPartition" =>
-      val catalog = call.receiver.asInstanceOf[ExternalCatalog]
-      val (table, spec) =
-        (catalog.getTable(database, name), values.asInstanceOf[Map[String, String]])
-      val folder = table.partitionColumnNames.foldLeft(new Path(table.location)) {
-        (parent, column) =>
-          new Path(parent, getPartitionPathString(column.toLowerCase(Locale.ROOT), spec(column)))
-      }
-      val fs = folder.getFileSystem(SparkSession.active.sessionState.newHadoopConf())
-      def isNew = catalog.getPartitionOption(database, name, spec).isEmpty
-      def needed = new Path(source).toUri +: catalog.listPartitions(database, name).map(_.location)
-      val isLeftOver = table.tableType == CatalogTableType.MANAGED && fs.exists(folder) && isNew &&
-        !Places.overlap(Places.pathsOf(Seq(folder.toUri)), Places.pathsOf(needed))
-      if (isLeftOver && !fs.delete(folder, true)) throw new IOException(s"could not delete $folder")
-    case _ =>
   }
 
   private def checked(found: AnyRef): AnyRef = found match {

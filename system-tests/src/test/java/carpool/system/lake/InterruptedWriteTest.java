@@ -6,7 +6,6 @@ import carpool.system.harness.FileTree;
 import carpool.system.harness.Outcome;
 import carpool.system.harness.TestPool;
 import java.nio.file.Path;
-import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -56,26 +55,6 @@ class InterruptedWriteTest {
 
     assertThat(run(withSerDe, "--skip", "notes=3").succeeds().out()).isEqualTo("4\ta/b\n");
     assertThat(run(withFormat, "--skip", "rates=3").succeeds().out()).isEqualTo("4\ta/b\n");
-  }
-
-  @Test
-  void anOverwriteReplacesTheFilesOfItsEarlierTry() {
-    String insert =
-        "INSERT OVERWRITE scans PARTITION (Depot = 'oslo') FROM range(0, 4, 1, 2) SELECT id";
-    Path script = interrupted("scans", "STORED AS TEXTFILE", insert);
-
-    assertThat(run(script).succeeds().out()).isEqualTo("4\toslo\n");
-  }
-
-  @Test
-  void soDoesAnOverwriteThatStartsAfresh() {
-    for (String depot : List.of("PARTITION (Depot = 'oslo') SELECT id", "SELECT id, 'oslo'")) {
-      String table = "days" + depot.length();
-      String insert = "INSERT OVERWRITE %s %s FROM range(0, 4, 1, 2)".formatted(table, depot);
-      Path script = interrupted(table, "STORED AS TEXTFILE", insert);
-
-      assertThat(run(script, "--forget-writes").succeeds().out()).isEqualTo("4\toslo\n");
-    }
   }
 
   private Path interrupted(String table, String format, String insert) {

@@ -59,6 +59,7 @@ class TenantsTest {
       Parquet's key: %1$s
       a future's loader is its own: true
       a method reference's zone is its own: true
+      a parallel collection's threads are its own: true
       codec: %1$s
       database: [[%1$s]]
       driver: %1$s

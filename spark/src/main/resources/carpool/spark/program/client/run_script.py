@@ -34,13 +34,6 @@ def text_file(context, name, minPartitions=None, use_unicode=True, stock=SparkCo
     return stock(context, name, minPartitions or splits.enough(context._jsc, name), use_unicode)
 
 
-def java_objects(rdd, stock=RDD._to_java_object_rdd):
-    """An RDD's times are converted in the zone in which it became a frame, as those of a list are."""
-    objects = stock(rdd)
-    rdd.ctx._jvm.org.apache.spark.carpool.PythonZone.fix(objects.rdd())
-    return objects
-
-
 class Zone:
     """Keeps this process and its functions in one time zone: the default session's, or else its own TZ."""
 
@@ -48,6 +41,8 @@ class Zone:
         self.own, self.followed = None, os.environ["TZ"]
         self.is_following, self.process = False, os.getpid()
         self.lock = threading.Lock()
+        # An RDD's datetime values have no zone, and would shift if Python followed the session any longer.
+        self.context_with_times = None
 
     def notice(self, event, arguments):
         if event == "os.putenv" and arguments[0] == b"TZ" and not self.is_following and os.getpid() == self.process:
@@ -76,7 +71,7 @@ class Zone:
             return
         zones = context._jvm.org.apache.spark.carpool.PythonZone
         with self.lock:
-            if self.own is None:
+            if self.own is None and context is not self.context_with_times:
                 self.follow(zones.known(zones.ofDefaultSession(context._jsc.sc())))
             zones.choose(self.followed if self.own is None else self.own)
 
@@ -91,6 +86,18 @@ class Zone:
             return result
 
         setattr(owner, name, method)
+
+
+def frame_from_rdd(session, rdd, *arguments, stock=SparkSession._createFromRDD):
+    rows, schema = stock(session, rdd, *arguments)
+    if '"timestamp"' in schema.json():
+        zone.context_with_times = rdd.ctx
+    return rows, schema
+
+
+def persist(rdd, *arguments, stock=RDD.persist, **options):
+    zone.context_with_times = rdd.ctx
+    return stock(rdd, *arguments, **options)
 
 
 def refuse_missing_class(package, *arguments):
@@ -161,7 +168,8 @@ SparkSession.Builder.enableHiveSupport = lambda builder: builder
 
 JavaPackage.__call__ = refuse_missing_class
 SparkContext.textFile = text_file
-RDD._to_java_object_rdd = java_objects
+SparkSession._createFromRDD = frame_from_rdd
+RDD.persist = persist
 zone = Zone()
 sys.addaudithook(zone.notice)
 os.unsetenv = zone.unsetenv

@@ -16,7 +16,7 @@ import carpool.spark.program.compat.{LocalProperties, SideEffects}
 import carpool.spark.program.protocol.{Done, Records, Request}
 import carpool.spark.task.{BlockSource, Router, RowsBroadcast, Sampler}
 import org.apache.spark.{SparkContext, TaskContext}
-import org.apache.spark.carpool.{AddedFiles, Internals, PythonZone}
+import org.apache.spark.carpool.{AddedFiles, Internals}
 import org.apache.spark.rdd.RDD
 import org.apache.spark.scheduler.carpool.RunningAction
 
@@ -81,7 +81,6 @@ private final class Actions(application: Application) extends Internals.Elsewher
     Option.when(partitions.nonEmpty && !Locally.isOn)(holdingFiles(asAction(rdd.context) { action =>
       onStart(action.jobId)
       requireIntactFiles()
-      PythonZone.fix(rdd)
       val bound = Stage.Bound(new ResultRDD(rdd, function, partitions), Router.InTurn(1))
       var isForeach = false // This is known only once the action's functions are packed.
       // It may be there for its side effects, so it runs even if the same action ran before.

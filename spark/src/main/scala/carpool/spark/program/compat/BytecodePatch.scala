@@ -249,6 +249,9 @@ object BytecodePatch {
     "A Future would run on a thread that has another program's class loader, and so its resources."
   )
 
+  val ParallelCollections: BytecodePatch =
+    patch("scala.collection.parallel.package$", "defaultTaskSupport")(ScalaThreads.reason)
+
   val AvroClasses: BytecodePatch = patch("org.apache.avro.specific.SpecificData", "getClass")(
     "A record would be read into an earlier program's class of the same name."
   )

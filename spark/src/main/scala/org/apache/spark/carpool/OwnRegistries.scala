@@ -5,6 +5,7 @@ import java.util.concurrent.atomic.AtomicReference
 import java.util.concurrent.{ConcurrentHashMap, CopyOnWriteArrayList}
 import java.util.{ServiceConfigurationError, ServiceLoader}
 
+import scala.collection.parallel
 import scala.concurrent.ExecutionContext
 import scala.jdk.CollectionConverters._
 import scala.util.Try
@@ -29,7 +30,7 @@ private object OwnRegistries {
   def install(): Unit = {
     JdbcDialects.get("")
     DriverManager.getDrivers
-    ExecutionContext.global.toString
+    Class.forName(BytecodePatch.ParallelCollections.className) // It makes the global threads too.
     FileSystem.getFileSystemClass("file", null)
     Class.forName(BytecodePatch.CodecServices.className)
 
@@ -60,6 +61,9 @@ private object OwnRegistries {
     }
     ownCopy(BytecodePatch.JodaZone, "cDefault")((_, _) => new AtomicReference[AnyRef])
     ownCopy(BytecodePatch.ScalaThreads, "global")((_, _) => ExecutionContext.fromExecutor(null))
+    ownCopy(BytecodePatch.ParallelCollections, "defaultTaskSupport") { (_, _) =>
+      new parallel.ExecutionContextTaskSupport(ExecutionContext.global)
+    }
     ownCopy(BytecodePatch.AvroClasses, "classCache")((_, _) =>
       new ConcurrentHashMap[AnyRef, AnyRef]
     )

@@ -3,16 +3,10 @@ package org.apache.spark.carpool
 import java.nio.file.{Files, Path}
 import java.time.{ZoneId, ZoneOffset}
 
-import scala.collection.mutable
-
 import carpool.metadata.common.UserError
 import carpool.spark.common.Settings
-import org.apache.commons.lang3.reflect.FieldUtils
 import org.apache.spark.SparkContext
-import org.apache.spark.api.python.{PythonFunction, PythonRDD}
-import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.SparkSession
-import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.catalyst.util.DateTimeUtils
 
 /**
@@ -38,32 +32,6 @@ object PythonZone {
   /** The zone of the functions that are shipped now. A notebook's follow their own session. */
   def current(sc: SparkContext): String =
     chosen.orElse(SparkSession.getActiveSession.map(of)).getOrElse(ofDefaultSession(sc))
-
-  /**
-   * An RDD's `datetime` values have no zone of their own. So from the first time that it is run or
-   * becomes a frame, its functions keep their zone, and those of the RDDs made from it get the same.
-   */
-  def fix(rdd: RDD[_]): Unit = for (now <- chosen) {
-    val environments = functionsOf(rdd).map(_.envVars)
-    synchronized {
-      val zone = environments.flatMap(it => Option(it.get("TZ"))).headOption.getOrElse(now)
-      environments.foreach(_.putIfAbsent("TZ", zone))
-    }
-  }
-
-  /** It does not look beyond a frame's rows, whose times are instants. */
-  private def functionsOf(last: RDD[_]): Seq[PythonFunction] = {
-    val seen = mutable.LinkedHashSet.empty[AnyRef]
-    val next = mutable.Queue[RDD[_]](last)
-    while (next.nonEmpty) {
-      val rdd = next.dequeue()
-      if (rdd.elementClassTag.runtimeClass != classOf[InternalRow] && seen.add(rdd))
-        next ++= rdd.dependencies.map(_.rdd)
-    }
-    seen.toSeq.collect { case python: PythonRDD =>
-      FieldUtils.readField(python, "func", true).asInstanceOf[PythonFunction]
-    }
-  }
 
   /** A script follows this one, because Spark changes the active session as a side effect of calls. */
   def ofDefaultSession(sc: SparkContext): String =
