@@ -8,6 +8,6 @@
 
 **Fix.** `FileTables`, which already checks its own copies at each action, now watches the lake's too. If a file has changed or gone, Spark's own readers read the files as they were listed.
 
-**Test.** `LakeCacheTest.aFrameThatIsUsedAgainReadsNoStaleCopy`.
+**Test.** `LakeCacheTest.aFrameThatIsUsedAgainReadsNoStaleCopy`. It was seen to fail without the fix.
 
 **Cost.** A program looks up the versions of a cached table's files again at each action. SQL scripts do not, since they run each plan at once.

@@ -8,6 +8,6 @@
 
 **Fix.** `false` is never excused, and a test is not excused in a command that reads `$?`.
 
-**Test.** `WatchedCommandTest`.
+**Test.** `WatchedCommandTest`. It was seen to fail without the fix.
 
 **Cost.** Such a command now fails if a group that feeds a pipe ends with a harmless test that says no. Add `|| true` to that test.

@@ -10,6 +10,6 @@
 the later inserts' files before the first one writes, which covers two appends that read each other's targets. If an overwrite would still delete files that a
 later insert reads, the statement is refused before it writes.
 
-**Test.** `MetastoreTest.eachInsertOfAStatementReadsTheLakeAsItWasAtTheStart`.
+**Test.** `MetastoreTest.eachInsertOfAStatementReadsTheLakeAsItWasAtTheStart`. It was seen to fail without the fix.
 
 **Cost.** Such a statement lists its tables' partitions once more. Stock Spark runs some of the refused statements, with a result that depends on where its plan has exchanges.

@@ -8,6 +8,6 @@
 
 **Fix.** After a `SET`, every spelling of that variable is left to Spark, as it is without a night file. `SqlOutline` keeps a `SET` in a comment or a string from counting.
 
-**Test.** `GivenValuesTest.aScriptsOwnSetPrevailsOverTheNightsValues`.
+**Test.** `GivenValuesTest.aScriptsOwnSetPrevailsOverTheNightsValues`. It was seen to fail without the fix.
 
 **Cost.** SQL that used `SET` as a default for a night's parameter must drop that statement.

@@ -9,6 +9,6 @@
 **Fix.** `StagedCommitProtocol` deletes such a folder after the commit, as a recorded write. It deletes only the files that were there at the start. A location that holds the
 whole table is refused before any task runs.
 
-**Test.** `MetastoreTest.anOverwriteRemovesAPartitionThatHasALocationOfItsOwn`.
+**Test.** `MetastoreTest.anOverwriteRemovesAPartitionThatHasALocationOfItsOwn`. It was seen to fail without the fix.
 
 **Cost.** A reader may see the old partition beside the new rows for a moment.

@@ -8,6 +8,6 @@
 
 **Fix.** It looks at hidden frames too. The thread's class loader cannot decide, since a shared thread may have another program's.
 
-**Test.** `TenantsTest`.
+**Test.** `TenantsTest`. It was seen to fail without the fix.
 
 **Cost.** None.

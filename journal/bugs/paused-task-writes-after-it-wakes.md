@@ -9,9 +9,9 @@
 
 **Tasks have one too** (`ExecutorLease`). A task that may have side effects is run again only after 20 s of its node's silence. While an executor has such a task, it calls its driver every second, and tells a watchdog of each answer.
 After 19 s without one, the watchdog kills the executor and its Python workers. That also stops a task on a node that is cut off. Before such a task starts, an executor that has had no answer lately asks first, since the task may have been replaced during a pause.
-`PausedTaskTest` shows that the task's process is gone before its node wakes. The cost is that call each second, and an executor's restart if its driver or its link stalls for 19 s.
+`PausedTaskTest` shows that the task's process is gone before its node wakes. No test cuts such a node off. The cost is that call each second, and an executor's restart if its driver or its link stalls for 19 s.
 
-**What is left.** A task is only asked to stop if its executor stays in touch while its node's daemon is lost.
+**What is left.** A task is only asked to stop if its executor stays in touch while its node's daemon hangs or is cut off. [A paused daemon](task-outlives-its-paused-daemon.md) is noticed.
 And no watchdog helps where a whole machine is paused, since it wakes together with the writer. A check before each write only moves the gap to between the check and the write. Only the store that is written to can refuse a stale writer,
 as Carpool's tables and its saves to paths do. Stock Spark has the same limit.
 

@@ -9,7 +9,7 @@ A replay that took a new branch could also run a `foreach`.
 
 **Fix.** A write in a replay now throws unless its parts are those of the complete run's output. So does a change to a table beyond the number that the complete run made, and any `foreach`.
 
-**Test.** `LostOutputTest.aProgramThatRunsAgainForItsOutputIsRefusedAnyNewWrite`.
+**Test.** `LostOutputTest.aProgramThatRunsAgainForItsOutputIsRefusedAnyNewWrite`. It was seen to fail without the fix.
 
 **Cost.** The output of a program that made too many changes to record is no longer made again.
 

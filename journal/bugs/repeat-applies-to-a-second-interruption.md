@@ -8,6 +8,6 @@
 
 **Fix.** `ScriptProgress` counts the repeats, and a verdict for an earlier interruption is refused. The second is named as in `--repeat billing=7.2`.
 
-**Test.** `ScriptRetryTest.aRepeatDoesNotApplyToALaterInterruption`.
+**Test.** `ScriptRetryTest.aRepeatDoesNotApplyToALaterInterruption`. It was seen to fail without the fix.
 
 **Cost.** A job's record has one more field. A record of 0.4.0 counts as having had no repeat.

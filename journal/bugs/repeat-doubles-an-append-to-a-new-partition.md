@@ -6,12 +6,12 @@
 
 **Cause.** Spark's write has these two steps, and nothing finished the second.
 
-**Fix.** Each statement's files get a random mark in their names, and the script's progress records that mark and the table (`InterruptedWrite`). A later try first settles an unfinished commit, and registers the folders that have files with the mark.
+**Fix.** Each statement's files get a random mark in their names, and the script's progress records that mark and the table (`InterruptedWrite`). A later try first settles an unfinished commit, and registers the folders that have files with the mark, if the statement is an append or was skipped.
 So a query shows what the statement has left. A `--repeat` of an append is refused while the table has any such file.
 
 **Not chosen.** Registering the partitions first would wake the jobs that wait for them too early. Refusing whenever a folder is unregistered would block every external table that has dropped partitions.
 
-**Test.** `InterruptedWriteTest`.
+**Test.** `InterruptedWriteTest`. It was seen to fail without the fix.
 
 **Cost.** Each insert makes one more transaction in the journal. Resuming lists the table's partition folders, and `--repeat` lists their files too.
 

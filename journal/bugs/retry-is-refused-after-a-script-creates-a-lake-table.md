@@ -8,6 +8,6 @@
 
 **Fix.** It now leaves out a table with a database in its name that the program's recorded reads lack. Those have each of the pool's tables that it changed, in 0.4.0's records too.
 
-**Test.** `RunIdTest.aProgramIsKeptAfterItHasCreatedATableInALake`.
+**Test.** `RunIdTest.aProgramIsKeptAfterItHasCreatedATableInALake`. It was seen to fail without the fix.
 
 **Cost.** A resumed script has only its last try's reads. So a pool's table in another database than the default is not checked if only an earlier try wrote to it.

@@ -8,6 +8,6 @@
 
 **Fix.** The server keeps its password, and its port if that is free, so running programs connect again. Hive's handler repeats a call once, and not ten times. `status` says when the metastore is down.
 
-**Test.** `LocalMetastoreTest.aRunningProgramGoesOnOnceItHasBeenStartedAgain`.
+**Test.** `LocalMetastoreTest.aRunningProgramGoesOnOnceItHasBeenStartedAgain`. It was seen to fail without the fix.
 
 **Cost.** The password lasts as long as the metastore. Its server still admits only processes of the pool's user.

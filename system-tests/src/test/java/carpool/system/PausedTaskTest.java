@@ -14,7 +14,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A node is paused in a task that writes a file by itself, and the task runs again elsewhere. */
 class PausedTaskTest {
@@ -34,8 +35,9 @@ class PausedTaskTest {
       SparkContext.getOrCreate().parallelize([0], 1).foreach(save)
       """;
 
-  @Test
-  void itsProcessesAreGoneBeforeTheNodeWakes() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void itsProcessesAreGoneBeforeTheNodeWakes(boolean pausesOnlyTheDaemon) throws IOException {
     try (var pool = new TestPool("paused-task")) {
       pool.carpool("up", "--nodes", "0,4,0").succeeds();
       Path folder = pool.folder().root();
@@ -49,13 +51,15 @@ class PausedTaskTest {
       TestNode node = nodeOf(worker, pool);
 
       // Python's workers have a process group of their own.
-      node.pause();
-      Outcome.of(List.of("bash", "-c", "kill -STOP " + pid), Map.of()).succeeds();
+      long paused = pausesOnlyTheDaemon ? node.pgid() : -node.pgid();
+      ProcessHandle python = worker.parent().orElseThrow();
+      Outcome.of(List.of("bash", "-c", "kill -STOP -- " + paused + " " + pid), Map.of()).succeeds();
       try {
         run.join().succeeds();
         // A zombie has no command line.
         Meanwhile.await(
-            "the paused task to be killed", () -> worker.info().commandLine().isEmpty());
+            "the paused task to be killed",
+            () -> Stream.of(worker, python).allMatch(it -> it.info().commandLine().isEmpty()));
       } finally {
         worker.destroyForcibly();
         node.resume();

@@ -20,6 +20,7 @@ import org.apache.spark.sql.classic.SparkSession
 private final class InterruptedWrite(
     session: SparkSession,
     table: CatalogTable,
+    statement: Int,
     mark: String,
     val isAppend: Boolean
 ) {
@@ -27,10 +28,14 @@ private final class InterruptedWrite(
   private val fs = new Path(table.location).getFileSystem(session.sessionState.newHadoopConf())
   private val root = fs.makeQualified(new Path(table.location))
 
-  /** Makes a query of the table show all that the statement has left in it. */
-  def settle(recorder: WriteRecorder): Unit = {
+  /**
+   * Makes a query of the table show the statement's files, unless a repeat may still replace them.
+   * Hive may have moved only some of them, and `IF NOT EXISTS` would accept that partition.
+   */
+  def settle(recorder: WriteRecorder, confirmed: Int): Unit = {
+    val filesStay = isAppend || statement < confirmed
     StagingFolder.settleEarlierWrites(recorder, fs, root)
-    if (table.partitionColumnNames.nonEmpty && table.tracksPartitionsInCatalog) {
+    if (filesStay && table.partitionColumnNames.nonEmpty && table.tracksPartitionsInCatalog) {
       val known = Places.pathsOf(catalog.listPartitions(table.identifier).map(_.location))
       val missing = for {
         (values, folder) <- folders
@@ -89,8 +94,14 @@ private object InterruptedWrite {
   def in(memos: Seq[Memo], session: SparkSession): Seq[InterruptedWrite] = {
     val catalog = session.sessionState.catalog
     for {
-      case Memo(_, Memo.Target, Seq(database, table, mark, isAppend)) <- memos
+      case Memo(at, Memo.Target, Seq(database, table, mark, isAppend)) <- memos
       name = TableIdentifier(table, Some(database)) if catalog.tableExists(name)
-    } yield new InterruptedWrite(session, catalog.getTableMetadata(name), mark, isAppend.toBoolean)
+    } yield new InterruptedWrite(
+      session,
+      catalog.getTableMetadata(name),
+      at,
+      mark,
+      isAppend.toBoolean
+    )
   }
 }

@@ -41,7 +41,9 @@ final class ScriptRunner(
       case Some(progress) =>
         val toResuming = objectionTo(progress, first)
         // This comes after the session is rebuilt, whose settings may be needed to reach the files.
-        InterruptedWrite.in(Memo.decode(progress.memos), session).foreach(_.settle(recorder))
+        InterruptedWrite
+          .in(Memo.decode(progress.memos), session)
+          .foreach(_.settle(recorder, progress.confirmed))
         toResuming.orElse(objectionToNext(progress, session)) match {
           case None => resume(progress, first)
           case Some(objection) if found.restartable =>

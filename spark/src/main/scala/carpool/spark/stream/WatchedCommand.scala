@@ -61,7 +61,8 @@ private[spark] final class WatchedCommand(command: String, log: Path) {
 
   /** In a command that reads `$?`, a test that says no may be reporting another program's failure. */
   private def mayAnswerWithOne(part: Part): Boolean = part.programs.exists { program =>
-    AnswersWithOne.matches(program) || Tests.matches(program) && !command.contains("$?")
+    AnswersWithOne
+      .matches(program) || Tests.matches(program) && ReadsAStatus.findFirstIn(command).isEmpty
   }
 
   private def quotedLog = "'" + s"$log".replace("'", "'\\''") + "'"
@@ -90,6 +91,8 @@ private object WatchedCommand {
   /** For these, status 1 is an answer and no failure. */
   private val AnswersWithOne =
     """(z|bz|xz|zstd)?[ef]?grep|rg|diff|cmp|expr|read""".r
+
+  private val ReadsAStatus = """[$][{]?[?]|PIPESTATUS""".r
 
   private val Tests = """test|\[|\[\[(?s).*""".r
 

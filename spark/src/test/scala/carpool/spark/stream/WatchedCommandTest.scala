@@ -33,6 +33,7 @@ class WatchedCommandTest {
       s"{ read header; $fails; }",
       s"(grep -v x | $fails)",
       "{ grep x missing || [ $? = 1 ]; }",
+      s"{ $fails || [ $${?} = 2 ]; }",
       s"{ $fails; status=$$?; test $$status = 0; }",
       s"{ $fails || { echo failed >&2; false; }; }",
       s"if [ -e missing ]; then cat; else exec $fails; fi",

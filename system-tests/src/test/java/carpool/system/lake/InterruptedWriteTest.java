@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import carpool.system.harness.FileTree;
 import carpool.system.harness.Outcome;
 import carpool.system.harness.TestPool;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -55,6 +57,20 @@ class InterruptedWriteTest {
 
     assertThat(run(withSerDe, "--skip", "notes=3").succeeds().out()).isEqualTo("4\ta/b\n");
     assertThat(run(withFormat, "--skip", "rates=3").succeeds().out()).isEqualTo("4\ta/b\n");
+  }
+
+  @Test
+  void anOverwriteThatMovedOnlySomeFilesIsRepeatedInFull() throws IOException {
+    String insert =
+        "INSERT OVERWRITE scans PARTITION (Depot = 'oslo') IF NOT EXISTS FROM range(0, 4, 1, 2) SELECT id";
+    Path script = interrupted("scans", "STORED AS TEXTFILE", insert);
+    Files.delete(
+        pool.folder().resolve("warehouse/scans/depot=oslo").files().stream()
+            .filter(file -> file.getFileName().toString().startsWith("part-"))
+            .findFirst()
+            .orElseThrow());
+
+    assertThat(run(script).succeeds().out()).isEqualTo("4\toslo\n");
   }
 
   private Path interrupted(String table, String format, String insert) {

@@ -1,6 +1,7 @@
 package org.apache.spark.scheduler.carpool
 
 import java.lang.ProcessBuilder.Redirect
+import java.nio.file.{Files, Path}
 
 import scala.concurrent.duration._
 import scala.util.Try
@@ -57,9 +58,19 @@ private final class ExecutorLease(backend: CoarseGrainedExecutorBackend, executo
     Thread.sleep(RenewalInterval.toMillis)
     Try {
       if (synchronized(holders > 0)) renew()
-      synchronized(if (isWatched) tellWatchdog(isNeeded = holders > 0))
+      val isLost = isDaemonPaused
+      synchronized(if (isWatched && !(isLost && holders > 0)) tellWatchdog(isNeeded = holders > 0))
     }
   }
+
+  /** The driver gives up a node whose daemon is silent, even if its executor answers. */
+  private def isDaemonPaused: Boolean = Try {
+    val daemon = ProcessHandle.current.parent.get.pid
+    Files
+      .readAllLines(Path.of(s"/proc/$daemon/status"))
+      .stream
+      .anyMatch(_.matches("State:.*stop.*"))
+  }.getOrElse(false)
 
   /** It does not ask the driver's scheduler, which may be far behind in a wide pod. */
   private def renew(): Unit = {
