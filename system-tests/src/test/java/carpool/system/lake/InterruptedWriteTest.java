@@ -8,6 +8,7 @@ import carpool.system.harness.TestPool;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -71,6 +72,26 @@ class InterruptedWriteTest {
             .orElseThrow());
 
     assertThat(run(script).succeeds().out()).isEqualTo("4\toslo\n");
+  }
+
+  @Test
+  void anOverwriteReplacesTheFilesOfItsEarlierTry() {
+    String insert =
+        "INSERT OVERWRITE trips PARTITION (Depot = 'oslo') FROM range(0, 4, 1, 2) SELECT id";
+    Path script = interrupted("trips", "STORED AS TEXTFILE", insert);
+
+    assertThat(run(script).succeeds().out()).isEqualTo("4\toslo\n");
+  }
+
+  @Test
+  void soDoesAnOverwriteThatStartsAfresh() {
+    for (String depot : List.of("PARTITION (Depot = 'oslo') SELECT id", "SELECT id, 'oslo'")) {
+      String table = "days" + depot.length();
+      String insert = "INSERT OVERWRITE %s %s FROM range(0, 4, 1, 2)".formatted(table, depot);
+      Path script = interrupted(table, "STORED AS TEXTFILE", insert);
+
+      assertThat(run(script, "--forget-writes").succeeds().out()).isEqualTo("4\toslo\n");
+    }
   }
 
   private Path interrupted(String table, String format, String insert) {
