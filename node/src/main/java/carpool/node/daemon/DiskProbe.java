@@ -95,6 +95,8 @@ public final class DiskProbe implements DiskMonitor.Probe {
       // A folder that was wiped under this daemon may have got a few more of its files.
       if (!foldersByInode.containsValue(new DataFolder(root))) {
         labelled.requireUnused(spec.get());
+      } else if (wasMadeAgainByAWrite(new DataFolder(root))) {
+        throw new UserError("the folder vanished while it was in use. Empty it to use it again");
       }
     }
     if (labelled.label().filter(label -> label.node() == self.id()).isEmpty()) {
@@ -107,6 +109,12 @@ public final class DiskProbe implements DiskMonitor.Probe {
       requireNoAlias(new DataFolder(root));
       recordMountPoint(root, mountPointOf(root));
     }
+  }
+
+  /** A task that was under way creates the missing parents of its file. That replaces no disk. */
+  private boolean wasMadeAgainByAWrite(DataFolder folder) throws IOException {
+    return !folder.equals(foldersByInode.get(Files.getAttribute(folder.root(), "fileKey")))
+        && folder.subfolders().stream().anyMatch(Files::exists);
   }
 
   /** The store would take the files of a folder that is listed twice for copies of each other. */

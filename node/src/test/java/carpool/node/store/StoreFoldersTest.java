@@ -121,6 +121,18 @@ class StoreFoldersTest {
   }
 
   @Test
+  void aVanishedFolderIsNotTakenBackBecauseALateWriteHasMadeItAgain() throws IOException {
+    DiskProbe probe = probeOf(a);
+    probe.test(a, true, false);
+    Files.move(a.root(), dir.resolve("gone"));
+    Files.createDirectories(a.blobs());
+
+    assertThatThrownBy(() -> probe.test(a, false, false)).hasMessageContaining("vanished");
+    Files.delete(a.blobs());
+    assertThat(probe.test(a, false, false)).hasSize(1);
+  }
+
+  @Test
   void aDataFolderIsClosedToOtherUsersAtEachStart() throws IOException {
     probeOf(a).test(a, true, false);
     Files.setPosixFilePermissions(a.root(), PosixFilePermissions.fromString("rwxrwxrwx"));
