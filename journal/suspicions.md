@@ -1,6 +1,6 @@
 # Suspected losses and wrong answers
 
-These leads came from reading the code of 0.4.0. Each was tried on a real pool of that release. A lead that did not show has been tried only in the way that is given.
+These leads came from reading the code of 0.4.0. Each was tried on a real pool of that release or of 0.5.0. A lead that did not show has been tried only in the way that is given.
 
 ## Leads that showed
 
@@ -16,6 +16,12 @@ These leads came from reading the code of 0.4.0. Each was tried on a real pool o
 | Sums of doubles that differ only in their brackets count as one | [aggregates-ignore-the-brackets-of-doubles](bugs/aggregates-ignore-the-brackets-of-doubles.md) |
 | A good and a hung folder are added during a load | [undone-disks-add-takes-confirmed-copies](bugs/undone-disks-add-takes-confirmed-copies.md) |
 | Nights that overlap, and `--keep` | [night-gets-the-tables-of-a-later-run-id](bugs/night-gets-the-tables-of-a-later-run-id.md), [keep-passes-yesterdays-program-off-as-todays](bugs/keep-passes-yesterdays-program-off-as-todays.md) |
+| A change of date | [retry-after-midnight-computes-another-day](bugs/retry-after-midnight-computes-another-day.md), [retry-reads-the-clock-anew-in-range-and-identifier](bugs/retry-reads-the-clock-anew-in-range-and-identifier.md) |
+| The order of rows after a split window | [split-window-scrambles-sorted-rows](bugs/split-window-scrambles-sorted-rows.md) |
+| A night on an older snapshot deletes what `prepare` made | [older-night-deletes-runs-that-were-prepared](bugs/older-night-deletes-runs-that-were-prepared.md) |
+| An insert is killed between its files and the metastore | [repeat-doubles-an-append-to-a-new-partition](bugs/repeat-doubles-an-append-to-a-new-partition.md) |
+| A working folder that is on probation is removed | [disks-remove-takes-a-folder-that-works-again](bugs/disks-remove-takes-a-folder-that-works-again.md) |
+| A writer is paused in the middle of a line | It is refused if `load` can see its process. [Otherwise it is open](../known-bugs/half-written-line-of-an-unseen-writer-is-loaded/README.md) |
 
 ## Leads that did not show
 
@@ -23,7 +29,7 @@ These leads came from reading the code of 0.4.0. Each was tried on a real pool o
 |---|---|
 | The lake's cache is stale after DDL | Added columns, changed locations and ORC properties, two partitions at one location, and binary and timestamp partitions under `OR`, against stock Spark |
 | Scripts that share shuffles | Fourteen nights of two scripts with changing files, against DuckDB |
-| A kept process passes state to the next script | One try with `CACHE TABLE`, a global view, `USE` and a setting. It was not confirmed that the process was reused |
+| A kept process passes state to the next script | A shipped file of one name, `CACHE TABLE` and a global view, in a process that was seen to be reused |
 | A repeated overwrite doubles a Hive partition that was not yet registered | On 0.5.0: six kills, stray files, and a metastore that refused the partition, for static and dynamic ones |
 | Iceberg's merge-on-read | Formats 2 and 3 against stock Spark, without faults |
 | Aggregates and hot keys that spill | Four million rows in one partition, with 17 spills in the logs |
@@ -33,15 +39,43 @@ These leads came from reading the code of 0.4.0. Each was tried on a real pool o
 | A column with over 65,536 leading nulls | 200,000 leading nulls, read with DuckDB |
 | Killed loads, drains and other changes of the pool | 45 changes beside 47 rounds of loads and jobs, on a pool with racks |
 | An external ZooKeeper that is restored under a running pool | One server. The nodes stopped, and no table was lost |
+| Faults during saves | Five nodes were killed, paused or cut off beside saves to paths, S3, JDBC, Hive and Iceberg, and a notebook's inserts. None was aimed at a commit |
+| Large and small decimals in one column | Five types and 14 expressions, against stock Spark |
+| Stripes in a retry | A cancelled sort, an append that widened the keys fourfold, and a retry of part of the night |
+| Equal chunks with kept requests | One file was appended twice, and the earlier segment was dropped |
+| A standing output after unread days are dropped | Two outputs equalled their references |
+| A node comes back during `run --again` | A paused node woke during the run |
+| A table is dropped or replaced between two shards | The load asked for the first shard again, and the rows were right |
+| Clients with other host names, a sync of a stream's folder, a pandas index, and a zoned timestamp in ORC | Each was refused with its cause |
+| ORC's timestamps under `TZ=Europe/Oslo` | They were right, also at both changes of the clock |
+| A reinstalled system disk, with the data disks mounted late | Folders were renamed in place of mounting them |
+
+## Losses and wrong answers that other pages admit
+
+The verdicts that say "by reasoning" were not tried on a pool.
+
+| Admitted | Verdict |
+|---|---|
+| A reverted keeper loses a confirmed write | Fixed: [reverted-keeper-loses-a-confirmed-load](bugs/reverted-keeper-loses-a-confirmed-load.md) |
+| An output waits on one disk while jobs run | Fixed: [output-that-cannot-be-remade-waits-on-one-disk](bugs/output-that-cannot-be-remade-waits-on-one-disk.md) |
+| An LZ4 or Snappy file that is cut between blocks loads in part | Fixed, unless the cut is at the end of a line: [cut-lz4-or-snappy-file-loads-in-part](bugs/cut-lz4-or-snappy-file-loads-in-part.md) |
+| `--append` adds restated rows again | Fixed for [append-doubles-an-export-that-has-its-time](bugs/append-doubles-an-export-that-has-its-time.md), [append-doubles-files-that-moved-to-a-sibling-folder](bugs/append-doubles-files-that-moved-to-a-sibling-folder.md) and [append-doubles-files-that-a-program-saved](bugs/append-doubles-files-that-a-program-saved.md). Changed rows in an unrelated folder cannot be told from another depot's |
+| A program's reference differs from an older release's output | Fixed: [old-program-differs-from-its-reference](bugs/old-program-differs-from-its-reference.md) |
+| A program's lost output makes it write again | Fixed: [remade-program-doubles-its-first-append](bugs/remade-program-doubles-its-first-append.md) |
+| A complete program with no recorded write runs again under its id | Fixed where it is unchanged: [late-retry-repeats-a-complete-program](bugs/late-retry-repeats-a-complete-program.md). An edit asks for another run |
+| Both partners of a mirrored pair are lost | Outside the promises, which cover the loss of one node |
+| The whole disks of all keepers go back in time | Outside the promises. The other nodes [delete nothing](bugs/restored-pool-folder-empties-the-data-disks.md) by such a catalog |
+| A save to an object store is checked and not fenced, and other tools can see half of a killed save | No fix is possible, by reasoning. Those stores cannot replace several files in one step, or refuse a stale writer |
+| A retry without a run id repeats a night that has completed | No fix is possible, by reasoning. It is the same command as the next night's |
+| A function with side effects runs twice after a lost node or its own failure | Outside the promises, as in Spark |
+| A key's `hashCode` differs between processes, a sketch or a UDF draws random numbers, or a job parses times of day across midnight | Outside the promises. P1 covers only jobs whose own logic is deterministic |
 
 ## Leads without a verdict
 
-- Faults during PySpark's saves, Iceberg's writes and fills of the lake's cache; notebooks and dbt.
-- Stolen tasks, a real change of date, and a real table of 50 million rows.
-- `Codebooks` on a wide pod, `KeyStripes.choose` in a retry, `ChunkTags.of`, and `RunDirectory.dropAll`.
-- The order of `collect()` after a split window.
-- `DiskProbe` after a reinstalled system disk, and the removal of a folder that is on probation.
+- Faults that are aimed at a save's commit, a fill of the lake's cache or a notebook's lease. Damaged chunks of that cache, and several fills on small disks. A half-done `RENAME`, and dbt.
+- Stolen tasks and `Codebooks` on a wide pod. The rows were right, but no task was seen to be stolen, and no codebook was trained.
+- A real table of 50 million rows, and row ids beyond 2^33 in one partition.
+- A node of 0.3.0 as the driver of a 0.4.0 pool, and 44 blobs that were once seen on one node. This release refuses older nodes.
 - Two nights without run ids that share some SQL jobs still join, so the earlier one can get the later one's tables for those jobs.
-- After `--keep` has finished a night, a retry without it fails that program again. This was seen once.
-- `disks --add` accepts the pool's `secret/` as a data folder. This was seen once.
-- The limits that the guides and the journal's other pages state.
+- ZooKeeper's "First digest mismatch" on a new keeper, and the bits of NaNs in Spark's own operators.
+- A sink that does not commit through Hadoop and writes to a path that the nodes do not share, and changes in place to a jar's cached objects.
