@@ -58,8 +58,13 @@ public record SubmittedJob(
         .reduce((older, newer) -> newer);
   }
 
+  /** A run that has neither completed nor written has nothing to lose, and does not count. */
   boolean replacesAProgramOfAnotherRun() {
-    return earlier != null && earlier.job().isProgram() && earlier.state().finished() && !isRetry;
+    return earlier != null
+        && earlier.job().isProgram()
+        && earlier.state().finished()
+        && !isRetry
+        && (earlier.hasCompleted() || !earlier.program().writes().isEmpty());
   }
 
   boolean hasArgumentsOf(EarlierRun run) {
