@@ -190,6 +190,7 @@ public final class LocalPool {
   public void requireOriginal() throws IOException {
     requireOwnProcesses();
     if (exists()) {
+      HungFolders.requireNone(nodesHere(spec()));
       new PoolHome(dir).requireHere(spec(), nodesHere(spec()));
     }
   }

@@ -19,6 +19,7 @@ import java.util.UUID;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -186,6 +187,18 @@ class LocalPoolTest {
     assertThat(warnings).singleElement().asString().contains("leaves out " + spec.node(0).name());
     permissions.close();
     assertThat(permission).doesNotExist();
+  }
+
+  @Test
+  @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void aFolderThatHangsIsNamedInsteadOfAwaitedForEver() throws Exception {
+    PoolSpec spec = pool("pool").create(spec(dir.resolve("disks")));
+    Files.createDirectories(Path.of(spec.node(1).dir()));
+    // Opening a pipe that has no writer blocks, as a hung disk does.
+    new ProcessBuilder("mkfifo", "" + new NodeFolder(spec.node(1)).labelFile()).start().waitFor();
+
+    assertThatThrownBy(pool("pool")::requireOriginal)
+        .hasMessageContainingAll(spec.node(1).dir(), "has not answered");
   }
 
   @Test
