@@ -117,6 +117,7 @@ mostly taken once, on a busy machine; [BENCHMARKS.md](../BENCHMARKS.md) has the 
 - [Catalogs of a million chunks](large-catalogs.md)
 - [Tables in many pods, and six hundred daemons](pods-store.md)
 - [A node with several disks](several-disks.md)
+- [The guards on faulty disks](disk-faults.md)
 - [A local `get` that is all or nothing](local-get.md)
 
 ## Users' programs and lakes

@@ -108,3 +108,8 @@ A JSON key must be spelt as its column is, in the same case.
 
 `load --all FOLDER` loads each folder in `FOLDER` as the table of its name, in one process, which saves a few seconds a table. It takes the same options, except `--schema`, `--shard` and `--again`.
 Each table is committed by itself. If one is refused, the others are still loaded and the exit status is 1.
+
+## Files as people save them
+
+A CSV file and a JSON file were written again in 109 ways, such as with other encodings, separators, titles and spellings, and read with the loader's own code.
+None crashed, and 14 were refused with the cause. The others loaded. A column whose dates or numbers have a local spelling, such as `14.03.2026` or `1,5`, is a `STRING`. A line of totals, of units or of separators alone is a row.

@@ -8,7 +8,7 @@
 
 **Fix.** A save records a hash of each folder whose files its query reads (`FoldersRead`), also through a cache. An append refuses a new file in such a folder while the table has rows that a program wrote. The folder of a new day needs no option.
 
-**Test.** `TableChangesTest.anAppendDoesNotAddTheFilesThatAProgramHasSaved`.
+**Test.** `TableChangesTest.anAppendDoesNotAddTheFilesThatAProgramHasSaved`. The failure was seen without the fix.
 
 **Limits.** Rows that reach the table through an RDD, pandas or another table carry no trace of their files, and nor do those that earlier releases saved. Only refusing every append to a table that a program has written would cover them.
 

@@ -8,7 +8,7 @@
 
 **Fix.** An append is refused once any plain file of the table has gone or changed, in whichever folder this machine can see. Partitions already had that rule for files that have gone. While the earlier files are in place, late files and other depots need no option.
 
-**Test.** `SafeAppendTest`: `aFileThatWasRenamedAndChangedInEveryRowIsRefusedHoweverItIsNamed` and `aLogThatWasRotatedIntoAnotherFolderIsRefused`. `lateFilesAndOtherDepotsNeedNoOption` guards the other side.
+**Test.** `SafeAppendTest`: `aFileThatWasRenamedAndChangedInEveryRowIsRefusedHoweverItIsNamed` and `aLogThatWasRotatedIntoAnotherFolderIsRefused`. `lateFilesAndOtherDepotsNeedNoOption` guards the other side. The failure was seen without the fix.
 
 **Tried or rejected.** Refusing only for folders with one parent would be another guess. A delivery that was cleared away looks exactly like one that was moved and rewritten.
 

@@ -8,6 +8,6 @@
 
 **Fix.** A lost file is settled only if its folder has no other file that is new to the table (`MissingFiles.withoutOtherSuccessors`).
 
-**Test.** `SafeAppendTest.confirmingSomeFilesDoesNotClearAnotherThatReplacedALostOne`.
+**Test.** `SafeAppendTest.confirmingSomeFilesDoesNotClearAnotherThatReplacedALostOne`. The failure was seen without the fix.
 
 **Cost.** While such a file lies there, each append to that partition asks again. That includes a file which a glob always leaves out.

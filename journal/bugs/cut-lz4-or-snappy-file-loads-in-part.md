@@ -8,7 +8,7 @@
 
 **Fix.** A text or CSV file in one of them is refused if it ends in the middle of a line. Hadoop and Spark end every line that they write. Half of a JSON record was already refused.
 
-**Test.** `ExactLoadTest.aFileThatWasCutBetweenTwoBlocksInMidLineIsRefused`.
+**Test.** `ExactLoadTest.aFileThatWasCutBetweenTwoBlocksInMidLineIsRefused`. The failure was seen without the fix.
 
 **What cannot be fixed.** If a block ends with a line, the cut file has exactly the bytes that Hadoop writes for the shorter text. No reader can tell the two apart.
 

@@ -8,6 +8,6 @@
 
 **Fix.** It removes only a folder that fails or hangs at that moment.
 
-**Test.** `DiskChangeTest.aFolderThatWorksAgainIsNotRemovedWhileItWaitsToBeUsed`.
+**Test.** `DiskChangeTest.aFolderThatWorksAgainIsNotRemovedWhileItWaitsToBeUsed`. The failure was seen without the fix.
 
 **Cost.** A disk that fails only now and then must be unmounted before it is removed.

@@ -8,6 +8,6 @@
 
 **Fix.** The drop is refused if an outer column would decide that is neither a date or a time, nor named after a unit of time.
 
-**Test.** `PartitionDropTest.aDepotWithALowerNumberIsNotEarlier`.
+**Test.** `PartitionDropTest.aDepotWithALowerNumberIsNotEarlier`. The failure was seen without the fix.
 
 **Cost.** A bound such as `jahr=2026/monat=3` takes two commands: first `--before jahr=2026`.

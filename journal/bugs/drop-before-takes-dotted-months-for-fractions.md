@@ -8,6 +8,6 @@
 
 **Fix.** On a `DOUBLE`, a value with a trailing zero is refused. So is `--before` where the order as fractions differs from that as dotted numbers.
 
-**Test.** `PartitionDropTest.dottedMonthsAreNotTakenForFractions`.
+**Test.** `PartitionDropTest.dottedMonthsAreNotTakenForFractions`. The failure was seen without the fix.
 
 **Cost.** True fractions such as 1.25 and 1.5 must be dropped with `--partition`, or loaded as a `DECIMAL`. Partitions that were dropped earlier are compared too, so `--before` stays refused.

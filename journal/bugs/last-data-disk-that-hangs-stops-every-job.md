@@ -9,6 +9,6 @@
 **Fix.** `DiskMonitor` always probes the listed folders. If one has not answered for two minutes and no other could take its place, the daemon says so and ends.
 Opening a new set of folders, which can hang too, no longer stops the probes. For a node without `data_dirs`, `DiskWatchdog` also syncs any subfolder that is on another disk.
 
-**Test.** `DiskMonitorTest.aHungFolderThatNoOtherCanReplaceIsReportedAfterTwoMinutes`.
+**Test.** `DiskMonitorTest.aHungFolderThatNoOtherCanReplaceIsReportedAfterTwoMinutes`. The failure was seen without the fix.
 
 **Cost.** One synced byte every two seconds on a node with one data folder. Jobs still wait for those two minutes.

@@ -8,7 +8,7 @@
 
 **Fix.** A new daemon refuses such a folder unless it has a label, blobs, or the lock file that every release leaves. A node counts as new while `add` awaits it, or while its machine remembers no catalog.
 
-**Test.** `FirstStartTest`.
+**Test.** `FirstStartTest`. The failure was seen without the fix.
 
 **Tried or rejected.** Checking at every start would keep a node down after its folder was wiped under its daemon.
 

@@ -8,7 +8,7 @@
 
 **Fix.** In every release, each write begins by changing or creating a receipt in `/receipts`. The upgrade empties that folder, and its transaction takes away the right to create anything there. This release keeps its receipts in `/write-receipts`.
 
-**Test.** `MixedReleasesTest.aCommandThatKeepsItsSessionThroughTheUpgradeCanWriteNothing`.
+**Test.** `MixedReleasesTest.aCommandThatKeepsItsSessionThroughTheUpgradeCanWriteNothing`. The failure was seen without the fix.
 
 **Tried or rejected.** If the folder were only deleted, the old command would take each failure for a conflict and try again.
 

@@ -8,6 +8,6 @@
 
 **Fix.** `NumberSpellings` keeps up to 2,000 numbers for each way of writing decimals, so a rare spelling is compared exactly. A column in doubt is refused, and `--schema` settles it.
 
-**Test.** `ListedValuesTest.oneShortPriceAmongManyIsComparedWithThemAll`.
+**Test.** `ListedValuesTest.oneShortPriceAmongManyIsComparedWithThemAll`. The failure was seen without the fix.
 
 **Cost.** A column with over 2,000 numbers in each of two spellings needs `--schema` even if no two are equal.

@@ -8,6 +8,6 @@
 
 **Fix.** The loader asks for each file's checksum, which HDFS refuses for a file that is under construction.
 
-**Test.** `TablesTest.aFileThatIsStillOpenInHdfsIsRefused`.
+**Test.** `TablesTest.aFileThatIsStillOpenInHdfsIsRefused`. The failure was seen without the fix.
 
 **Cost.** Each load through WebHDFS makes one more request for each file of its source.

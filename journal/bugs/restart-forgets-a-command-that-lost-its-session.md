@@ -8,6 +8,6 @@
 
 **Fix.** Before its last check, a command records the daemon that it will stop (`PendingRestart`). No other node is restarted while that daemon still runs. The command also looks again for programs, which may have begun while its cordon had lapsed.
 
-**Test.** `LastCopyRestartTest.aCommandThatLostItsClaimAsItStoppedANodeStillKeepsOthersAway`.
+**Test.** `LastCopyRestartTest.aCommandThatLostItsClaimAsItStoppedANodeStillKeepsOthersAway`. The failure was seen without the fix.
 
 **Cost.** There is a new record in ZooKeeper. After a command is killed at that moment, its node must be restarted first.

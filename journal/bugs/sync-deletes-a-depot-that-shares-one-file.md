@@ -8,6 +8,6 @@
 
 **Fix.** Rows from another path are removed only with `--delete`, whatever files the two have in common.
 
-**Test.** `SyncTest.aFileInCommonDoesNotMakeAnotherFolderTheSource`.
+**Test.** `SyncTest.aFileInCommonDoesNotMakeAnotherFolderTheSource`. The failure was seen without the fix.
 
 **Cost.** After a source has moved, a day that was rewritten before any load saw it in the new place needs `--delete`.

@@ -2,6 +2,7 @@ package carpool.cli.setup;
 
 import carpool.metadata.common.UserError;
 import carpool.metadata.spec.NodeSpec;
+import java.io.IOException;
 import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import java.util.List;
@@ -33,11 +34,19 @@ public final class DataDirRules {
 
   /** Commands copy, replace and delete these folders as a whole. */
   private static void requireNotThePoolsOwn(Path poolDir, Path dir) {
-    Path name = poolDir.toAbsolutePath().normalize().relativize(dir.toAbsolutePath()).getName(0);
+    Path name = withoutLinks(poolDir).relativize(withoutLinks(dir)).getName(0);
     if (name.toString().matches("secret(\\.(draft|next|old))?|run|crews|metastore")) {
       throw new UserError(
           "%s cannot be a data folder, because the pool keeps its own files in %s/. Give another."
               .formatted(dir, name));
+    }
+  }
+
+  private static Path withoutLinks(Path path) {
+    try {
+      return path.toFile().getCanonicalFile().toPath();
+    } catch (IOException unreadable) {
+      return path.toAbsolutePath().normalize();
     }
   }
 

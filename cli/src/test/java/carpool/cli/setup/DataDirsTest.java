@@ -49,6 +49,14 @@ class DataDirsTest {
   }
 
   @Test
+  void aLinkDoesNotLeadIntoThePoolsSecret() throws IOException {
+    Files.createSymbolicLink(dir.resolve("disk"), Files.createDirectories(dir.resolve("secret")));
+
+    assertThatThrownBy(() -> DataDirRules.resolve(dir, "disk/data"))
+        .hasMessageContaining("secret/");
+  }
+
+  @Test
   void aChangedFileIsNotIgnored() throws IOException {
     assertThat(request("'/y', '/x'").nodeWithOtherDataDirs(pool("'/x', '/y'"), dir)).isEmpty();
     assertThat(request("'/x', '/y'").nodeWithOtherDataDirs(pool("'/x'"), dir)).contains("own");

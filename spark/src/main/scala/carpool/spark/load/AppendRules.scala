@@ -166,7 +166,7 @@ private[load] final class AppendRules(
 
   private def requireNoneReadByPrograms(fresh: Source, added: Seq[FileIdentity]): Unit = {
     val suspects =
-      added.filter(it => loaded.foldersReadByPrograms(LoadedFiles.hashOfFolderOf(it.path)))
+      added.filter(it => LoadedFiles.hashesOfFolderOf(it.path).exists(loaded.foldersReadByPrograms))
     if (suspects.nonEmpty)
       throw new UserError(
         s"nothing was appended, because a program has saved rows in $name that it read from the " +

@@ -17,6 +17,6 @@ private[spark] object FoldersRead {
       files.location
     }
     .collect { case listed: PartitioningAwareFileIndex => listed.allFiles() }
-    .flatMap(_.map(file => LoadedFiles.hashOfFolderOf(file.getPath)))
+    .flatMap(_.flatMap(file => LoadedFiles.hashesOfFolderOf(file.getPath)))
     .distinct
 }

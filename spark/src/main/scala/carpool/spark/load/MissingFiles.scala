@@ -269,12 +269,10 @@ private[load] final class MissingFiles(loaded: LoadedFiles, source: Source) {
   private def stateOf(partition: String, rootIndex: Int, seen: SeenFile): State = {
     def findIn(root: Path) = find(root, partition, seen)
     def isAsSeen(found: (String, FileStatus)) = isUnchanged(seen, found._1, found._2)
-    // Rotation moves a plain file to another folder, and begins a new one under its name.
-    def isStillThere(found: (String, FileStatus)) = partition.nonEmpty || isAsSeen(found)
     ownRoots.get(rootIndex).map(findIn) match {
       case Some(Some(found)) => if (isAsSeen(found)) Unnamed else Rewritten
       case Some(None) => Deleted
-      case None if reachable(rootIndex).forall(findIn(_).exists(isStillThere)) => Elsewhere
+      case None if reachable(rootIndex).forall(findIn(_).exists(isAsSeen)) => Elsewhere
       case None if partition.nonEmpty && formerRoots.contains(rootIndex) =>
         if (findIn(formerRoots(rootIndex)).exists(isAsSeen)) Unnamed else Deleted
       case None => LostElsewhere

@@ -1,7 +1,12 @@
 package carpool.spark.load
 
+import java.nio.file.Files
+
+import org.apache.hadoop.fs.Path
 import org.assertj.core.api.Assertions.{assertThat, assertThatThrownBy}
 import org.junit.jupiter.api.Test
+
+import carpool.spark.load.source.LoadedFiles
 
 /** An append never leaves a source's rows in a table twice. */
 class SafeAppendTest extends SourceChanges {
@@ -246,6 +251,28 @@ class SafeAppendTest extends SourceChanges {
     write("archive/monday.csv", 1, 2)
     write("logs/app.csv", 3)
     assertRefused(append("archive"), "logs/app.csv", "--confirm-new")
+  }
+
+  @Test def soIsOneThatWasRotatedOutOfAPartition(): Unit = {
+    write("logs/hub=1/app.csv", 1)
+    append("logs")
+    write("archive/hub=1/monday.csv", 1, 2)
+    write("logs/hub=1/app.csv", 3)
+    assertRefused(append("archive"), "logs/hub=1/app.csv", "--confirm-new")
+  }
+
+  @Test def aFolderThatAProgramReadIsKnownThroughALink(): Unit = {
+    write("sunday/a.csv", 1)
+    write("monday/b.csv", 2)
+    append("sunday")
+    insert("SELECT 2 AS id")
+    Files.createSymbolicLink(dir.resolve("latest"), dir.resolve("monday"))
+    val read = LoadedFiles.hashesOfFolderOf(new Path(s"file:$dir/latest/b.csv"))
+    rewriteRecord { json =>
+      val folders = json.withObject("/history").putArray("foldersReadByPrograms")
+      read.foreach(folders.add(_))
+    }
+    assertRefused(append("monday"), "a program has saved")
   }
 
   @Test def confirmingSomeFilesDoesNotClearAnotherThatReplacedALostOne(): Unit = {

@@ -108,7 +108,7 @@ class SyncTest extends SourceChanges {
     append("oslo")
     write("oslo/day=1/a.csv", 4)
     assertRefused(sync("oslo/day=1/a.csv"), "oslo/day=1/b.csv")
-    append("rome")
+    append("rome", "--confirm-new")
     assertRefused(sync("oslo"), "rome/day=1/c.csv", "--delete")
     sync("{oslo,rome}")
     assertIds(2, 3, 4)

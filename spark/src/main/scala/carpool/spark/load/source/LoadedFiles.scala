@@ -1,5 +1,7 @@
 package carpool.spark.load.source
 
+import java.io.File
+
 import scala.collection.concurrent.TrieMap
 import scala.collection.mutable
 import scala.jdk.CollectionConverters._
@@ -244,7 +246,13 @@ private[load] final class LoadedFiles(
 private[load] object LoadedFiles {
   def hash(text: String): Long = Digest.hasher.putString(text).finish.low
 
-  def hashOfFolderOf(file: Path): Long = hash(file.getParent.toString)
+  /** Of its folder as it is named, and for a local file, also of the one that any links lead to. */
+  def hashesOfFolderOf(file: Path): Seq[Long] = {
+    val real = Some(file.toUri).filter(_.getScheme == "file").map { uri =>
+      new Path(new File(uri.getPath).getCanonicalFile.toURI)
+    }
+    (file +: real.toSeq).map(it => hash(it.getParent.toString))
+  }
 
   def stampOf(path: String, content: Digest): Long =
     Digest.hasher.putString(path).putDigest(content).finish.low

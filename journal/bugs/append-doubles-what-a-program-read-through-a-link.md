@@ -1,0 +1,13 @@
+# An append doubled the files that a program had read through a link
+
+**Found by:** testing of the fixes to loading.
+
+**How it showed.** A program saved `latest`, a link to `monday`. An append of `monday` added the rows again.
+
+**Cause.** The folder was known only as it was spelled.
+
+**Fix.** Both the save and the append also hash the folder that links lead to. [A checkpoint](../../known-bugs/append-doubles-what-a-program-checkpointed/README.md) still hides the folder, and no fix for that was tried.
+
+**Test.** `SafeAppendTest.aFolderThatAProgramReadIsKnownThroughALink`.
+
+**Cost.** Links are resolved for each local file.

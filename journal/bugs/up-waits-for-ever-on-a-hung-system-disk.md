@@ -1,0 +1,13 @@
+# `up` waited without a word on a system disk that hung
+
+**Found by:** [trying each guard on faulty disks](../disk-faults.md).
+
+**How it showed.** The watchdog had ended a node whose own folder hung. `up` then blocked as it read that folder's label.
+
+**Cause.** Nothing bounded that read.
+
+**Fix.** A command that starts nodes first gives each of their folders 30 s to answer (`HungFolders`). Otherwise it names the folder, and changes nothing.
+
+**Test.** `LocalPoolTest.aFolderThatHangsIsNamedInsteadOfAwaitedForEver`.
+
+**Cost.** That machine's other nodes cannot be started with `up` until the disk is repaired or unmounted.
