@@ -8,6 +8,6 @@
 
 **Fix.** It gets the text in upper case, as it does from Spark's parser. The other callers take their words from the original text, and ignore their kinds.
 
-**Test.** `SqlScriptTest.samplesLiteralsVariablesAndCachesAreTheSameInEveryAttemptAndAreNoted` now runs its scripts in lower case too.
+**Test.** `SqlScriptTest.samplesLiteralsVariablesAndCachesAreTheSameInEveryAttemptAndAreNoted` now runs its scripts in lower case too. It was seen to fail with the fix undone.
 
 **Cost.** None.

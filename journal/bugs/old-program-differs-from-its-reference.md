@@ -12,7 +12,7 @@ Trying each revision in turn was not built, because it would run the program's c
 
 One case is still taken for the wrong release: a program that was submitted under 0.3.0, and that completed only after the upgrade to 0.4.0.
 
-**Test.** `EarlierProgramsTest` has the sizes of the files that both releases wrote for that program.
+**Test.** `EarlierProgramsTest` has the digests of the files that both releases wrote for that program.
 The test was seen to fail with the fix undone.
 On real pools of 0.3.0 and of 0.4.0, three programs had their references' bytes after the upgrade. One saved those strings, one saved two RDDs,
 and one saved a deduplication, a join with a hot key, a window, a sort and two aggregates of a million rows.

@@ -49,7 +49,7 @@ class EarlierProgramsTest {
     assertEquals(Seq(0, 3, 4, 0, 3, 4), (records ++ stored).map(Choices.revisionOf))
   }
 
-  /** The sizes are those of the files that the two releases wrote for this query. */
+  /** The digests are those of the files that the two releases wrote for this query. */
   @Test def longStringsGetTheEncodingThatTheReleaseChose(): Unit = {
     val query =
       """SELECT concat(sha2(string(IF(id < 600, id DIV 2, id)), 512), sha2(string(-id), 512)) AS a,
@@ -58,12 +58,13 @@ class EarlierProgramsTest {
         |  concat(repeat('x', 250), IF(id < 600, string(id), sha2(string(id), 256))) AS c,
         |  IF(id < 600, repeat(sha2(string(id), 512), 2), concat(repeat('x', 250), id)) AS d
         |FROM range(0, 6000, 1, 1)""".stripMargin
-    val sizes = Seq(Of030, Of040).flatMap { record =>
+    val digests = Seq(Of030, Of040).flatMap { record =>
       new ApplicationReference(record, jobs.newReference(), Files.createTempDirectory(folder, ""))
         .publish(jobs.plan(query).stages, Future.never)
-        .map(_.bytes)
+        .map(_.digest.hex)
     }
-    assertEquals(Seq(1369459L, 1354512L), sizes)
+    val expected = Seq("fd9ed1f82afe60f787f151bff155e0a1", "0cee02f8d0772b0d058a67026457148d")
+    assertEquals(expected, digests)
   }
 
   @Test def theQueriesOfRelease03GetNoRepliesAndNoSplits(): Unit = {
