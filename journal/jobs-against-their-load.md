@@ -80,9 +80,9 @@ With two copies, its stage sent 2.78 MB for a load of 2.51. Mirrored, it sent 1.
 
 ## The standard night, against 0.4.0
 
-This is `night carpool --link 294 --next` on 30 million rows, with an executor for each node, on a 32-core machine that ran nothing else. b43e1cb6 and 5c7b02fa took turns, three times each.
+This is `night carpool --link 294 --next` on 30 million rows, with an executor for each node, on a 32-core machine that ran nothing else. b43e1cb6 and 90f95596 took turns, three times each.
 
-| Median (range) | b43e1cb6 | 5c7b02fa |
+| Median (range) | b43e1cb6 | 90f95596 |
 |---|---|---|
 | Cold, seconds | 71.6 (69.3-81.7) | 82.0 (72.5-84.0) |
 | Cold, MB on the link | 1,037 (1,035-1,047) | 1,061 (1,052-1,108) |

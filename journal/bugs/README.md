@@ -4,19 +4,17 @@ One page for each bug. [The README](../../README.md#known-issues) says how to av
 
 ## Open
 
+- [Open: An append doubles the rows that a program saved through a checkpoint](append-doubles-what-a-program-checkpointed.md)
 - [Open: A cache cannot be read on another node if its constant has a field that is computed on first use](cache-of-a-constant-with-a-lazy-field-is-refused.md)
 - [Open: A cache cannot be read on another node if it refers to a singleton that differs there](cache-that-refers-to-a-lazy-table-or-a-singleton-is-refused.md)
 - [Open: A checkpoint does not free the stages before it](checkpoints-do-not-free-earlier-stages.md)
-- [A failed SQL job leaves a password from `--set` in the nodes' logs](failed-sql-job-logs-a-password-from-set.md)
-- [Open: A job that shared a scan maps again when it is run again by itself](job-that-shared-a-scan-maps-again-alone.md)
-- [The reference of a program that an earlier release ran can have other bytes](old-program-differs-from-its-reference.md)
+- [Open: `load` takes half of a line for a row if it cannot see the file's writer](half-written-line-of-an-unseen-writer-is-loaded.md)
+- [Open: A job that shared a scan maps again when it is run again by itself under another driver](job-that-shared-a-scan-maps-again-alone.md)
 - [Open: A program fails if it changes exactly one byte of its copy of an added file](one-changed-byte-of-an-added-file-passes-for-damage.md)
-- [Open: a task on a paused node can write after it wakes](paused-task-writes-after-it-wakes.md)
+- [Open: a task on a frozen machine can write after it wakes](paused-task-writes-after-it-wakes.md)
 - [Open: A random script or function that runs only once gets no note that P1 cannot apply](random-script-that-runs-once-gets-no-note.md)
-- [The `datetime` values of an RDD shift if the session's zone is set later](rdd-datetimes-shift-when-the-zone-is-set-later.md)
 - [Open: A program that is run again after a cancel, or after its own failure, maps again whatever parses a timestamp](rerun-maps-again-whatever-parses-a-timestamp.md)
 - [Open: A restarted program maps again after `rand()` or a sample without a seed](restarted-program-maps-again-with-bad-lines-or-rand.md)
-- [On a slow link, a wide pod repeats frames beyond its load](slow-link-repeats-frames-beyond-the-load.md)
 - [Open: Small shuffles send more than 1.5 times their computed load](small-shuffles-exceed-their-load.md)
 - [Open: `carpool reference` fails for a program that has removed the rows which it read](some-programs-have-no-reference.md)
 - [Open: A stuck task that may have side effects is awaited for ever](stuck-task-with-side-effects-is-awaited-for-ever.md)
@@ -31,6 +29,67 @@ One page for each bug. [The README](../../README.md#known-issues) says how to av
 
 ## Fixed
 
+- [Another local user could receive the dashboard's token, and use it](another-user-receives-the-dashboards-token.md)
+- [An append doubled rows that were compacted into a new partition](append-doubles-a-compaction-into-a-new-partition.md)
+- [An append doubled a log that was rotated out of a partition](append-doubles-a-rotated-log-of-a-partition.md)
+- [An append added the files that a program had already saved](append-doubles-files-that-a-program-saved.md)
+- [An append doubled files that had moved to a sibling folder and changed](append-doubles-files-that-moved-to-a-sibling-folder.md)
+- [An append doubled the files that a program had read through a link](append-doubles-what-a-program-read-through-a-link.md)
+- [After an upgrade, an append gave a garbled value a second spelling](append-gives-a-garbled-value-a-second-spelling.md)
+- [An append passed over a depot's file if another depot had an equal one](append-passes-over-a-depots-equal-file.md)
+- [A cached RDD without any times shifted the times of an RDD that it joined](cached-lookup-gives-its-zone-to-later-rdds.md)
+- [Confirming one file let another one double its rows](confirming-one-file-lets-a-compaction-through.md)
+- [An LZ4 or Snappy file that was cut between two blocks loaded in part](cut-lz4-or-snappy-file-loads-in-part.md)
+- [`disks --add` took the secret folder of the pool for a data folder](data-folder-in-the-pools-secret.md)
+- [`disks --remove` accepted a folder that worked again](disks-remove-takes-a-folder-that-works-again.md)
+- [`drop --before` removed later dates that end in the year](drop-before-misorders-dates-that-end-in-the-year.md)
+- [`drop --before` removed the later days of depots with lower numbers](drop-before-removes-other-depots-later-days.md)
+- [`explain` predicted too little for a broadcast that is multicast](explain-predicts-too-little-for-a-multicast-broadcast.md)
+- [With `--cache`, a frame that was explained missed the rows that the program then inserted](explained-frame-misses-a-new-partition.md)
+- [A failed SQL job left a password from `--set` in the nodes' logs](failed-sql-job-logs-a-password-from-set.md)
+- [`--forget-writes` for a failed program ran a complete one over later rows](forget-writes-for-one-program-repeats-another.md)
+- [A `Future` in a task read the resources of another job's jar](future-reads-an-earlier-jobs-resources.md)
+- [`get --night RUN_ID` gave a later run's output if the night was named like that id](get-takes-a-later-night-named-like-the-run-id.md)
+- [The guide's way to excuse a `grep` hid every failing status](guides-excuse-for-grep-hides-every-failure.md)
+- [Hive and Joda-Time kept an earlier job's default time zone](hive-keeps-an-earlier-jobs-time-zone.md)
+- [A corrected jar parsed JSON with the default values of its earlier version](json4s-uses-an-earlier-jars-defaults.md)
+- [Keywords in lower case lost a job's seed and its clock](keywords-in-lower-case-lose-the-seed-and-the-clock.md)
+- [A retry had a new clock and new seeds once another run had come between](late-retry-has-a-new-clock-and-new-seeds.md)
+- [Monday's retry ran a complete program again once Tuesday had run](late-retry-repeats-a-complete-program.md)
+- [A late write brought back a data folder that had vanished](late-write-brings-back-a-vanished-folder.md)
+- [A jar's tasks found no JDBC driver once another job had used `DriverManager`](later-jar-finds-no-jdbc-driver.md)
+- [`load` crashed on a machine whose name did not resolve](load-crashes-if-the-host-name-does-not-resolve.md)
+- [A script that merged from a view refused a plain value from `--set`](merge-from-a-view-refuses-a-plain-value.md)
+- [A new night took the date of another night with the same run id](new-night-takes-the-date-of-another-night.md)
+- [A new node on another machine emptied a `scratch/` that it found](new-node-empties-a-scratch-folder-that-it-finds.md)
+- [A command of an earlier release could write if it kept its session through an upgrade](old-command-writes-through-an-upgrade.md)
+- [The reference of a program that an earlier release ran had other bytes](old-program-differs-from-its-reference.md)
+- [A night on an older snapshot deleted the runs that `prepare` had made since](older-night-deletes-runs-that-were-prepared.md)
+- [One receiver that missed multicasts sent a whole round by unicast](one-deaf-receiver-sends-a-round-by-unicast.md)
+- [After one retry had failed before writing, a complete restartable program was refused](one-failed-correction-blocks-a-restartable-program.md)
+- [A parallel collection in a task read the resources of another job's jar](parallel-collection-reads-an-earlier-jobs-resources.md)
+- [A task's parallel stream converted some values in the pool's time zone](parallel-stream-mixes-two-time-zones.md)
+- [The `datetime` values of an RDD shifted if the session's zone was set later](rdd-datetimes-shift-when-the-zone-is-set-later.md)
+- [A refused retry of Monday took away Tuesday's complete run](refused-retry-takes-the-next-nights-complete-run.md)
+- [A program that ran for its lost output archived new files without saving their rows](remade-program-marks-as-done-what-it-did-not-save.md)
+- [`--repeat` doubled an append whose partition was not yet registered](repeat-doubles-an-append-to-a-new-partition.md)
+- [A window with a reply failed on a geometry or a geography](reply-fails-on-a-spatial-column.md)
+- [The claim of a `restart` lapsed with its session](restart-forgets-a-command-that-lost-its-session.md)
+- [A resumed `INSERT OVERWRITE ... IF NOT EXISTS` kept only part of its rows](resumed-overwrite-if-not-exists-keeps-part-of-its-rows.md)
+- [The scheduler's retry failed a night that `--keep` had finished](retry-after-keep-fails-a-finished-night.md)
+- [A retry after midnight computed another day under the same run id](retry-after-midnight-computes-another-day.md)
+- [A night's retry was refused if a complete script had created a table in the lake](retry-is-refused-after-a-script-creates-a-lake-table.md)
+- [A retry read the clock again in `range`, in `IDENTIFIER` and behind `nvl`](retry-reads-the-clock-anew-in-range-and-identifier.md)
+- [A sender whose round trips stayed long never outgrew its first share](sender-never-outgrows-its-first-share.md)
+- [A value from `--set` escaped through a bound `IDENTIFIER(?)`, or through an SQL function](set-value-escapes-through-a-bound-name-or-a-function.md)
+- [A value from `--set` escaped when a dynamic statement named its variable](set-value-escapes-through-a-name-in-a-dynamic-statement.md)
+- [A value from `--set` became SQL after a nested call, or through `INTO`](set-value-escapes-through-nested-calls-or-into.md)
+- [On a slow link, a wide pod repeated frames beyond its load](slow-link-repeats-frames-beyond-the-load.md)
+- [A split window gave its rows in another order than Spark does](split-window-scrambles-sorted-rows.md)
+- [A test of `${?}` hid a mapper's failure](status-in-braces-hides-a-failed-mapper.md)
+- [A task's command wrote after its replacement, if only the node's daemon was paused](task-outlives-its-paused-daemon.md)
+- [A job's tasks used an earlier job's services, XML schema and keys](tasks-use-an-earlier-jobs-services-and-keys.md)
+- [`up` waited without a word on a system disk that hung](up-waits-for-ever-on-a-hung-system-disk.md)
 - [Two sums of doubles that differed only in their brackets got one value](aggregates-ignore-the-brackets-of-doubles.md)
 - [An append that named only a compacted file doubled its rows](append-of-a-subfolder-doubles-a-compaction.md)
 - [A corrected night of restartable programs could not be retried](corrected-restartable-night-cannot-be-retried.md)
