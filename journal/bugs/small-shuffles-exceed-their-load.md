@@ -49,6 +49,8 @@ No further fix was built for that. Counting calls and reports in the load would 
 
 **Cost.** A small stage sends nothing until all its maps are done, and one node reduces it. Daemons keep up to 16 more idle connections.
 
+**For 0.5.0.** The floor was [measured again](../jobs-against-their-load.md). There was no time for another attempt at a fix.
+
 **For users.** A shuffle of under 2 kB a node, or a join or repartition of under about 1 MB, can send several times its load.
 
 **Test.** `OwnersTest` and `FixedCostsTest` cover what was fixed. `known-bugs/run small-shuffles-exceed-their-load` is expected to fail. [Its folder](../../known-bugs/small-shuffles-exceed-their-load/README.md) has the description.
