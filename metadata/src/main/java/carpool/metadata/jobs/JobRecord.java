@@ -7,6 +7,7 @@ import carpool.metadata.metrics.CostMetrics;
 import carpool.metadata.metrics.FaultCost;
 import carpool.metadata.metrics.StageReport;
 import com.fasterxml.jackson.annotation.JsonIgnore;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -39,6 +40,8 @@ import java.util.function.Consumer;
  * @param missingOutput null, unless the job is complete and its output went out of reach before its
  *     night had succeeded. Then it says which file did, until that is back or is given up.
  * @param faults what faults have cost this run
+ * @param sharedStages null unless the job's last run shared a scan and has not completed. A new
+ *     submission keeps them until it starts.
  */
 public record JobRecord(
     Job job,
@@ -63,7 +66,8 @@ public record JobRecord(
     int restarts,
     boolean takenOver,
     String missingOutput,
-    List<FaultCost> faults) {
+    List<FaultCost> faults,
+    @JsonInclude(JsonInclude.Include.NON_NULL) SharedStages sharedStages) {
 
   /**
    * These are all the transitions within one night. {@link JobStore} refuses any other.
@@ -158,7 +162,8 @@ public record JobRecord(
         0,
         false,
         null,
-        List.of());
+        List.of(),
+        null);
   }
 
   /** Whether it is complete, and its night has not found its output lost or missing. */
@@ -343,6 +348,10 @@ public record JobRecord(
     return edited(draft -> draft.faults = List.of());
   }
 
+  public JobRecord withSharedStages(SharedStages sharedStages) {
+    return edited(draft -> draft.sharedStages = sharedStages);
+  }
+
   public JobRecord asTakenOver() {
     return edited(draft -> draft.takenOver = true);
   }
@@ -377,6 +386,7 @@ public record JobRecord(
     boolean takenOver = takenOver();
     String missingOutput = missingOutput();
     List<FaultCost> faults = faults();
+    SharedStages sharedStages = sharedStages();
 
     JobRecord toRecord() {
       return new JobRecord(
@@ -402,7 +412,8 @@ public record JobRecord(
           restarts,
           takenOver,
           missingOutput,
-          faults);
+          faults,
+          sharedStages);
     }
   }
 }

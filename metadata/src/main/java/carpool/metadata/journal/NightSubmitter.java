@@ -407,6 +407,9 @@ final class NightSubmitter {
       // So that the request holds even if another night is the first to plan the job.
       decisions = decisions.afresh(night.id());
     }
-    return queued.withDecisions(decisions).withOutput(earlier.output());
+    return queued
+        .withDecisions(decisions)
+        .withOutput(earlier.output())
+        .withSharedStages(earlier.sharedStages());
   }
 }

@@ -8,16 +8,18 @@ import scala.concurrent.Future
 import scala.jdk.CollectionConverters._
 import scala.jdk.FutureConverters._
 import scala.jdk.OptionConverters._
-import scala.util.{Failure, Try}
+import scala.util.{Failure, Success, Try}
 import scala.util.chaining._
 
 import carpool.link.Digest
 import carpool.metadata.Pool
 import carpool.metadata.catalog.Table
-import carpool.metadata.jobs.{Decisions, JobRecord, Night, Output}
+import carpool.metadata.jobs.{Decisions, JobRecord, Night, Output, Redactor, SharedStages}
 import carpool.metadata.journal.CrashMarkers.Phase
 import carpool.planner.Prices
+import carpool.spark.common.RedactedConsole
 import carpool.spark.plan.{JobPlan, KeyStripes, Snapshot}
+import carpool.spark.stage.UnusedStages
 import org.apache.spark.internal.Logging
 
 /** Plans jobs on the tables as their nights found them, and tells which need not run at all. */
@@ -89,10 +91,12 @@ private[spark] final class JobPlanner(podContext: NightContext) extends Logging 
     val outputs = records.flatMap(record => Option(record.output).map(record.job.name -> _)).toMap
     def apart(isIn: String => Boolean) =
       new NightPlan(night, plans.filter(job => isIn(job._1)), prices, mayShare = false, outputs)
-    crashLoopGuard
-      .all(Phase.ARRANGING, records) {
-        val offers = () => lenders.offersTo(plans.map(_._1))
-        new NightPlan(night, plans, prices, night.share, outputs, offers).tap(lenders.add)
+    offersFromJournal(night, jobs, prices)
+      .flatMap { recalled =>
+        crashLoopGuard.all(Phase.ARRANGING, records) {
+          val offers = () => recalled ++ lenders.offersTo(plans.map(_._1))
+          new NightPlan(night, plans, prices, night.share, outputs, offers).tap(lenders.add)
+        }
       }
       .map(_ -> Map.empty[String, Throwable])
       .recoverWith { failure =>
@@ -107,6 +111,68 @@ private[spark] final class JobPlanner(podContext: NightContext) extends Logging 
           rest <- podContext.background(apart(!failures.contains(_)))
         } yield rest -> failures
       }
+  }
+
+  /**
+   * Plans the earlier nights again in which these jobs shared scans, unless [[lenders]] remembers them.
+   * Such a night lends nothing unless one of its scans comes out with the recorded id.
+   */
+  private def offersFromJournal(
+      night: Night,
+      jobs: Seq[(JobRecord, JobPlan)],
+      prices: Prices
+  ): Future[Seq[Lenders.Offer]] = {
+    val forgotten = for {
+      (record, plan) <- jobs if night.share && !night.again
+      shared <- Option(record.sharedStages) if !lenders.remembers(record.job.name, shared.night)
+      if shared.night != night.id
+      if night.submittedAtMillis - shared.usedAtMillis < UnusedStages.KeptFor.toMillis
+      earlier <- Option(record.decisions).map(_.tableSegments.entrySet)
+      if plan.decisions.tableSegments.entrySet.asScala.exists(earlier.contains)
+    } yield shared
+    val offers = forgotten.groupBy(it => (it.night, it.member)).values.toSeq.map { same =>
+      val ids = same.flatMap(_.stageIds.asScala).toSet
+      planAgain(same.head, prices, moreJobsThan = jobs.size)
+        .map(_.map(Lenders.Offer(_, stage => ids(stage.id.hex))))
+        .recover { failure =>
+          logWarning(s"The shared scans of night ${same.head.night} can't be found again", failure)
+          None
+        }
+    }
+    Future.sequence(offers).map(_.flatten)
+  }
+
+  /** None if the journal no longer has the night, or it has too few jobs to lend anything. */
+  private def planAgain(
+      shared: SharedStages,
+      prices: Prices,
+      moreJobsThan: Int
+  ): Future[Option[NightPlan]] = podContext
+    .background(journal.night(shared.night).toScala.map(it => it -> groupIn(it, shared.member)))
+    .flatMap {
+      case Some((past, records)) if records.size > moreJobsThan =>
+        records.foreach(its => RedactedConsole.hide(Redactor.of(its.job)))
+        plan(past, records).flatMap { tries =>
+          val plans = records.zip(tries).collect { case (its, Success(it)) => its.job.name -> it }
+          crashLoopGuard.all(Phase.ARRANGING, records) {
+            Some(new NightPlan(past, plans, prices, mayShare = true, Map.empty))
+          }
+        }
+      case _ => Future.successful(None)
+    }
+
+  /**
+   * Blocks. The night's jobs that were planned with `member`. The history has neither the text nor the
+   * decisions of a job that was submitted again, but the night and the job's latest record have.
+   */
+  private def groupIn(past: Night, member: String): Seq[JobRecord] = {
+    val texts = past.jobs.asScala.map(job => job.name -> job).toMap
+    val decisions = journal.jobs.asScala.map(its => its.job.name -> its.decisions).toMap
+    val records = journal.history.jobsOf(past).asScala.toSeq.filterNot(_.job.isProgram).map { its =>
+      its.withJob(texts(its.job.name)).withDecisions(decisions(its.job.name))
+    }
+    val groups = records.groupBy(JobPlanner.groupOf).values
+    groups.find(_.exists(_.job.name == member)).getOrElse(Nil)
   }
 
   /** Blocks. Nobody knows which tables an application will read, so it is sized for any. */
@@ -180,6 +246,13 @@ private[spark] final class JobPlanner(podContext: NightContext) extends Logging 
 }
 
 private[spark] object JobPlanner {
+
+  /**
+   * The same for the jobs of a night that are planned together. Jobs that waited for others can share
+   * work only with those that were let in with them.
+   */
+  def groupOf(record: JobRecord): (Int, Option[Long]) =
+    record.posting.pod -> Option.unless(record.job.needs.isEmpty)(record.posting.atMillis)
 
   /**
    * Blocks. By job, what `convert` makes of the loaded tables that it reads. Most jobs read the same

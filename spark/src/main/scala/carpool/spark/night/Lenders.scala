@@ -31,11 +31,17 @@ private[spark] final class Lenders {
       withMapOutputs += job -> (SoftReference(night) -> UnusedStages.KeptFor.fromNow)
   }
 
+  def remembers(job: String, night: String): Boolean = synchronized {
+    lenderOf(job).exists(_.night.id == night)
+  }
+
+  private def lenderOf(job: String) =
+    withMapOutputs.get(job).filter(_._2.hasTimeLeft()).flatMap(_._1.get)
+
   def offersTo(jobs: Seq[String]): Seq[Offer] = synchronized {
     val ofEarlierTries = for {
       job <- jobs
-      (remembered, deadline) <- withMapOutputs.get(job) if deadline.hasTimeLeft()
-      night <- remembered.get
+      night <- lenderOf(job)
     } yield night -> night.sharedStages(job).map(_.id).toSet
     withKeptRuns.flatMap(_.get).map(Offer(_, KeptStage.isCandidate)) ++
       ofEarlierTries.groupMapReduce(_._1)(_._2)(_ ++ _).map { case (night, ids) =>

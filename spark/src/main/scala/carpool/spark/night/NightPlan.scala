@@ -1,9 +1,10 @@
 package carpool.spark.night
 
+import scala.jdk.CollectionConverters._
 import scala.util.control.NonFatal
 
 import carpool.link.Digest
-import carpool.metadata.jobs.{Night, Output}
+import carpool.metadata.jobs.{Night, Output, SharedStages}
 import carpool.planner.Prices
 import carpool.spark.plan.{JobPlan, SharedScans, Stage}
 import carpool.spark.stage.{CostEstimate, ExpectedOutput, KeptStage, StageOptions}
@@ -16,7 +17,7 @@ import org.slf4j.LoggerFactory
  * @param lenders earlier nights, whose shared scans left rows that these jobs may read too
  */
 private[spark] final class NightPlan(
-    night: Night,
+    val night: Night,
     private val jobs: Seq[(String, JobPlan)],
     prices: Prices,
     mayShare: Boolean,
@@ -37,10 +38,13 @@ private[spark] final class NightPlan(
       .fold(plan.cut(s"${plan.decisions.salt} $name"))(_.stagesOf(plan))
   }.toMap
 
-  /** With the lender's readers of each stage, which decided the order of its runs. */
-  private val (lastStageOf, earlierReaders) = layOut()
+  private val (lastStageOf, chosenLender) = layOut()
 
-  private def layOut(): (Map[String, Stage], Map[Digest, Seq[Stage]]) = {
+  /** The lender's readers of each stage, which decided the order of its runs. */
+  private val earlierReaders: Map[Digest, Seq[Stage]] =
+    chosenLender.map(_.readers).getOrElse(Map.empty)
+
+  private def layOut(): (Map[String, Stage], Option[NightPlan]) = {
     val alone = cut(sharedWith(Nil))
     val own = alone.values.flatMap(_.lineage).map(_.id).toSet
     lenders().iterator
@@ -48,9 +52,9 @@ private[spark] final class NightPlan(
       .map(offer => offer -> cut(sharedWith(offer.night.jobs)))
       .collectFirst {
         case (Lenders.Offer(lender, hasRows), together) if lender.serves(together, own, hasRows) =>
-          together -> lender.readers
+          together -> Some(lender)
       }
-      .getOrElse(alone -> Map.empty)
+      .getOrElse(alone -> None)
   }
 
   /**
@@ -78,6 +82,19 @@ private[spark] final class NightPlan(
   /** By job, those of its stages that other jobs of the night use too. */
   lazy val sharedStages: Map[String, Seq[Stage]] =
     lastStageOf.view.mapValues(_.lineage.filter(it => users(it.id).size > 1)).toMap
+
+  /** The night whose own jobs gave the shared scans their columns and filters. */
+  private def origin: NightPlan = chosenLender.getOrElse(this)
+
+  /** What another driver needs to give the job the same shared scans. None if it has none. */
+  def recordOfSharing(job: String): Option[SharedStages] = {
+    val shared = lastStageOf(job).lineage.filter { stage =>
+      stage.scans.nonEmpty && origin.users.get(stage.id).exists(_.size > 1)
+    }
+    Option.when(shared.nonEmpty) {
+      new SharedStages(origin.night.id, origin.jobs.head._1, shared.map(_.id.hex).asJava, 0)
+    }
+  }
 
   private val order = new NightOrder(jobs.map { case (name, plan) =>
     val stages = lastStageOf(name).lineage

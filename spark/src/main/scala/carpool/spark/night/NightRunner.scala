@@ -117,9 +117,8 @@ final class NightRunner(podContext: NightContext) {
     nights.foreach { night =>
       val mine =
         night.jobs.asScala.toSeq.flatMap(job => byName.get(job.name)).filter(_.night == night.id)
-      // Jobs that waited for others can share work only with those that were let in with them.
       mine
-        .groupBy(job => Option.unless(job.job.needs.isEmpty)(job.posting.atMillis))
+        .groupBy(JobPlanner.groupOf)
         .values
         .foreach { all =>
           val fresh =
@@ -166,6 +165,7 @@ final class NightRunner(podContext: NightContext) {
     } yield {
       val byName = toRun.flatten.map { case (job, plan) => job.name -> (job, plan) }.toMap
       for ((name, last) <- nightPlan.lastStages; (job, plan) <- byName.get(name)) {
+        job.noteSharedStages(nightPlan.recordOfSharing(name))
         admission.add(job, last, night.coding)
         if (admission.mayExceed(job, room)) doubtful += job
         enqueue(job, suspicion(job.record)) {

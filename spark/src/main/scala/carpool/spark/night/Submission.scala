@@ -6,7 +6,15 @@ import scala.jdk.OptionConverters._
 import scala.util.{Failure, Success, Try}
 import scala.util.chaining._
 
-import carpool.metadata.jobs.{ApplicationSpec, Decisions, JobRecord, Night, Output, Redactor}
+import carpool.metadata.jobs.{
+  ApplicationSpec,
+  Decisions,
+  JobRecord,
+  Night,
+  Output,
+  Redactor,
+  SharedStages
+}
 import carpool.metadata.jobs.JobRecord.State
 import carpool.metadata.metrics.{FaultCost, StageReport}
 import carpool.shuffle.health.StageFailure
@@ -31,6 +39,7 @@ private[spark] final class Submission(
   private var run = Option.empty[Run]
   private var lastWrite: Future[Any] = Future.unit
   private var lastProgress = ""
+  private var sharedStages = Option.empty[SharedStages]
   private var cancelled = false
   private var isRepeatable = true
   private var evictionNotes = Seq.empty[String]
@@ -51,6 +60,9 @@ private[spark] final class Submission(
     cancelled = true
     run.foreach(_.cancel())
   }
+
+  /** They go into the job's record when it starts. */
+  def noteSharedStages(stages: Option[SharedStages]): Unit = sharedStages = stages
 
   def fail(failure: Throwable): Future[Unit] = finish(Failure(failure), Nil, record.decisions)
 
@@ -107,7 +119,12 @@ private[spark] final class Submission(
       val since = if (now.startedAtMillis > 0) now.startedAtMillis else clock.nowMillis(night)
       // A later night may just have taken it back, to wait for the jobs that it needs.
       if (!now.posting.hasPod) now
-      else now.withState(State.RUNNING).withDecisions(started.decisions).withStartedAtMillis(since)
+      else
+        now
+          .withState(State.RUNNING)
+          .withDecisions(started.decisions)
+          .withStartedAtMillis(since)
+          .withSharedStages(usedNow(sharedStages))
     }
     logInfo(s"job=$name started in pod ${podContext.podId}, for night ${night.id}")
     started.start()
@@ -245,6 +262,10 @@ private[spark] final class Submission(
     .withDecisions(decisions)
     .withProgress("")
     .withSeconds(clock.secondsSinceSubmission(night))
+    .withSharedStages(usedNow(Option(now.sharedStages).filter(_ => state != State.COMPLETE)))
+
+  private def usedNow(stages: Option[SharedStages]) =
+    stages.map(_.usedAt(clock.nowMillis(night))).orNull
 
   /** One that comes after the job was started anew changes nothing. */
   private def write(change: JobRecord => JobRecord): Future[Unit] = inOrder {

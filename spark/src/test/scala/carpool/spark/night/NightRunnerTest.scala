@@ -124,6 +124,27 @@ class NightRunnerTest {
       assertThat(alone(-1).stages.get(0).id).isNotEqualTo(shared)
   }
 
+  @Test def aFailedJobFindsTheScanThatItSharedUnderEachLaterDriver(): Unit = {
+    def underANewDriver(offset: Int, others: (String, String)*) = local.withDriver() { driver =>
+      driver.serve()
+      val ranks =
+        s"SELECT 6 div (rank() OVER (PARTITION BY k ORDER BY id) - $offset) FROM t WHERE id < 6"
+      local.submit(("mended" -> ranks) +: others: _*)
+      others.foreach(other => local.awaitEnd(other._1))
+      local.awaitEnd("mended")
+    }
+    val other =
+      "companion" -> "SELECT lag(id) OVER (PARTITION BY k ORDER BY id) FROM t WHERE id > 9"
+    val failed = underANewDriver(1, other)
+    assertThat(failed.error).contains("DIVIDE_BY_ZERO")
+    assertThat(underANewDriver(2).error).contains("DIVIDE_BY_ZERO")
+
+    val mended = underANewDriver(0)
+    assertEquals(Seq("3", "3", "6", "6", "6"), local.rowsOf(mended.output))
+    assertEquals((0L, chunks), (mended.figures.mapsRun, mended.figures.mapsReused))
+    assertThat(underANewDriver(-1).stages.get(0).id).isNotEqualTo(failed.stages.get(0).id)
+  }
+
   @Test def theNextDriverReusesTheMapsOfOneThatWasLost(): Unit = {
     // Only the first launch, which is that of the maps, starts its tasks.
     lazy val onlyMaps: LocalTaskLauncher = new LocalTaskLauncher(_ != onlyMaps.titles.head)
