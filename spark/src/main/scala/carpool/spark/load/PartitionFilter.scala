@@ -74,13 +74,20 @@ private[load] final class PartitionFilter(
       for (value <- PartitionTimes.misordered(isLower, textOf(bounds, i)))
         throw unordered(columns(i), value, textOf(bounds, i))
     }
+    def areReversed(outer: Int, inner: Int) =
+      PartitionTimes.areReversed(levelAt(outer), levelAt(inner)) &&
+        rows.exists(values => order(values, outer) * order(values, inner) < 0)
+    def wronglyOverrules(outer: Int, inner: Int) =
+      !PartitionTimes.encloses((0 to outer).map(levelAt), levelAt(inner)) && rows.exists { values =>
+        (0 until outer).forall(order(values, _) == 0) && order(values, outer) < 0 &&
+        order(values, inner) >= 0
+      }
     for {
       inner <- columns.indices
-      outer <- 0 until inner if PartitionTimes.areReversed(levelAt(outer), levelAt(inner))
-      if rows.exists(values => order(values, outer) * order(values, inner) < 0)
+      outer <- 0 until inner if areReversed(outer, inner) || wronglyOverrules(outer, inner)
     } throw new UserError(
-      s"'$text' would compare ${columns(outer).name} before ${columns(inner).name}, which is not " +
-        "the order of time. Name the partitions to drop with --partition"
+      s"'$text' would compare ${columns(outer).name} before ${columns(inner).name}, which may not " +
+        "be the order of time. Name the partitions to drop with --partition"
     )
   }
 

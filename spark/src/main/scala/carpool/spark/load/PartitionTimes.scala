@@ -44,6 +44,19 @@ private[load] object PartitionTimes {
     unitsIn(outer._1).minOption.exists(unit => innerUnits.maxOption.exists(_ < unit))
   }
 
+  /**
+   * Whether a lower value in the last of the `outer` levels is earlier, whatever the `inner` level
+   * has. It is not if that is a date by itself, as in `hour=3/day=2026-09-01`.
+   */
+  def encloses(outer: Seq[(String, String)], inner: (String, String)): Boolean = {
+    def hasYear(level: (String, String)) = level._2.matches(raw"\D*$Year.*")
+    val isADate = YearFirst.matches(inner._2) || inner._2.matches(raw"$Year\D.+|.+\W$Year")
+    val isLonger = unitsIn(inner._1).maxOption.fold(outer.exists(hasYear)) { unit =>
+      unitsIn(outer.last._1).exists(_ < unit)
+    }
+    !isADate && (hasYear(outer.last) || isLonger)
+  }
+
   /** The values in a partition's path that tell its day, or a longer period. There may be none. */
   def dateOf(partition: String): Seq[String] =
     parsePathFragmentAsSeq(partition).collect {
@@ -73,13 +86,13 @@ private[load] object PartitionTimes {
     Seq(
       new DateForm(Seq(Day, Month, year), Seq(2, 1, 0)),
       new DateForm(Seq(Month, Day, year), Seq(2, 0, 1)),
-      new DateForm(Seq(if (year == Year) Week else Month, year), Seq(1, 0))
+      new DateForm(Seq(Week, year), Seq(1, 0))
     )
   }
 
   /**
    * One of a column's values that is on the other side of the bound if both are read as dates that
-   * end in the year. Many a serial number looks like a date with a year of two digits, so that
+   * end in the year, or that lack leading zeros. Many a serial number looks like a date with a year of two digits, so that
    * reading counts only if it fits all the values.
    *
    * @param isLower for each value, whether the column's type puts it before the bound
@@ -93,6 +106,44 @@ private[load] object PartitionTimes {
       value <- doubtful
       date <- form.read(value) if Ordering[Seq[Int]].lt(date, limit) != isLower(value)
     } yield value
-    found.minOption
+    (found ++ misorderedAfterTheYear(isLower, bound)).minOption
   }
+
+  /** What may follow a year: one number such as a month or a week, a month and a day, or an hour too. */
+  private val PartsAfterTheYear =
+    Seq(Seq(1 to 366), Seq(1 to 12, 1 to 31), Seq(1 to 12, 1 to 31, 0 to 23))
+
+  /** As a number, the month 20269 comes before 202512. Few serial numbers begin with a year. */
+  private def misorderedAfterTheYear(isLower: Map[String, Boolean], bound: String): Seq[String] = {
+    def isDated(value: String) = value.matches(raw"$Year\d*")
+    val dated = isLower.keys.filter(isDated).toSeq
+    if (!isDated(bound) || 2 * dated.size < isLower.size || arePadded(bound +: dated)) Nil
+    else {
+      val inPairs = (digits: String) =>
+        Seq(digits.grouped(2).map(_.toInt).toSeq).filter(_ => digits.length % 2 == 0)
+      for {
+        split <- inPairs +: PartsAfterTheYear.map(parts => splitsOf(_: String, parts))
+        read = (value: String) => split(value.drop(4)).map(value.take(4).toInt +: _)
+        limit <- read(bound)
+        value <- dated
+        date <- read(value) if Ordering[Seq[Int]].lt(date, limit) != isLower(value)
+      } yield value
+    }
+  }
+
+  /** Three digits after the year are taken for the day of that year, if they all can be. */
+  private def arePadded(dates: Seq[String]): Boolean = dates.forall { date =>
+    date.length == dates.head.length &&
+    (date.length % 2 == 0 || date.length == 7 && date.drop(4).toInt <= 366)
+  }
+
+  /** Each way to cut the digits into one number from each of the ranges. */
+  private def splitsOf(digits: String, parts: Seq[Range]): Seq[Seq[Int]] =
+    if (parts.isEmpty) Seq(Seq.empty[Int]).filter(_ => digits.isEmpty)
+    else
+      for {
+        length <- 1 to digits.length.min(s"${parts.head.last}".length)
+        number = digits.take(length).toInt if parts.head.contains(number)
+        rest <- splitsOf(digits.drop(length), parts.tail)
+      } yield number +: rest
 }

@@ -163,6 +163,56 @@ class PartitionDropTest extends SourceChanges {
     assertIds(2)
   }
 
+  @Test def datesWithoutLeadingZerosAreNotTakenForNumbers(): Unit = {
+    val doubtful = Seq(
+      "202511 202512 20261",
+      "2026131 2026310 202691",
+      "2026929 2026930 2026101",
+      "2026030111 2026030112 202603025",
+      "20260228 20260301 202609",
+      "5125 5225 126"
+    )
+    for (values <- doubtful) {
+      val second = loadInOrder(values)
+      assertRefused(dropBefore(second), "its order of", "--partition")
+    }
+    val plain =
+      Seq("20269 202610", "2026101 2026110 2026111", "20254 20261", "2026 19000 35000 47000 58000")
+    for (values <- plain) {
+      dropBefore(loadInOrder(values))
+      assertIds(1 to values.count(_ == ' '): _*)
+    }
+  }
+
+  @Test def anOuterColumnOverrulesOnlyTheShorterPartsOfItsTime(): Unit = {
+    def load(lower: String, bound: String) = {
+      commands.pool.catalog.drop("t")
+      for ((partition, id) <- Seq(lower, bound).zipWithIndex)
+        write(s"${bound.hashCode}/$partition/a.csv", id)
+      append(s"${bound.hashCode}")
+    }
+    val doubtful = Seq(
+      "hour=3/logdate=2026-09-01" -> "hour=5/logdate=2026-03-01",
+      "transit_days=1/day=20260901" -> "transit_days=3/day=20260301",
+      "loaded=2026-01-01/day=2026-09-01" -> "loaded=2026-01-02/day=2026-03-01",
+      "year=2026/transit_days=1/day=200" -> "year=2026/transit_days=3/day=60"
+    )
+    for ((lower, bound) <- doubtful) {
+      load(lower, bound)
+      assertRefused(dropBefore(bound), "would compare", "--partition")
+    }
+    val plain = Seq(
+      "logdate=2026-02-01/hour=9" -> "logdate=2026-03-01/hour=5",
+      "year=2025/day=2025-12-31" -> "year=2026/day=2026-03-01",
+      "year=2026/month=2/day=28/depot=9" -> "year=2026/month=3/day=1/depot=7"
+    )
+    for ((lower, bound) <- plain) {
+      load(lower, bound)
+      dropBefore(bound)
+      assertIds(1)
+    }
+  }
+
   /** Loads a partition for each of the values, and returns the second. */
   private def loadInOrder(values: String): String = {
     commands.pool.catalog.drop("t")
