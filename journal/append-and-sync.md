@@ -117,7 +117,7 @@ After a refusal, use [`--sync`](../docs/tables.md#syncing) if the files were rew
 `--append --again` adds files even though the table has had them.
 
 While the earlier files are in place, files from an unrelated folder count as new rows, so that several depots can each append their part of a day. An append cannot tell that such files restate older rows.
-Of the rows that a program saved, the table knows only [the folders that its query read](bugs/append-doubles-files-that-a-program-saved.md). Use `--sync` for corrections.
+Of the rows that a program saved, the table knows [the folders that its query read](bugs/append-doubles-files-that-a-program-saved.md), and [their partitions and time](bugs/append-doubles-what-a-program-checkpointed.md). Use `--sync` for corrections.
 
 A table goes on remembering files whose rows were dropped by age or replaced by `INSERT OVERWRITE`, so an append does not bring those rows back.
 `drop --segment`, `TRUNCATE`, replacing the table and loading it without `--append` make it forget them.

@@ -10,6 +10,6 @@
 
 **Test.** `TableChangesTest.anAppendDoesNotAddTheFilesThatAProgramHasSaved`. The failure was seen without the fix.
 
-**Limits.** Rows that reach the table through an RDD, pandas or another table carry no trace of their files, and nor do those that earlier releases saved. Only refusing every append to a table that a program has written would cover them.
+**Limits.** Rows that reach the table through an RDD, pandas or another table carry no trace of their files, and nor do those that earlier releases saved. [A later fix](append-doubles-what-a-program-checkpointed.md) covers them.
 
 **Cost.** The record of a table has a new field, with a number for each folder. A late file in such a folder needs `--confirm-new`, even if the query had filtered that folder out.

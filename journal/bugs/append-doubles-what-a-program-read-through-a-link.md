@@ -6,7 +6,7 @@
 
 **Cause.** The folder was known only as it was spelled.
 
-**Fix.** Both the save and the append also hash the folder that links lead to. [A checkpoint](../../known-bugs/append-doubles-what-a-program-checkpointed/README.md) still hides the folder, and no fix for that was tried.
+**Fix.** Both the save and the append also hash the folder that links lead to. [A checkpoint](append-doubles-what-a-program-checkpointed.md) hid the folder too.
 
 **Test.** `SafeAppendTest.aFolderThatAProgramReadIsKnownThroughALink`.
 

@@ -38,6 +38,7 @@ class Table:
     had: set = field(default_factory=set)
     last_append: list | None = None
     is_always_dynamic: bool = False
+    is_written_by_program: bool = False
 
 
 @dataclass
@@ -83,7 +84,7 @@ class Model:
             self.forget_readers(name)
         self.touch(name)
 
-    def touch(self, name):
+    def touch(self, name, by_program=True):
         """Notes that the table's rows have changed.
 
         Whether stock Spark then shows them to a DataFrame that was made earlier depends on its
@@ -92,6 +93,7 @@ class Model:
         self.latest = name
         if name in self.tables:
             self.tables[name].last_append = None
+            self.tables[name].is_written_by_program |= by_program
         for view in [v for v, old in self.views.items() if old.holds_plan and name in old.reads]:
             self.drop_view(view)
         self.frames = {key: reads for key, reads in self.frames.items() if name not in reads}

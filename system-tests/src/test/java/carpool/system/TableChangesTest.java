@@ -272,7 +272,8 @@ class TableChangesTest {
 
     Path unchecked = pool.folder().write("hub.csv", "name,code\nnorth-east,ne\n");
     pool.carpool("load", "--append", "hub", unchecked).failsSaying("VARCHAR(5)", "INSERT");
-    pool.carpool("load", "--append", "hub", copy).succeeds();
+    pool.carpool("load", "--append", "hub", copy).failsSaying("that are also in");
+    pool.carpool("load", "--append", "--confirm-new", "hub", copy).succeeds();
     assertJobAnswers(
         "related", "SELECT * FROM hub WHERE code = 'n'", "SELECT 'north', 'n  ' FROM range(2)");
   }
@@ -325,7 +326,6 @@ class TableChangesTest {
     return Path.of(URI.create(url.substring(0, url.indexOf('!')))).toString();
   }
 
-  /** A line for each query, with its rows in order, and one for each statement that is refused. */
   @Test
   void anAppendDoesNotAddTheFilesThatAProgramHasSaved() {
     Path parcels = pool.oracle().addFolders("parcels", "day", DAYS.formatted(0, 200));
@@ -345,8 +345,47 @@ class TableChangesTest {
     pool.carpool("load", "--sync", "--delete", "parcels", parcels).succeeds();
     pool.carpool("load", "--append", "parcels", parcels).succeeds();
     assertJobAnswers("all_parcels", "SELECT id, day FROM parcels", DAYS.formatted(0, 300));
+
+    assertThat(sql("REPLACE TABLE parcels PARTITIONED BY (day) AS TABLE parcels")).isEmpty();
+    pool.carpool("load", "--append", "parcels", parcels).failsSaying("a program");
   }
 
+  @Test
+  void norThoseWhoseRowsItSavedByADetour() {
+    FileTree logs = pool.folder().resolve("detours");
+    String monday = "{\"id\": 1, \"hub\": \"Oslo\"}";
+    logs.write("day=2026-03-02/a.json", monday);
+    Path tuesday = logs.write("day=2026-03-03/a.json", "{\"id\": 2, \"hub\": \"Rome\"}");
+    String program =
+        """
+        import datetime, json, sys
+        from pyspark.sql import SparkSession
+        spark = SparkSession.builder.getOrCreate()
+        folder = sys.argv[1] + "/day=2026-03-02"
+        rows = spark.read.option("basePath", sys.argv[1]).json(folder)
+        changed = rows.withColumn("id", rows.id + 10).localCheckpoint()
+        changed.write.saveAsTable("by_checkpoint", partitionBy="day")
+        spark.sql("INSERT OVERWRITE by_checkpoint SELECT * FROM by_checkpoint")
+        spark.table("by_checkpoint").write.saveAsTable("by_table", partitionBy="day")
+        row = json.load(open(folder + "/a.json")) | {"day": datetime.date(2026, 3, 2)}
+        spark.createDataFrame([row], rows.schema).write.saveAsTable("by_hand", partitionBy="day")
+        """;
+    pool.carpool("run", pool.folder().write("detours.py", program), "--", logs.root()).succeeds();
+
+    for (String table : List.of("by_checkpoint", "by_table")) {
+      pool.carpool("load", "--append", table, logs.root()).failsSaying("may have read from");
+    }
+    logs.write("day=2026-03-02/a.json", monday);
+    pool.carpool("load", "--append", "by_hand", logs.root()).failsSaying("that are also in");
+
+    Path late = logs.write("day=2026-03-02/late.json", "{\"id\": 3, \"hub\": \"Bern\"}");
+    for (Path ordinary : List.of(tuesday.getParent(), late)) {
+      pool.carpool("load", "--append", "by_checkpoint", ordinary).succeeds();
+    }
+    assertJobAnswers("all_ids", "SELECT id FROM by_checkpoint", "VALUES (2), (3), (11)");
+  }
+
+  /** A line for each query, with its rows in order, and one for each statement that is refused. */
   private List<String> sql(String... statements) {
     Outcome run = pool.carpool("run", PROGRAMS.resolve("statements.py"), "--", statements);
     return run.succeeds().out().lines().toList();

@@ -23,6 +23,7 @@ class Commands(Steps):
         def accepted():
             self.model.has_database |= database != "default"
             self.model.put(name, table)
+            table.is_written_by_program = False
 
         stock = [
             sql(f"CREATE DATABASE IF NOT EXISTS {database}"),
@@ -49,13 +50,13 @@ class Commands(Steps):
         def accepted():
             table.had.update(new)
             if new:
-                self.model.touch(name)
+                self.model.touch(name, by_program=False)
                 table.last_append = new
 
         stock = [f"{self._read(name, source, new)}.write.insertInto({name!r})"] if new else []
-        return Step(
-            ["load", "--append", name.removeprefix("default."), path], stock, True, accepted
-        )
+        # The drawn rows recur, so a new file may have some that a program has saved.
+        options = ["--append"] + ["--confirm-new"] * table.is_written_by_program
+        return Step(["load", *options, name.removeprefix("default."), path], stock, True, accepted)
 
     def drop_command(self):
         name, table = self._table()
@@ -71,11 +72,11 @@ class Commands(Steps):
         if not files:
             # The table goes on remembering its files.
             expiring = command + ["--loaded-before", "2999-01-01"]
-            return Step(expiring, stock, True, lambda: self.model.touch(name))
+            return Step(expiring, stock, True, lambda: self.model.touch(name, by_program=False))
 
         def accepted():
             table.had.difference_update(files)
-            self.model.touch(name)
+            self.model.touch(name, by_program=False)
 
         left = f"spark.table({name!r}).exceptAll({self._read(name, table.source, files)})"
         stock = [f"{left}.write.saveAsTable({self.scratch!r})"] + stock

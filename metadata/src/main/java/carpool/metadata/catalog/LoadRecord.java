@@ -14,6 +14,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
  * @param originId the id that the segment had before it lost partitions, or null if it has lost
  *     none
  * @param columnBytes null if the columns were not measured
+ * @param outsideRows null unless a program saved the rows: see {@link OutsideRows#in}
  */
 public record LoadRecord(
     long estimatedBytes,
@@ -22,10 +23,11 @@ public record LoadRecord(
     boolean hasDigests,
     boolean hasTooManyFiles,
     String originId,
-    @JsonInclude(JsonInclude.Include.NON_NULL) ColumnBytes columnBytes) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) ColumnBytes columnBytes,
+    @JsonInclude(JsonInclude.Include.NON_NULL) OutsideRows outsideRows) {
   public LoadRecord(
       long estimatedBytes, SourceFiles source, ShardFiles shards, boolean hasDigests) {
-    this(estimatedBytes, source, shards, hasDigests, false, null, null);
+    this(estimatedBytes, source, shards, hasDigests, false, null, null, null);
   }
 
   public LoadRecord(long estimatedBytes, SourceFiles source, ShardFiles shards) {
@@ -38,6 +40,18 @@ public record LoadRecord(
 
   public LoadRecord withColumnBytes(ColumnBytes measured) {
     return new LoadRecord(
-        estimatedBytes, source, shards, hasDigests, hasTooManyFiles, originId, measured);
+        estimatedBytes,
+        source,
+        shards,
+        hasDigests,
+        hasTooManyFiles,
+        originId,
+        measured,
+        outsideRows);
+  }
+
+  public LoadRecord withOutsideRows(OutsideRows saved) {
+    return new LoadRecord(
+        estimatedBytes, source, shards, hasDigests, hasTooManyFiles, originId, columnBytes, saved);
   }
 }

@@ -84,7 +84,8 @@ public record SegmentTrim(
         load.hasDigests(),
         load.hasTooManyFiles(),
         segment.originId(),
-        load.columnBytes());
+        load.columnBytes(),
+        load.outsideRows());
   }
 
   private List<PartitionFolder> remaining(List<PartitionFolder> folders) {

@@ -5,6 +5,7 @@ import java.nio.file.Path
 import carpool.coding.Family
 import carpool.metadata.catalog.{
   AppendCondition,
+  OutsideRows,
   Overwrite,
   PartitionFolder,
   ReplacedSegments,
@@ -33,6 +34,7 @@ import org.apache.spark.sql.types.StructType
  * @param columns the table's, if the source has the same ones by position but under other names
  * @param inheritedFolders see [[carpool.metadata.catalog.Segment]]
  * @param foldersRead by the program that saves these rows: see [[carpool.metadata.catalog.LoadHistory]]
+ * @param outsideRows what else that program knows of where they came from
  * @param shard with the id of its load, if other processes load the other shards
  * @param syncs whether it also replaces the partitions that differ. It implies `append`.
  * @param deletes see [[SyncPlan]]
@@ -60,6 +62,7 @@ final case class LoadRequest(
     columns: Option[StructType] = None,
     inheritedFolders: Seq[PartitionFolder] = Nil,
     foldersRead: Seq[Long] = Nil,
+    outsideRows: Option[OutsideRows] = None,
     shard: Option[(Shard, String)] = None,
     code: CodeRequest = CodeRequest(),
     syncs: Boolean = false,

@@ -1,7 +1,5 @@
 package carpool.spark.load
 
-import java.nio.file.Files
-
 import scala.collection.mutable
 import scala.jdk.CollectionConverters._
 import scala.util.Using
@@ -15,8 +13,6 @@ import carpool.metadata.common.UserError
 import carpool.metadata.spec.StoredFile
 import carpool.node.client.Uploader
 import carpool.node.client.Uploader.Upload
-import carpool.spark.columnar.BlockDecoder
-import carpool.spark.columnar.chunk.ChunkReader
 import carpool.spark.load.format.Columns
 import carpool.spark.load.source.{ChunkBuffer, Workers}
 import carpool.spark.plan.{FolderPaths, Snapshot}
@@ -77,7 +73,7 @@ private[load] final class PartitionRemover(
       isRemoved: String => Boolean
   ): Option[TrimmedChunk] = Using.resource(new ChunkBuffer(schema)) { kept =>
     val verdicts = mutable.Map.empty[String, Boolean]
-    foreachRow(chunk) { row =>
+    new StoredRows(schema, pool, uploader.stores).foreachIn(chunk) { row =>
       val partition = partitionOf(row)
       if (!verdicts.getOrElseUpdate(partition, isRemoved(partition))) kept.add(row)
     }
@@ -99,20 +95,6 @@ private[load] final class PartitionRemover(
       }
       paths.getOrElseUpdate(values, FolderPaths.of(columns, InternalRow.fromSeq(values)))
     }
-  }
-
-  private def foreachRow(chunk: StoredFile)(visit: InternalRow => Unit): Unit = {
-    val (live, copy) = (pool.membership.live, Files.createTempFile("carpool-chunk", ""))
-    val holders = chunk.holders.asScala.filter(pool.spec.has(_)).sortBy(!live.contains(_))
-    try {
-      uploader.stores.downloadForCommand(chunk.withHolders(holders.asJava), copy)
-      Using.resources(
-        new BlockDecoder(schema, schema.indices.toArray),
-        Files.newInputStream(copy)
-      ) { (decoder, in) =>
-        decoder.batches(ChunkReader.blocks(in)).foreach(_.rowIterator.asScala.foreach(visit))
-      }
-    } finally Files.deleteIfExists(copy)
   }
 
   /** The same holders keep the segment's layout true. One that is down fetches its copy later. */

@@ -9,6 +9,7 @@ import org.apache.spark.sql.catalyst.expressions.{
   InterpretedUnsafeProjection,
   XXH64
 }
+import org.apache.spark.sql.types.{StructField, StructType}
 
 import carpool.metadata.catalog.SourceFiles
 import carpool.spark.load.source.{Source, Survey, Workers}
@@ -61,9 +62,13 @@ private[load] object RowSampler {
       .toMap
 
   /** It leaves out the folders' columns, which change when a row moves. It is for one thread. */
-  private def newHasher(source: Source): InternalRow => Long = {
-    val toBytes = InterpretedUnsafeProjection.createProjection(source.schema.zipWithIndex.collect {
-      case (column, index) if !source.folderColumns.contains(column) =>
+  private def newHasher(source: Source): InternalRow => Long =
+    hasherOf(source.schema, source.folderColumns)
+
+  /** Hashes rows of this schema. It is for one thread. */
+  def hasherOf(schema: StructType, leftOut: Seq[StructField] = Nil): InternalRow => Long = {
+    val toBytes = InterpretedUnsafeProjection.createProjection(schema.zipWithIndex.collect {
+      case (column, index) if !leftOut.contains(column) =>
         BoundReference(index, column.dataType, nullable = true)
     })
     row => {

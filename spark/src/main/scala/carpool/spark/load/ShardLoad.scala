@@ -49,6 +49,7 @@ final class ShardLoad(request: LoadRequest, shard: Shard, id: String, pool: Pool
       withUploader { uploader =>
         val retired = load.rules.requireOnlyNewRows(source)
         val survey = load.surveyOf(source)
+        load.requireNoneSaved(source, survey, load.loaded.table)
         lazy val ownCutting = proposeCutting(survey, stamp, uploader)
         val isCut = loads.unfinished(request.table, id).toScala.exists(_.cutting != null)
         val proposal = propose(source, if (isCut || survey.rows == 0) null else ownCutting)
@@ -64,7 +65,7 @@ final class ShardLoad(request: LoadRequest, shard: Shard, id: String, pool: Pool
             val latest = pool.catalog.table(request.table).toScala.filter(_ => request.append)
             // A rival run of this shard may have completed the load, with these very files.
             if (loads.completed(request.table, id).isEmpty)
-              load.rules.requireStillNew(all, source, latest)
+              load.requireStillNew(all, source, survey)(latest)
             val rows = load.segmentOf(draft, uploader, lease)
             val basis = new ShardBasis(
               load.loaded.passedOver(all, source),

@@ -21,6 +21,7 @@ import carpool.metadata.catalog.{
   Lease,
   LoadHistory,
   LoadRecord,
+  OutsideRows,
   PartitionFolder,
   Segment,
   SourceFiles,
@@ -68,6 +69,8 @@ final class TableLoad(
   private[load] lazy val rules =
     new AppendRules(loaded, request.confirmsNew, request.addsAgain, request.shard.nonEmpty)
 
+  private var comparedIds = Set.empty[String]
+
   /** Carries out a load, an append or a sync of the user's files, and returns what was done. */
   def runOn(finder: SourceFinder): String = request.shard match {
     case Some((shard, id)) => new ShardLoad(request, shard, id, pool, this).runOn(finder)
@@ -83,6 +86,7 @@ final class TableLoad(
     val known = fresh.identities.size - fresh.fileCount
     val confirms = request.confirmsNew && !loaded.history.isComplete
     val survey = surveyOf(fresh)
+    requireNoneSaved(fresh, survey, extended)
     // A file without rows is never remembered, so it seems new each time.
     val lines = if (survey.rows == 0 && extended.nonEmpty && !confirms) {
       if (fresh.seenFiles.nonEmpty) catalog.rememberFiles(request.table, fresh.seenFiles.asJava)
@@ -91,8 +95,9 @@ final class TableLoad(
         else s"${request.table} has had the ${Units.counted(known, "file")} already"
       Seq(s"nothing to append: $reason")
     } else {
-      val done = store(schemaOf(fresh), definitionOf(fresh), commitFiles(all, fresh, retired)) {
-        uploader => Seq(draft(fresh, survey, uploader))
+      val commit = commitFiles(all, fresh, survey, retired) _
+      val done = store(schemaOf(fresh), definitionOf(fresh), commit) { uploader =>
+        Seq(draft(fresh, survey, uploader))
       }
       done +: Option
         .when(known > 0)(s"passed over ${Units.counted(known, "file")} that it has had already")
@@ -101,20 +106,41 @@ final class TableLoad(
     (lines ++ AppendRules.leftOut(all, fresh)).mkString("; ")
   }
 
-  private def commitFiles(all: Source, fresh: Source, retired: Seq[LoadHistory.Root])(
+  /** See [[ProgramRows]]. The commit asks again, and then only new segments are compared. */
+  private[load] def requireNoneSaved(fresh: Source, survey: Survey, latest: Option[Table]): Unit =
+    for (table <- latest if !request.confirmsNew && !request.addsAgain) {
+      val segments = table.segments.asScala.toSeq.filterNot(it => comparedIds(it.originId))
+      new ProgramRows(table, fresh, survey, pool, workers).requireNoneIn(segments)
+      comparedIds ++= segments.map(_.originId)
+    }
+
+  /** Applies an append's rules again at its commit. */
+  private[load] def requireStillNew(all: Source, fresh: Source, survey: Survey)(
+      latest: Option[Table]
+  ): Unit = {
+    rules.requireStillNew(all, fresh, latest)
+    requireNoneSaved(fresh, survey, latest)
+  }
+
+  private def commitFiles(
+      all: Source,
+      fresh: Source,
+      survey: Survey,
+      retired: Seq[LoadHistory.Root]
+  )(
       rows: Table,
       lease: Lease
   ): Unit = {
     val addition = rows.withHistory(TableLoad.withRoots(rows.history, retired))
     def overruled(latest: Table) = {
-      rules.requireStillNew(all, fresh, Some(latest))
+      requireStillNew(all, fresh, survey)(Some(latest))
       val history =
         if (request.addsAgain) latest.history.withRestored(addition.loadedFolders.toList)
         else latest.history
       val next = latest.withHistory(history).followedBy(addition)
       if (request.confirmsNew) next.withHistory(next.history.withComplete(true)) else next
     }
-    val isStillNew: AppendCondition = latest => rules.requireStillNew(all, fresh, latest.toScala)
+    val isStillNew: AppendCondition = latest => requireStillNew(all, fresh, survey)(latest.toScala)
     extended match {
       case _ if !request.append => commit(rows, lease)
       case Some(seen) if request.addsAgain => appending(catalog.edit(seen, overruled(_), lease))
@@ -166,13 +192,15 @@ final class TableLoad(
    */
   def run(source: Source, remainders: Seq[Remainder] = Nil): String =
     store(schemaOf(source), definitionOf(source), commit) { uploader =>
-      val spared = remainders.map { case Remainder(rows, loadedAtMillis, folders) =>
-        draft(rows, surveyOf(rows), uploader).copy(
-          inheritedFolders = folders,
-          loadedAtMillis = Some(loadedAtMillis)
-        )
+      def draftOf(rows: Source, outside: Option[OutsideRows]) = {
+        val plain = draft(rows, surveyOf(rows), uploader)
+        plain.copy(load = plain.load.withOutsideRows(outside.orNull))
       }
-      val added = draft(source, surveyOf(source), uploader)
+      val spared = remainders.map { case Remainder(rows, segment, folders) =>
+        draftOf(rows, Some(OutsideRows.in(segment)))
+          .copy(inheritedFolders = folders, loadedAtMillis = Some(segment.loadedAtMillis))
+      }
+      val added = draftOf(source, request.outsideRows)
       spared :+ added.copy(inheritedFolders = added.inheritedFolders ++ request.inheritedFolders)
     }
 
@@ -232,7 +260,8 @@ final class TableLoad(
         true,
         request.recordsSource && !isListed,
         null,
-        survey.columnBytes.orNull
+        survey.columnBytes.orNull,
+        null
       ),
       source.foldersWithoutColumns(survey.slices),
       history = source.history(cutter.sampler.hashesByFile)
@@ -458,7 +487,7 @@ object TableLoad {
    * The rows of a segment that an overwrite of some partitions leaves. They become a segment that is
    * as old as that one, so that `carpool drop --loaded-before` still finds them.
    */
-  final case class Remainder(rows: Source, loadedAtMillis: Long, folders: Seq[PartitionFolder])
+  final case class Remainder(rows: Source, segment: Segment, folders: Seq[PartitionFolder])
 
   /** Files that were named without their folders would put every row in the partition of nulls. */
   private[load] def requirePartitionColumns(table: Table, source: Source): Unit =

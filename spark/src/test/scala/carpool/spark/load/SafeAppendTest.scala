@@ -272,7 +272,37 @@ class SafeAppendTest extends SourceChanges {
       val folders = json.withObject("/history").putArray("foldersReadByPrograms")
       read.foreach(folders.add(_))
     }
-    assertRefused(append("monday"), "a program has saved")
+    assertRefused(append("monday"), "a program has saved", "read from the folder")
+  }
+
+  @Test def aFileThatIsOlderThanAProgramsSaveIsRefusedThoughItsRowsDiffer(): Unit = {
+    write("sunday/a.csv", 1)
+    append("sunday")
+    write("monday/b.csv", 2)
+    setAge("monday/b.csv", hours = 1)
+    insert("SELECT 20 AS id")
+    assertRefused(append("monday"), "may have read from", "b.csv", "--confirm-new")
+    assertRefused(append("monday", "--shard", "0/2", "night"), "may have read from")
+    append("monday", "--confirm-new")
+    append("monday")
+    assertIds(1, 2, 20)
+  }
+
+  @Test def aLaterFileIsRefusedOnlyIfItHasARowThatAProgramSaved(): Unit = {
+    write("sunday/a.csv", 1)
+    append("sunday")
+    val slow = commands.begin("t", s"$dir/monday", "--append")
+    insert("SELECT range::INT AS id FROM range(100, 200)")
+    for (ids <- Seq(Seq(2, 157, 3), (1000 to 1500) ++ Seq(157) ++ (2000 to 2100))) {
+      write("monday/b.csv", ids: _*)
+      setAge("monday/b.csv", hours = -1)
+      assertRefused(append("monday"), "that are also in", "b.csv", "--confirm-new")
+    }
+    assertRefused(slow(), "that are also in")
+    write("monday/b.csv", 1, 2)
+    setAge("monday/b.csv", hours = -1)
+    append("monday")
+    assertIds(Seq(1, 1, 2) ++ (100 until 200): _*)
   }
 
   @Test def confirmingSomeFilesDoesNotClearAnotherThatReplacedALostOne(): Unit = {

@@ -1,6 +1,8 @@
 package carpool.spark.load
 
 import java.nio.file.{Files, Path}
+import java.nio.file.attribute.FileTime
+import java.time.Instant
 import java.util.UUID
 
 import scala.jdk.CollectionConverters._
@@ -43,6 +45,12 @@ abstract class SourceChanges {
     commands.loads.write(
       dir.resolve(name),
       ("id" +: ids.map(_.toString)).mkString("", "\n", "\n").getBytes
+    )
+
+  protected def setAge(name: String, hours: Int): Unit =
+    Files.setLastModifiedTime(
+      dir.resolve(name),
+      FileTime.from(Instant.now.minusSeconds(3600L * hours))
     )
 
   protected def delete(name: String): Unit = FileUtils.forceDelete(dir.resolve(name).toFile)

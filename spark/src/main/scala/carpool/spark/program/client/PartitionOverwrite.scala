@@ -8,6 +8,7 @@ import scala.util.Try
 import carpool.metadata.catalog.{
   AppendCondition,
   LegacyTables,
+  OutsideRows,
   Overwrite,
   PartitionFolder,
   Segment,
@@ -56,7 +57,8 @@ private final case class Rewrite(
     droppedIds: Set[String] = Set.empty,
     condition: AppendCondition = AppendCondition.NONE,
     whole: Option[Overwrite] = None,
-    foldersRead: Seq[Long] = Nil
+    foldersRead: Seq[Long] = Nil,
+    outsideRows: Option[OutsideRows] = None
 )
 
 private object Rewrite {
@@ -69,7 +71,7 @@ private object Rewrite {
 /** The rows of one segment that stay, and the loaded folders that they came from. */
 private final case class SparedRows(
     rows: LogicalPlan,
-    loadedAtMillis: Long,
+    segment: Segment,
     folders: Seq[PartitionFolder]
 )
 
@@ -249,7 +251,7 @@ private final class PartitionOverwrite(
       else {
         val (replaced, left) = loaded.partition(isWholly(isDoomed, columns))
         val rows = Filter(Not(isDoomed), scan(places.to(BitSet)))
-        (replaced, Some(SparedRows(rows, segment.loadedAtMillis, left)))
+        (replaced, Some(SparedRows(rows, segment, left)))
       }
     }.unzip
     val (storedIds, droppedIds) = (touched.map(_._1.id).toSet, gone.map(_._1.id).toSet)

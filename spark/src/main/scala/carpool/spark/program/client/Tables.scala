@@ -157,10 +157,10 @@ private final class Tables(
   }
 
   /** Throws [[TableAlreadyExistsException]] if someone else has created the table first. */
-  def create(table: TableShape, source: Source, foldersRead: Seq[Long]): Unit = {
+  def create(table: TableShape, source: Source, rewrite: Rewrite): Unit = {
     val isNew: AppendCondition =
       now => if (now.isPresent) throw new TableAlreadyExistsException(table.name)
-    append(table, source, Rewrite.Nothing.copy(condition = isNew, foldersRead = foldersRead), Nil)
+    append(table, source, rewrite.copy(condition = isNew), Nil)
   }
 
   /** In the same step it removes the rewritten segments, and adds their `spared` rows again. */
@@ -225,7 +225,8 @@ private final class Tables(
       definition = Some(table.definition),
       columns = Some(table.stored),
       inheritedFolders = rewrite.folders,
-      foldersRead = rewrite.foldersRead
+      foldersRead = rewrite.foldersRead,
+      outsideRows = rewrite.outsideRows
     )
 
   private def changing[T](name: String)(change: => T): T = {

@@ -83,9 +83,9 @@ private final class Writes(application: Application) {
       // Each source lasts only while its parts are open.
       def saveWith(replaced: Rewrite, todo: List[SparedRows], done: Seq[Remainder]): Unit =
         todo match {
-          case SparedRows(rows, loadedAtMillis, folders) :: rest =>
+          case SparedRows(rows, segment, folders) :: rest =>
             published(session, rows, Writes.SparedName, isOutput = false) { kept =>
-              val remainder = Remainder(kept.source(table.stored), loadedAtMillis, folders)
+              val remainder = Remainder(kept.source(table.stored), segment, folders)
               saveWith(replaced, rest, done :+ remainder)
             }
           case Nil => save(table, mode, replaced, done)(parts.source(table.stored))
@@ -93,7 +93,12 @@ private final class Writes(application: Application) {
       def commit(): Unit = Internals.withSpareIds(session.sparkContext) {
         val replaced = if (tables.needsRewrite(table.name)) rewrite(parts) else Rewrite.Nothing
         val read = FoldersRead.by(application.fileTables.scansIn(query))
-        saveWith(replaced.copy(foldersRead = read), replaced.spared, Nil)
+        val outside = new QueryOrigin(application.fileTables, query, table).outsideRowsIn(parts, replaced)
+        saveWith(
+          replaced.copy(foldersRead = read, outsideRows = Some(outside)),
+          replaced.spared,
+          Nil
+        )
       }
       if (takesTurns) turns.getOrElseUpdate(table.name, new Object).synchronized(commit())
       else commit()
@@ -133,7 +138,7 @@ private final class Writes(application: Application) {
         case SaveMode.Overwrite => tables.overwrite(table, source, rewrite)
         case SaveMode.Append => tables.append(table, source, rewrite, spared)
         case SaveMode.ErrorIfExists | SaveMode.Ignore =>
-          tables.create(table, source, rewrite.foldersRead)
+          tables.create(table, source, rewrite)
       }
     CacheRenewal(SparkSession.active, tables)
   }
