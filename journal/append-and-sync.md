@@ -38,7 +38,7 @@ has had from the other. The price is a refusal when a folder has copies of only 
 A file in which all the sampled rows have changed cannot be told from a new delivery. So samples no longer clear a file: since [an export with a time column was doubled](bugs/append-doubles-an-export-that-has-its-time.md), any plain file that has changed or gone makes the append ask. They still name the repeated rows, and guard files whose loss was confirmed.
 
 Two first guesses were wrong. Looking for lost files only in the partitions that gain files missed a day's folder that was renamed, so a new file is also tried against the stamps of listed files of its size.
-And passing over a plain file by its name and content lost a day whose export equalled the day before's. That is now refused while the original is still there.
+And passing over a plain file by its name and content lost a day whose export equalled the day before's. That is now refused.
 
 ## Syncs
 
@@ -97,7 +97,7 @@ at any depth, are refused, except that JSON may lack some. So is a value that th
 A table with a `CHAR` or `VARCHAR` column takes only Parquet that Spark wrote with that type; add other files with `INSERT` in a program.
 
 A table remembers every file that it has had, by its name, its partition folders and a digest of its content. An append adds only the other files.
-So it is safe to repeat, you may name either the new day's folder or the whole source, and the source may be copied, moved or restored.
+So it is safe to repeat, you may name either the new day's folder or the whole source, and the source may be renamed or restored.
 An old file is read again only once after its size, time or inode has changed.
 
 If the new files may hold rows that the table already has, the append changes nothing, and names the files:
@@ -107,10 +107,9 @@ If the new files may hold rows that the table already has, the append changes no
 | A partition has lost files that the table has had, and gained others, as after an overwrite, a compaction or a rename | Is refused |
 | The same in a folder without partition folders | Is refused, however you name the new files |
 | A file in a partition has other content than before, or has moved to another partition | Is refused |
-| A file outside partition folders equals one of the same name that is still in another folder | Is refused, because it may be a copy or the next day's export |
 | A file outside partition folders has other content, such as each night's `export.csv` | Is refused |
 | Files have gone, and another partition of the same day has gained files, or one of any day has their sampled rows | [Is refused](bugs/append-doubles-a-compaction-into-a-new-partition.md) |
-| A file in a partition equals one from another folder, of which its own is no whole copy | [Is refused](bugs/append-passes-over-a-depots-equal-file.md) |
+| A file equals one of the same name from another folder, and is not that very file | [Is refused](bugs/depot-whose-files-all-equal-anothers-is-taken-for-a-copy.md) |
 | Files were only deleted | Keeps their rows |
 
 After a refusal, use [`--sync`](../docs/tables.md#syncing) if the files were rewritten. If old files were merely cleared away and the new ones hold only new rows, add `--confirm-new`.

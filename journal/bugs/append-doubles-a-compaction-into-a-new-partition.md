@@ -13,7 +13,7 @@
 
 Doubting every lost sibling was rejected, since it would refuse each night of a source with `month=/day=` folders whose old days are deleted.
 
-**Limit.** Rows that move to another day and also change look like a new day beside a deleted one. So do unchanged ones if their files have no samples, as those of 0.4.0 have not, or if the table's rows recur. A sync has only the second rule.
+**Limit.** [Rows that move to another day and also change](append-doubles-rows-that-moved-and-changed.md) look like a new day beside a deleted one. A sync [got the first rule later](sync-doubles-a-compaction-whose-rows-changed.md).
 
 **Test.** `SafeAppendTest.aCompactionIntoAnotherPartitionOfItsDayIsRefused` and `aCompactionIntoAnotherDayIsRefusedByItsRows`. The three tests after them hold the cases that need no option. Each test that is named here was seen to fail without the fix.
 

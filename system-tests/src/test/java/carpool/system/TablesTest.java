@@ -8,6 +8,7 @@ import carpool.system.harness.Report;
 import carpool.system.harness.TestPool;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import org.apache.hadoop.fs.permission.AclEntry;
 import org.junit.jupiter.api.AfterAll;
@@ -127,6 +128,14 @@ class TablesTest {
         .failsSaying("--sync", "not loaded:\n  fees");
     assertThat(describe("bays").required("segments")).hasSize(2);
     pool.carpool("load", "--sync", "--all", lake.root()).succeeds();
+
+    Path outside = pool.folder().write("outside/1.csv", "hub\n9\n");
+    Files.createSymbolicLink(lake.root().resolve("away"), outside.getParent());
+    Files.createSymbolicLink(lake.root().resolve("Bays/3.csv"), outside);
+    lake.write("vans/1.csv", "van\n1\n");
+    pool.carpool("load", "--sync", "--all", lake.root())
+        .failsSaying("not loaded:\n  away", "\n  bays", "--follow-links");
+    assertThat(describe("vans").required("segments")).hasSize(1);
 
     pool.carpool("drop", "fees", "--before", "2025-03-02").failsSaying("--before day=VALUE");
     pool.carpool("drop", "fees", "--before", "day=2025-03-02").succeeds();

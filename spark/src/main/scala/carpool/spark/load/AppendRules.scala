@@ -74,21 +74,16 @@ private[load] final class AppendRules(
           replaced.partition(it => it.partition.isEmpty && it.state == Rewritten)
         if (lost.nonEmpty) throw restated(fresh, added, lost, missing)
         refuseMoved(moved, missing)
-        for (doubt <- doubtAboutCopies(missing))
+        for (doubt <- missing.doubtAboutCopies)
           throw new UserError(s"nothing was appended, because $doubt")
-        movedRows.requireNoneLostOnSameDate()
+        movedRows.requireNoneOf(movedRows.lostOnSameDate)
         movedRows.requireNoneRepeated(partition => !partitions(AppendRules.keyOf(partition)))
         requireNoSampledRow(fresh, absent.filter(_.partition.isEmpty), missing)
         val known = added.filter(_.isChanged).map(_.path)
         if (known.nonEmpty) throw rewritten(fresh, Units.listedPaths(known))
         if (changed.nonEmpty) throw rewritten(fresh, missing.describe(changed))
       }
-      val settled = missing.withoutOtherSuccessors(
-        (replaced ++ moved.map(_._1) ++ movedRows.lostOnSameDate).distinct
-      )
-      settled.groupMap(_.rootIndex)(_.seen.retired).toSeq.map { case (index, files) =>
-        loaded.roots.all(index).withFiles(files.asJava)
-      }
+      missing.retiring(replaced ++ moved.map(_._1) ++ movedRows.lostOnSameDate)
     }
 
   /** Applies the rules again at the commit, if the table has changed since it was read. */
@@ -203,14 +198,6 @@ private[load] final class AppendRules(
           "partition is gone. If they are to count in both, give --confirm-new"
       )
 
-  /** A copy looks like an equal export of the next day, or of another depot. */
-  private def doubtAboutCopies(missing: MissingFiles): Option[String] =
-    Some(missing.doubtfulCopies).filter(_.nonEmpty).map { files =>
-      s"$name has had the name and content of ${Units.listedPaths(files.map(_.path))} from another " +
-        "folder. If those rows are to count too, name each such file with --append --again. If " +
-        "they are copies, --confirm-new adds only the other files"
-    }
-
   private def rewritten(fresh: Source, files: String) = new UserError(
     s"nothing was appended, because $name has had another version of $files, whose rows may come " +
       s"again with other values. Run ${syncCommand(fresh.scope.path)} to make the table hold only " +
@@ -245,7 +232,7 @@ private[load] final class AppendRules(
         s"${Units.listedPaths(gained.map(_.path))}. If the files were rewritten, compacted or " +
         s"renamed, run ${syncCommand(folderToSync(fresh, gained.head))} to $effect$option. If the new " +
         "files hold only new rows, give --confirm-new" +
-        doubtAboutCopies(missing).fold("")(". Besides, " + _)
+        missing.doubtAboutCopies.fold("")(". Besides, " + _)
     )
   }
 

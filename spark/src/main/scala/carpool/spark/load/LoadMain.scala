@@ -62,20 +62,20 @@ object LoadMain {
     val spark = CompletableFuture.supplyAsync(() => localSpark(workers.threads))
     val pool = use(Pool.connect(requests.head.poolDir))
     def conf = spark.join().sparkContext.hadoopConfiguration
-    lazy val confined: Unit =
-      if (!requests.head.followLinks) SourceLinks.confineTo(requests.head.path, conf)
+    val isForAll = requests.head.table == AllTables.AnyName
 
     def loadTable(request: LoadRequest): Unit = println(Committing { use =>
       val progress = use(Progress.onTerminal())
       progress.show(s"${request.table}: reading ${ReadErrors.shown(request.path)}")
       val load = new TableLoad(request, pool, pool.catalog, workers, progress)
-      confined
+      if (!request.followLinks)
+        SourceLinks.confineTo(requests.head.path, conf, Option.when(isForAll)(request.path))
       // A record that was read may still be too large to encode.
       try load.runOn(new SourceFinder(spark.join(), request.origin))
       catch { case ReadErrors.OutOfMemory(e) => throw ReadErrors.unreadable(request.path, e) }
     })
 
-    if (requests.head.table == AllTables.AnyName) AllTables.load(requests, conf)(loadTable)
+    if (isForAll) AllTables.load(requests, conf)(loadTable)
     else loadTable(requests.head)
   }
 

@@ -80,7 +80,7 @@ final case class LoadRequest(
 object LoadRequest {
   private val Usage =
     "usage: POOLDIR TABLE PATH [--coding N] [--code FAMILY] [--planned] [--format F] [--option K=V]... " +
-      "[--schema DDL] [--append [--confirm-new] [--again]] [--sync [--delete]] [--follow-links] " +
+      "[--schema DDL] [--append [--again]] [--sync [--delete]] [--confirm-new] [--follow-links] " +
       "[--pods K,L] [--chunk-bytes N] [--shard I/N ID]"
 
   /** Requests that are separated by `--and`. */

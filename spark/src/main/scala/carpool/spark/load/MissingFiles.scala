@@ -9,7 +9,7 @@ import scala.util.Try
 import org.apache.hadoop.fs.{FileStatus, Path}
 
 import carpool.metadata.catalog.LoadHistory.SeenFile
-import carpool.metadata.catalog.{PartitionFolder, Segment, SourceFiles}
+import carpool.metadata.catalog.{LoadHistory, PartitionFolder, Segment, SourceFiles}
 import carpool.spark.hadoop.{FileSystems, FileVersion}
 import carpool.spark.load.format.Units
 import carpool.spark.load.source.{FileIdentity, FilePlace, Listing, LoadedFiles, Source, SourceRoot}
@@ -199,7 +199,7 @@ private[load] final class MissingFiles(loaded: LoadedFiles, source: Source) {
    * Those of these lost files whose folders have no file that is new to the table, except the
    * source's. A user who confirms the source's files says nothing about such another file.
    */
-  def withoutOtherSuccessors(lost: Seq[MissingFile]): Seq[MissingFile] = {
+  private def withoutOtherSuccessors(lost: Seq[MissingFile]): Seq[MissingFile] = {
     lazy val seenAt = loaded.sightings.values.flatten.map(_._2).groupBy(_.path)
     def isAccountedFor(below: String, now: FileStatus) =
       now.getLen == 0 || source.identities.contains(now.getPath) ||
@@ -211,41 +211,36 @@ private[load] final class MissingFiles(loaded: LoadedFiles, source: Source) {
     }
   }
 
-  /**
-   * The named files that the table knows only from other folders, and that may be equal deliveries
-   * rather than copies. A plain file may be one while the original is in place.
-   */
-  def doubtfulCopies: Seq[FileIdentity] = {
-    def originsOf(file: FileIdentity) = loaded.sightings.getOrElse(file.stamp, Nil).map(_._1).toSet
-    val (plain, partitioned) =
-      named.filterNot(it => it.isNew || it.isKnownHere).partition(_.place.isPlain)
-    val doubtful = plain.filter { file =>
-      originsOf(file).flatMap(reachable).exists(listingOf(_, "").contains(file.seen.path))
-    } ++ partitioned.groupBy(it => (it.root, originsOf(it))).flatMap {
-      case ((root, origins), files) =>
-        if (origins.isEmpty || origins.exists(isCopyOf(root, _))) Nil else files
+  /** What the table is to remember once the user has confirmed that no named file replaces these. */
+  def retiring(lost: Seq[MissingFile]): Seq[LoadHistory.Root] =
+    withoutOtherSuccessors(lost.distinct).groupMap(_.rootIndex)(_.seen.retired).toSeq.map {
+      case (index, files) => recorded.all(index).withFiles(files.asJava)
     }
-    doubtful.sortBy(_.path.toString)
-  }
+
+  /** Whether the folder of a lost file's partition has no files at all now. */
+  def isEmptied(lost: MissingFile): Boolean =
+    lost.root.forall(root => spellingsOf(lost.partition).forall(listingOf(root, _).isEmpty))
 
   /**
-   * A folder is a copy of a recorded root if it has given the table no file of its own, and has all
-   * the table's files that are still in that root. If that root is gone, the folder is its new place
-   * unless the two have given different files under one name.
+   * Describes the named files that the table knows only from other folders. A copy looks like an
+   * equal delivery of another depot or day, so only the very file, in a folder that has moved, is
+   * beyond doubt.
    */
-  private def isCopyOf(root: SourceRoot, origin: Int): Boolean = {
-    def filesOf(index: Int) =
-      recorded.all(index).files.asScala.filter(it => loaded.stamps(it.stamp))
-    val theirs = filesOf(origin)
-    val (paths, stamps) = (theirs.map(_.path).toSet, theirs.map(_.stamp).toSet)
-    val own = recorded
-      .presumed(root)
-      .flatMap(filesOf)
-      .filterNot(it => stamps(it.stamp))
-    reachable(origin) match {
-      case Some(path) if folderAt(path).isEmpty => !own.exists(it => paths(it.path))
-      case other =>
-        own.isEmpty && other.forall(treeOf(_).keys.filter(paths).forall(treeOf(root.path).contains))
+  def doubtAboutCopies: Option[String] = {
+    lazy val places =
+      loaded.sightings.values.flatten.groupMap(it => (it._2.path, it._2.version))(_._1)
+    def hasMoved(file: FileIdentity) =
+      places.getOrElse((file.seen.path, file.seen.version), Nil).exists { index =>
+        !reachable(index).exists(listingOf(_, file.place.folders).contains(file.seen.path))
+      }
+    val doubtful = named.filter { file =>
+      !file.isNew && !file.isKnownHere && loaded.sightings.contains(file.stamp) && !hasMoved(file)
+    }
+    Option.when(doubtful.nonEmpty) {
+      s"${loaded.table.get.name} has had the name and content of " +
+        s"${Units.listedPaths(doubtful.map(_.path).sortBy(_.toString))} from another folder. If " +
+        "those rows are to count too, give just those files to --append --again. If they are " +
+        "copies, --confirm-new adds only the other files"
     }
   }
 

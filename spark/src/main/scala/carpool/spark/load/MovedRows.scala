@@ -27,8 +27,9 @@ private[load] final class MovedRows(loaded: LoadedFiles, fresh: Source, missing:
     .flatMap(missing.in)
     .filter(it => Seq(Deleted, Rewritten).contains(it.state) && !it.seen.isRetired)
 
-  def requireNoneLostOnSameDate(): Unit = for (lost <- lostOnSameDate.headOption)
-    throw refusal(lostOnSameDate, addedByDate(PartitionTimes.dateOf(lost.partition)))
+  /** @param lost some of [[lostOnSameDate]] */
+  def requireNoneOf(lost: Seq[MissingFile]): Unit = for (first <- lost.headOption)
+    throw refusal(lost, addedByDate(PartitionTimes.dateOf(first.partition)))
 
   /**
    * Old days are deleted all the time, so a lost file of any date counts only if the new files have
@@ -67,7 +68,7 @@ private[load] final class MovedRows(loaded: LoadedFiles, fresh: Source, missing:
         s"${missing.describe(lost)}, and gained ${Units.listedPaths(gained.map(_.path))} in another " +
         s"partition. If rows have moved there, run `carpool load --sync --delete $name " +
         s"'${ReadErrors.shown(folder.toString)}'`, which removes every partition that this folder " +
-        "no longer has. If the new files hold only new rows, add them with --append --confirm-new"
+        "no longer has. If the new files hold only new rows, give --confirm-new"
     )
   }
 }

@@ -5,7 +5,7 @@ import scala.jdk.CollectionConverters._
 
 import org.apache.hadoop.fs.Path
 
-import carpool.metadata.catalog.{PartitionFolder, Segment}
+import carpool.metadata.catalog.{LoadHistory, PartitionFolder, Segment}
 import carpool.metadata.common.UserError
 import carpool.spark.hadoop.ReadErrors
 import carpool.spark.load.format.Units
@@ -151,9 +151,24 @@ private[load] final class SyncPlan(loaded: LoadedFiles, source: Source, deletes:
     }
   }
 
-  /** Throws a `UserError` if the files to store repeat the rows of a partition that would stay. */
-  def requireNoMovedRows(): Unit =
-    new MovedRows(loaded, fresh, new MissingFiles(loaded, fresh)).requireNoneRepeated(!changes(_))
+  /**
+   * Throws a `UserError` if the files to store may have the rows of a partition that would stay, or
+   * if a file that is passed over may be another depot's. Returns what the table is to remember if
+   * the user has overruled such a doubt.
+   */
+  def requireEachRowOnce(isConfirmed: Boolean): Seq[LoadHistory.Root] = {
+    val missing = new MissingFiles(loaded, fresh)
+    val moved = new MovedRows(loaded, fresh, missing)
+    // A partition that still has files is put right by its own sync.
+    val lost = moved.lostOnSameDate.filter(it => !changes(it.partition) && missing.isEmptied(it))
+    if (!isConfirmed) {
+      for (doubt <- missing.doubtAboutCopies if !deletes)
+        throw new UserError(s"nothing was changed, because $doubt")
+      moved.requireNoneOf(lost)
+      moved.requireNoneRepeated(!changes(_))
+    }
+    missing.retiring(lost)
+  }
 
   /** @param origin completes "the table has rows ..." */
   def wouldRemove(partition: String, origin: String): UserError = new UserError(

@@ -26,7 +26,7 @@ private[load] final class TableSync(request: LoadRequest, pool: Pool, load: Tabl
     val plan = new SyncPlan(loaded, all, request.deletes)
     plan.requireOnlyOwnRows()
     val schemaJson = load.schemaOf(plan.fresh)
-    plan.requireNoMovedRows()
+    val retired = plan.requireEachRowOnce(request.confirmsNew)
     val survey = load.surveyOf(plan.fresh)
     if (survey.rows == 0 && plan.fresh.fileCount == all.fileCount)
       throw SyncPlan.emptySource(all, table.name)
@@ -43,7 +43,7 @@ private[load] final class TableSync(request: LoadRequest, pool: Pool, load: Tabl
             load.summary(it, segment, uploader.wireBytes)
           }
           val addition = new Table(table.name, schemaJson, added.map(_._2).toSeq.asJava)
-            .withHistory(draft.fold(plan.fresh.history())(_.history))
+            .withHistory(TableLoad.withRoots(draft.fold(plan.fresh.history())(_.history), retired))
           def synced(latest: Table) = {
             PartitionRemover.requireUnchanged(table, latest, plan.changes)
             loaded.passedOver(all, plan.fresh).require(table.name, Optional.of(latest))

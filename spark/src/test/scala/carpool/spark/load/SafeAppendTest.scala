@@ -76,8 +76,10 @@ class SafeAppendTest extends SourceChanges {
       append(outer.take(1))
       delete(outer)
       write(s"$outer/$inner=3/b.csv", 11, 12)
-      for (name <- Seq(outer.take(1), s"$outer/$inner=3"))
+      for (name <- Seq(outer.take(1), s"$outer/$inner=3")) {
         assertRefused(append(name), s"$inner=1/a.csv", s"--sync --delete t '$dir/$outer'")
+        assertRefused(sync(name), s"$inner=1/a.csv", s"--sync --delete t '$dir/$outer'")
+      }
       sync(outer, "--delete")
       assertIds(11, 12)
     }
@@ -143,9 +145,25 @@ class SafeAppendTest extends SourceChanges {
     move("away", "oslo")
     append("rome/day=2/vans.csv", "--again")
     copy("oslo", "copy")
+    assertRefused(append("copy"), "--again", "--confirm-new")
+    append("copy", "--confirm-new")
     Seq("rome", "oslo", "copy").foreach(append(_))
     assertIds(5, 5, 7, 9)
   }
+
+  @Test def aDepotWhoseFilesAllEqualAnothersIsNotTakenForACopy(): Unit =
+    for (file <- Seq("vans.csv", "day=1/vans.csv"); isOriginalGone <- Seq(false, true)) {
+      commands.pool.catalog.drop("t")
+      Seq("oslo", "rome").foreach(depot => write(s"depots/$depot/$file", 5))
+      append("depots/oslo")
+      if (isOriginalGone) delete("depots/oslo")
+      assertRefused(append("depots/rome"), s"rome/$file", "--again", "--confirm-new")
+      assertRefused(sync("depots/rome"), s"rome/$file", "--again", "--confirm-new")
+      append("depots/rome", "--again")
+      append("depots/rome")
+      assertIds(5, 5)
+      delete("depots")
+    }
 
   @Test def aSyncKeepsTheRowsOfAnotherDepotsEqualFile(): Unit = {
     Seq("oslo", "rome").foreach(depot => write(s"$depot/day=1/vans.csv", 5))

@@ -69,6 +69,30 @@ class SyncTest extends SourceChanges {
     assertIds(11, 22)
   }
 
+  @Test def aCopyOfTheSourceOrALostPartitionIsAskedAboutOnce(): Unit = {
+    for (hub <- 1 to 2) write(s"logs/hub=$hub/a.csv", hub)
+    sync("logs")
+    copy("logs", "copy")
+    assertRefused(sync("copy"), "from another folder", "--confirm-new")
+    sync("copy", "--confirm-new")
+    delete("copy/hub=1")
+    write("copy/hub=3/a.csv", 3)
+    assertRefused(sync("copy"), "hub=1/a.csv", "--confirm-new")
+    sync("copy", "--confirm-new")
+    write("copy/hub=4/a.csv", 4)
+    sync("copy")
+    assertIds(1, 2, 3, 4)
+  }
+
+  @Test def rewrittenPartitionsCanBeSyncedOneByOne(): Unit = {
+    for (hub <- 1 to 2) write(s"logs/hub=$hub/a.csv", hub)
+    sync("logs")
+    delete("logs")
+    for (hub <- 1 to 2) write(s"logs/hub=$hub/b.csv", 10 + hub)
+    for (hub <- 1 to 2) sync(s"logs/hub=$hub")
+    assertIds(11, 12)
+  }
+
   @Test def anEmptySourceIsRefused(): Unit = {
     write("logs/day=1/a.csv", 1)
     sync("logs")

@@ -117,7 +117,8 @@ public final class LoadCommand extends PoolCommand {
 
   @Option(
       names = "--confirm-new",
-      description = "With --append: the files that the table has not had hold only new rows.")
+      description =
+          "With --append or --sync: the files that the table has not had hold only new rows.")
   private boolean confirmNew;
 
   @Option(
@@ -286,8 +287,11 @@ public final class LoadCommand extends PoolCommand {
     if (delete && !sync) {
       throw new UserError("--delete needs --sync.");
     }
-    if ((confirmNew || again) && !append) {
-      throw new UserError("--confirm-new and --again need --append.");
+    if (confirmNew && !append && !sync) {
+      throw new UserError("--confirm-new needs --append or --sync.");
+    }
+    if (again && !append) {
+      throw new UserError("--again needs --append.");
     }
     if (again && (shard != null || all)) {
       throw new UserError("--again cannot be combined with --shard or --all.");

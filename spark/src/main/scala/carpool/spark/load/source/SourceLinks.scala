@@ -18,17 +18,21 @@ import carpool.spark.hadoop.{FileSystems, LocalFiles}
  */
 private[load] object SourceLinks {
 
-  /** From then on, this process opens no local file outside the source through Hadoop. */
-  def confineTo(source: String, conf: Configuration): Unit =
+  /**
+   * From then on, this process opens no local file outside the source through Hadoop.
+   *
+   * @param part the one folder in the source that is about to be read, if not all of it is
+   */
+  def confineTo(source: String, conf: Configuration, part: Option[String] = None): Unit =
     FileSystems.explaining("open", source) {
       val path = new HadoopPath(source)
       path.getFileSystem(conf) match {
-        case files: LocalFiles => confine(files, path)
+        case files: LocalFiles => confine(files, path, part.map(new HadoopPath(_)))
         case _ =>
       }
     }
 
-  def confine(files: LocalFiles, path: HadoopPath): Unit = {
+  def confine(files: LocalFiles, path: HadoopPath, part: Option[HadoopPath] = None): Unit = {
     def local(each: HadoopPath) = files.pathToFile(each).toPath
     // For a glob, that is the last folder before its first wildcard.
     val named = Iterator.iterate(local(path))(_.getParent).find(Files.exists(_)).get
@@ -37,7 +41,7 @@ private[load] object SourceLinks {
     val plain = Iterator.iterate(named)(_.getParent).find(!hasWildcard(_)).get
     if (!root.startsWith(plain.toRealPath())) throw LocalFiles.outsideTheSource(named, root)
     val matches =
-      if (named == local(path)) Seq(named)
+      if (named == local(path)) Seq(part.fold(named)(local))
       else Option(files.globStatus(path)).toSeq.flatten.map(found => local(found.getPath))
     matches.foreach(check(_, root, Set.empty))
     // A link may still be made between this look and the reading.

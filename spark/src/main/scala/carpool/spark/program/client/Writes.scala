@@ -93,7 +93,8 @@ private final class Writes(application: Application) {
       def commit(): Unit = Internals.withSpareIds(session.sparkContext) {
         val replaced = if (tables.needsRewrite(table.name)) rewrite(parts) else Rewrite.Nothing
         val read = FoldersRead.by(application.fileTables.scansIn(query))
-        val outside = new QueryOrigin(application.fileTables, query, table).outsideRowsIn(parts, replaced)
+        val outside =
+          new QueryOrigin(application.fileTables, query, table).outsideRowsIn(parts, replaced)
         saveWith(
           replaced.copy(foldersRead = read, outsideRows = Some(outside)),
           replaced.spared,

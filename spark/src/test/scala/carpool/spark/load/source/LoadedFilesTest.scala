@@ -7,7 +7,7 @@ import java.util.Base64
 
 import scala.collection.mutable
 import scala.jdk.CollectionConverters._
-import scala.util.{Random, Try}
+import scala.util.Random
 import scala.util.chaining._
 
 import org.apache.arrow.vector.types.TimeUnit
@@ -16,7 +16,7 @@ import org.apache.hadoop.fs.FileSystem
 import org.apache.spark.sql.types.{DataType, StructField, StructType}
 import org.assertj.core.api.Assertions.assertThat
 import org.junit.jupiter.api.{AfterAll, BeforeEach, Test, TestInstance}
-import org.junit.jupiter.api.Assertions.{assertEquals, assertThrows, assertTrue}
+import org.junit.jupiter.api.Assertions.{assertEquals, assertThrows}
 import org.junit.jupiter.api.io.TempDir
 
 import carpool.link.Digest
@@ -81,13 +81,14 @@ class LoadedFilesTest {
     assertEquals(Nil, append("{oslo,rome}"))
   }
 
-  @Test def aChangedFileIsRefusedAndATouchedOrCopiedOneIsPassedOver(): Unit = {
+  @Test def aChangedFileIsRefusedAndATouchedOneOrAConfirmedCopyIsPassedOver(): Unit = {
     val file = write("t/day=1/a.txt", "one")
     append("t")
     Files.setLastModifiedTime(file, FileTime.fromMillis(5000))
     assertEquals(Nil, append("t"))
     write("copy/day=1/a.txt", "one")
-    assertEquals(Nil, append("copy"))
+    assertThat(refusal("copy")).contains("--confirm-new")
+    assertEquals(Nil, store(fresh(Origin(s"$dir/copy"), isConfirmed = true)))
     assertEquals(Nil, fresh("copy").seenFiles, "the copy is remembered, so it is not read again")
 
     Files.createSymbolicLink(dir.resolve("link"), dir.resolve("copy"))
@@ -277,9 +278,7 @@ class LoadedFilesTest {
     val had = mutable.Set.empty[String]
     // By row, the roots in which an append has seen its file.
     val seenIn = mutable.Map.empty[String, Set[String]].withDefaultValue(Set.empty)
-    val askedAbout = mutable.Set.empty[String]
     def rootOf(name: String) = name.take(2)
-    def dayOf(name: String) = name.split('/')(1)
     def put(name: String, row: String): Unit = {
       write(name, row)
       onDisk(name) = row
@@ -312,38 +311,16 @@ class LoadedFilesTest {
           val named = name.take(pick(Seq(2, "r0/day=0".length)).get)
           val expected = onDisk.filter(_._1.startsWith(named)).values.filterNot(had).toSeq
           val origin = Origin(s"$dir/$named${pick(Seq("", "/*")).get}")
-          // A folder with copies of only some of another's files could be its compacted successor.
           seenIn.filterInPlace((row, _) => had(row))
-          val (root, inSource) = (rootOf(named), onDisk.filter(_._1.startsWith(named)))
-          val originals = inSource.values.map(seenIn).filterNot(_(root)).flatten.toSet
-          val gainingDays = inSource.collect { case (file, row) if !had(row) => dayOf(file) }.toSet
-          val uncopied = onDisk.collect {
-            case (file, row)
-                if gainingDays(dayOf(file)) && seenIn(row).exists(originals) &&
-                  !onDisk.get(root + file.drop(2)).contains(row) =>
-              row
-          }
-          // An equal file in a folder that is no whole copy could be another depot's delivery.
-          def isCopyOf(other: String) = onDisk.forall { case (file, row) =>
-            if (seenIn(row)(other)) onDisk.contains(root + file.drop(2)) else !seenIn(row)(root)
-          }
-          val hasDoubtfulCopy = inSource.values.map(seenIn).exists { roots =>
-            roots.nonEmpty && !roots(root) && !roots.exists(isCopyOf)
-          }
-          val unconfirmed = Try(fresh(origin))
-          if (hasDoubtfulCopy || !uncopied.forall(askedAbout))
-            assertTrue(unconfirmed.isFailure, s"step $step")
-          askedAbout ++= uncopied
-          inSource.values.foreach(seenIn(_) += root)
-          val added = unconfirmed
-            .recover {
-              case e: UserError
-                  if (hasDoubtfulCopy || uncopied.nonEmpty) && e.getMessage
-                    .contains("--confirm-new") =>
-                fresh(origin, isConfirmed = true)
-            }
-            .map(store(_).map(_.takeWhile(_ != '|')))
-          assertEquals(Try(expected.sorted), added.map(_.sorted), s"step $step")
+          val (root, inSource) = (rootOf(named), onDisk.filter(_._1.startsWith(named)).values)
+          // A file that the table has had only from other folders could be another depot's delivery.
+          val hasDoubtfulCopy = inSource.exists(row => had(row) && !seenIn(row)(root))
+          if (hasDoubtfulCopy)
+            assertThat(assertThrows(classOf[UserError], () => fresh(origin), s"step $step"))
+              .hasMessageContaining("--confirm-new")
+          inSource.foreach(seenIn(_) += root)
+          val added = store(fresh(origin, isConfirmed = hasDoubtfulCopy))
+          assertEquals(expected.sorted, added.map(_.takeWhile(_ != '|')).sorted, s"step $step")
           had ++= expected
           if (expected.nonEmpty) rowsOfSegment(segments.last.id) = expected.toSet
         }
