@@ -6,7 +6,7 @@
 
 **Cause.** The table did not know what the program had read.
 
-**Fix.** A save records a hash of each folder whose files its query reads (`FoldersRead`), also through a cache. An append refuses a new file in such a folder while the table has rows that a program wrote. The folder of a new day needs no option.
+**Fix.** A save records a hash of each folder whose files its query reads (`QueryOrigin`), also through a cache. An append refuses a new file in such a folder while the table has rows that a program wrote. The folder of a new day needs no option.
 
 **Test.** `TableChangesTest.anAppendDoesNotAddTheFilesThatAProgramHasSaved`. The failure was seen without the fix.
 

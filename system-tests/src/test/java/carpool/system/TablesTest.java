@@ -114,7 +114,7 @@ class TablesTest {
   }
 
   @Test
-  void allFoldersAreLoadedAppendedAndSyncedEachByItself() {
+  void allFoldersAreLoadedAppendedAndSyncedEachByItself() throws IOException {
     FileTree lake = pool.folder().resolve("lake");
     lake.write("fees/day=2025-03-01/a.json", "{\"amount\": 10}");
     lake.write("fees/day=2025-03-02/a.json", "{\"amount\": 20}");

@@ -8,7 +8,7 @@ import scala.util.Using
 import org.apache.hadoop.fs.Path
 import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.execution.datasources.PartitionedFile
-import org.apache.spark.sql.types.{DataType, StructType}
+import org.apache.spark.sql.types.DataType
 
 import carpool.metadata.Pool
 import carpool.metadata.catalog.{OutsideRows, Segment, Table}
@@ -120,11 +120,8 @@ private[load] final class ProgramRows(
   )
 }
 
-private[spark] object ProgramRows {
+private object ProgramRows {
   private val MaxHashesInMemory = (Runtime.getRuntime.maxMemory / 64).min(1L << 30)
-
-  /** Every daemon holds the catalog in memory. */
-  private val MaxRecordedPartitions = 10000
 
   /** A slice of a file, or else a chunk. */
   private final case class Piece(
@@ -132,17 +129,4 @@ private[spark] object ProgramRows {
       rows: Long,
       foreachRow: (InternalRow => Unit) => Unit
   )
-
-  /** What a segment records of rows that a program saves in the partitions with these values. */
-  def record(
-      columns: StructType,
-      values: => Seq[InternalRow],
-      untracedAtMillis: Long
-  ): OutsideRows = {
-    val hashes = Option
-      .when(columns.nonEmpty)(values)
-      .filter(_.size <= MaxRecordedPartitions)
-      .map(_.map(RowSampler.hasherOf(columns)).map(Long.box).asJava)
-    new OutsideRows(hashes.orNull, untracedAtMillis)
-  }
 }

@@ -48,7 +48,7 @@ import org.apache.spark.sql.types.StringType
  * @param droppedIds further segments with rows to replace, which only the night's snapshot still has
  * @param condition what must still be true of the table when the rows are added to it
  * @param whole the terms of a write that replaces the whole table
- * @param foldersRead see [[carpool.spark.load.FoldersRead]]
+ * @param foldersRead see [[carpool.spark.load.QueryOrigin]], which gives `outsideRows` too
  */
 private final case class Rewrite(
     segmentIds: Set[String],

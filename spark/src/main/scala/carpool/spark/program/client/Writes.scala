@@ -5,8 +5,9 @@ import scala.collection.mutable
 import scala.util.Using
 
 import carpool.metadata.catalog.CatalogBatch
+import carpool.metadata.catalog.LoadHistory.Kept
 import carpool.metadata.jobs.ApplicationSpec
-import carpool.spark.load.{FoldersRead, JointCommit}
+import carpool.spark.load.{JointCommit, QueryOrigin}
 import carpool.spark.load.TableLoad.Remainder
 import carpool.spark.load.source.Source
 import carpool.spark.output.ParquetPart
@@ -20,6 +21,7 @@ import org.apache.spark.sql.catalyst.analysis.TableAlreadyExistsException
 import org.apache.spark.sql.catalyst.plans.logical.{LogicalPlan, Sort}
 import org.apache.spark.sql.execution.SQLExecution
 import org.apache.spark.sql.execution.datasources.InsertIntoHadoopFsRelationCommand
+import org.apache.spark.sql.types.StructType
 
 /**
  * All that a program writes becomes Parquet files of the job's output first, with every promise. This
@@ -92,14 +94,13 @@ private final class Writes(application: Application) {
         }
       def commit(): Unit = Internals.withSpareIds(session.sparkContext) {
         val replaced = if (tables.needsRewrite(table.name)) rewrite(parts) else Rewrite.Nothing
-        val read = FoldersRead.by(application.fileTables.scansIn(query))
-        val outside =
-          new QueryOrigin(application.fileTables, query, table).outsideRowsIn(parts, replaced)
-        saveWith(
-          replaced.copy(foldersRead = read, outsideRows = Some(outside)),
-          replaced.spared,
-          Nil
-        )
+        val origin = new QueryOrigin(query, application.fileTables.scansIn)
+        val outside = origin.outsideRows(
+          Option.when(replaced.whole.forall(_.kept == Kept.EVERYTHING))(table.name),
+          StructType(table.partitionedBy.map(table.stored(_)))
+        )(parts.distinct(table.partitionedBy))
+        val noted = replaced.copy(foldersRead = origin.foldersRead, outsideRows = Some(outside))
+        saveWith(noted, replaced.spared, Nil)
       }
       if (takesTurns) turns.getOrElseUpdate(table.name, new Object).synchronized(commit())
       else commit()

@@ -175,7 +175,8 @@ class LoadedFilesTest {
     assertThat(refusal("copy")).contains("an earlier release", "copy/day=1/a.txt")
     write("exact/day=1/a.txt", "one")
     write("exact/day=1/late.txt", "late")
-    assertEquals(Seq("late|1"), append("exact"))
+    assertThat(refusal("exact")).contains("from another folder")
+    assertEquals(Seq("late|1"), store(fresh(Origin(s"$dir/exact"), isConfirmed = true)))
 
     Files.setLastModifiedTime(file, FileTime.fromMillis(5000))
     for (name <- Seq("t", "copy"))
@@ -316,7 +317,7 @@ class LoadedFilesTest {
           // A file that the table has had only from other folders could be another depot's delivery.
           val hasDoubtfulCopy = inSource.exists(row => had(row) && !seenIn(row)(root))
           if (hasDoubtfulCopy)
-            assertThat(assertThrows(classOf[UserError], () => fresh(origin), s"step $step"))
+            assertThat(assertThrows(classOf[UserError], () => fresh(origin): Unit, s"step $step"))
               .hasMessageContaining("--confirm-new")
           inSource.foreach(seenIn(_) += root)
           val added = store(fresh(origin, isConfirmed = hasDoubtfulCopy))
