@@ -138,7 +138,7 @@ Carpool cannot see a file or a database that a mapper or a function reads by its
 **Stage files are a cache** ([journal/stage-cache.md](stage-cache.md)). Those of a job that failed or was cancelled, and of a program's earlier steps, are kept for a day after their last use
 (`CARPOOL_KEEP_STAGES_SECONDS`), whatever runs meanwhile. The rerun goes to the pod that has them, if that is fit. They count as free space: when a load, a repair or a job needs the room,
 a node gives up the oldest stages that no running job uses. It also does so beyond 1,000 of them, or if its daemon is short of heap for the lists of pieces. The rerun's report then says on which node, when and why.
-A job that shared a scan with others finds that stage only if it is run again with them.
+A job that shared a scan with others [finds that stage when it is run again alone](bugs/job-that-shared-a-scan-maps-again-alone.md) too.
 
 A job waits to start while its shuffles of tables would not fit on the disks beside those that are under way, as far as its plan tells.
 

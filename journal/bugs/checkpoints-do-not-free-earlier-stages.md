@@ -1,20 +1,20 @@
-# Open: A checkpoint does not free the stages before it
+# A checkpoint did not free the stages before it
 
-**How it shows.** An iterative program checkpoints at each step, and drops the step before. The nodes still hold every step's rows until the program ends.
+**How it showed.** An iterative program checkpointed at each step, and dropped the step before. The nodes could not give up any step's rows until the program ended, so a long loop filled the disks.
 
 **Found by.** A developer, while looking for hangs and needless failures.
 
-**Cause.** A checkpoint is a stage's map outputs, of which there may be one copy. It is made again from the stages before it if a node is lost, so it keeps them all (`Shipped.earlier`).
+**Cause.** A checkpoint is a stage's map outputs, of which there may be one copy. It is made again from the stages before it if a node is lost, so it kept them all in use.
 
-**State.** Open. Two attempts failed:
+**Attempts that failed.**
 
-- Cutting a finished checkpoint's link to the stages before it freed nothing: 24 MB after two steps, and 60 MB after five. A PySpark RDD refers to the one before it, and a checkpoint outlasts `unpersist`.
-- Letting `unpersist` drop a checkpoint as well made the program fail when a node was killed, with "the stage was cancelled". The same program completed without the change.
+- Cutting a finished checkpoint's link to the stages before it freed nothing by itself. A PySpark RDD refers to the one before it, and a checkpoint outlasts `unpersist`.
+- Letting `unpersist` drop a checkpoint as well made the program fail when a node was killed, with "the stage was cancelled". The driver had released the stages that it needed.
 
-So a checkpoint would first have to be stored twice, as a table is. The script once measured nothing, because PySpark pipelined each step past a checkpoint that was not cached. Now it shows 16 MB after two steps, and 64 MB after eight.
+**Fix.** The driver keeps those stages, and only lets the nodes evict their rows. The program cuts the link, and the driver demotes a stage that the program has forgotten while another still reads it (`StageHolds`). It also demotes a local checkpoint that is unpersisted. Evicted rows are made again as lost ones are, and must have their accepted checksums.
 
-**For users.** Every few steps, save the rows as a table and read that.
+The rows are not deleted at once, because a restart reuses them (P5). So the bug's script, which measured the bytes on roomy disks, gave way to a test on small ones.
 
-**For 0.5.0.** There was no time for another attempt, because losses and wrong answers came first.
+**Test.** `UnusedStagesTest.aLoopThatCheckpointsCanWriteMoreThanTheDisksHold`. By hand, loops over an RDD and a DataFrame had their earlier stages evicted and then lost a node, and both gave the right rows.
 
-**Test.** `known-bugs/run checkpoints-do-not-free-earlier-stages` is expected to fail.
+**Cost.** After an eviction, the loss of a node repeats the whole loop, where it repeated only that node's part. A loop that is not deterministic then fails, as it does when it loses any rows. As in Spark, a shuffle is freed only once it is garbage, and PySpark keeps the shuffles and the reliable checkpoints of a chain of RDDs alive.

@@ -12,4 +12,4 @@
 
 **Test.** `StableRecordsTest.totalsOfObjectsComeBackWholeAndInTheSameOrder`.
 
-**Cost.** A total is read and written again each time that its key returns after a spill. If totals grow with each value and the keys come in no order, that is far slower than Spark's merge, and more partitions are still the cure. It was not timed.
+**Cost.** A total is read and written again each time that its key returns after a spill. If totals grow with each value and the keys come in no order, that is far slower than Spark's merge, and more partitions are still the cure. On a busy host, one task with 900,000 records, 300,000 keys and about 1 GB of totals took 350 s. RocksDB stalled its writes for much of that time, while it compacted. A tester had suspected a hang there.

@@ -14,4 +14,4 @@ A run drops the earlier runs' copies of this kind before it makes its own, so th
 
 **Test.** `TodaysDateTest.aTimeOfDayWithAnOffsetIsKeptOnlyForARestart`.
 
-**Cost.** A program copies CSV or JSON files that have a `TIMESTAMP` column in each run, where it did so once a day. A notebook copies them in each quarter of an hour in which it reads them. A rerun after a cancel or the program's own failure [maps the stages that parse timestamps again](rerun-maps-again-whatever-parses-a-timestamp.md). A `timestampFormat` avoids all of that.
+**Cost.** A program copies CSV or JSON files that have a `TIMESTAMP` column in each run, where it did so once a day. A notebook copies them in each quarter of an hour in which it reads them. A rerun after a cancel or the program's own failure maps the stages that parse timestamps again. [A later fix](rerun-maps-again-whatever-parses-a-timestamp.md) limits all of that to rows that do have such a text.

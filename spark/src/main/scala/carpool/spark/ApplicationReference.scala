@@ -68,6 +68,7 @@ private[spark] final class ApplicationReference(
   override def source(file: StoredFile): BlockSource = synchronized(reference.chunk(file))
   override def claim(stage: Stage): Unit = ()
   override def release(stage: Stage): Unit = ()
+  override def demote(stage: Stage): Unit = ()
   override def lease(): AutoCloseable = () => ()
   override def memos(stage: Stage): Seq[Array[Byte]] = Nil
   override def log(lines: String): Unit = ()

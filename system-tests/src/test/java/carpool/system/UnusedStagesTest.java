@@ -9,6 +9,9 @@ import carpool.system.harness.Python;
 import carpool.system.harness.Report;
 import carpool.system.harness.TestPool;
 import java.nio.file.Path;
+import java.time.ZoneOffset;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -95,6 +98,26 @@ class UnusedStagesTest {
   }
 
   @Test
+  void aRerunAfterTheProgramsOwnFailureMapsAgainOnlyWhatGotTodaysDate() {
+    assertThat(rerunOn("dates", "2026-03-01 08:30:00\n")).isEqualTo("later: [False, False]\n");
+    assertThat(pool.report().figure("maps_run")).isZero();
+
+    // In every second it is midnight at one of these offsets.
+    String times =
+        IntStream.range(-12 * 3600, 12 * 3600)
+            .mapToObj(seconds -> "08:30:00" + ZoneOffset.ofTotalSeconds(seconds) + "\n")
+            .collect(Collectors.joining());
+    assertThat(rerunOn("times", times)).isEqualTo("later: [True, True]\n");
+  }
+
+  @Test
+  void aLoopThatCheckpointsCanWriteMoreThanTheDisksHold() {
+    Path script = Path.of("src/test/resources/programs/checkpoints.py").toAbsolutePath();
+
+    assertThat(pool.carpool("run", script).succeeds().out()).isEqualTo("the same rows: True\n");
+  }
+
+  @Test
   void anIdleNotebookHoldsNoStages() {
     Path script = Path.of("src/test/resources/programs/idle_notebook.py").toAbsolutePath();
 
@@ -102,6 +125,13 @@ class UnusedStagesTest {
         Python.run(script, Host.ROOT.resolve("carpool"), pool.folder().root().resolve("pool"));
 
     assertThat(notebook.succeeds().out()).isEqualTo("1000 rows\nstages left: 0\n1000 rows\n");
+  }
+
+  private String rerunOn(String name, String texts) {
+    Path script = Path.of("src/test/resources/programs/parsing.py").toAbsolutePath();
+    Path folder = pool.folder().write(name + "/times.csv", texts).getParent();
+    pool.carpool("run", "--coding", 1, script, "--", folder).failsSaying("the first run fails");
+    return pool.carpool("run", "--coding", 1, script, "--", folder).succeeds().out();
   }
 
   /** Its reducer fails until the job's file {@code .ready} exists. */

@@ -50,6 +50,7 @@ private[spark] final class PodHost(
   import podContext.onLoop
 
   private val claimed = mutable.LinkedHashSet.empty[Stage]
+  private val demoted = mutable.Set.empty[Stage]
   private val publishing = mutable.Map.empty[Stage, JobRun]
   private var reports = Vector.empty[StageReport]
   private val released = mutable.LinkedHashSet.empty[Digest]
@@ -85,6 +86,11 @@ private[spark] final class PodHost(
       released ++= unused
       runs.unusedStages.sweepSoon()
     }
+    Future.unit
+  }
+
+  override def demote(stage: Stage): Unit = await {
+    if (claimed(stage) && demoted.add(stage)) runs.countDemotions(stage, 1)
     Future.unit
   }
 
@@ -204,6 +210,7 @@ private[spark] final class PodHost(
     earlierSetbacks ++= takeSetbacksOf(stage)
     earlierPartsAdopted += publishing.get(stage).fold(0)(_.partsAdopted)
     claimed -= stage
+    if (demoted.remove(stage)) runs.countDemotions(stage, -1)
     val written = publishing.remove(stage).toSeq.flatMap { run =>
       run.cancel()
       run.close(keepData)

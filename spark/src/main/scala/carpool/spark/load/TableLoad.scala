@@ -52,7 +52,8 @@ final class TableLoad(
     catalog: Catalog,
     workers: Workers,
     progress: Progress,
-    mayUseExecutors: Boolean = false
+    mayUseExecutors: Boolean = false,
+    mayCommit: () => Boolean = () => true
 ) {
   import TableLoad.{Draft, Remainder}
 
@@ -150,6 +151,7 @@ final class TableLoad(
   }
 
   private def commit(table: Table, lease: Lease): Unit = request.overwrite match {
+    case _ if !mayCommit() => ()
     case _ if request.append =>
       appending(catalog.append(table, request.replaced, request.condition, lease))
     case Some(overwrite) => catalog.commit(table, overwrite, lease)
@@ -203,6 +205,10 @@ final class TableLoad(
       val added = draftOf(source, request.outsideRows)
       spared :+ added.copy(inheritedFolders = added.inheritedFolders ++ request.inheritedFolders)
     }
+
+  /** A load whose `run` stores the rows, and then commits them only if the test holds. */
+  def committingOnlyIf(test: () => Boolean): TableLoad =
+    new TableLoad(request, pool, catalog, workers, progress, mayUseExecutors, test)
 
   /** Makes a new table, in which [[Splits.of]] finds each split again. */
   def run(splits: Splits): String =

@@ -133,6 +133,9 @@ class Stage(
   /** Whether a later try of its job may have a stage of the same name. */
   def isReusable: Boolean = true
 
+  /** Present if its map outputs' memos show that an earlier run's rows would be other rows now. */
+  def saltIfOutdated(memos: => Seq[Array[Byte]]): Option[Long] = None
+
   /** Whether a report has its tasks among the maps that were run or reused. */
   def countsAsMaps: Boolean = true
 

@@ -68,7 +68,7 @@ private[spark] final class StageRun(
       else Codebooks.train(podContext, inputs.stage, inputs, label, sampling)
     _ <- RoomCheck(podContext, inputs, codebook, stageOptions, sampling)
     chosen <- policy.choose(inputs.stage, inputs, codebook, stageOptions, sampling)
-    done <- start(codebook.fold(name)(_.qualify(name)), inputs, codebook, chosen)
+    done <- startUpToDate(codebook.fold(name)(_.qualify(name)), inputs, codebook, chosen)
   } yield found.fold(done)(withKeptRuns(done, _)))
 
   /** Kept runs are sorted if all the readers that were known allowed it. A later one may not. */
@@ -140,6 +140,22 @@ private[spark] final class StageRun(
       if (pays && (order.helps(reader) || isSortedAnyway && order.isHarmlessTo(reader)))
         order.columns
       else Nil
+  }
+
+  /** If it turns out to have reused outputs that are out of date, it runs again under a new name. */
+  private def startUpToDate(
+      id: Digest,
+      inputs: StageInputs,
+      codebook: Option[Codebook],
+      chosen: Coding
+  ): Future[Shuffled] = start(id, inputs, codebook, chosen).flatMap { done =>
+    stage.saltIfOutdated(done.exchange.accumulatorUpdates.asScala.toSeq) match {
+      case None => Future.successful(done)
+      case Some(salt) =>
+        done.exchange.cancel()
+        metrics.mapsReused = 0
+        start(Digest.hasher().putDigest(id).putLong(salt).finish(), inputs, codebook, chosen)
+    }
   }
 
   private def start(

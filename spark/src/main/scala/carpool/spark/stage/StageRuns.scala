@@ -15,6 +15,7 @@ private[spark] final class StageRuns(podContext: StageContext) {
   private final class Entry(val id: Digest, val stageOptions: StageOptions) {
     var users = 0
     var mostUsers = 0
+    var demotions = 0
     var run = Option.empty[StageRun]
     var lacksRoom = Option.empty[Future[Boolean]]
 
@@ -29,14 +30,27 @@ private[spark] final class StageRuns(podContext: StageContext) {
   /** By stage, how many actions of programs are waiting for it or for a stage that reads it. */
   private val waiters = mutable.Map.empty[Digest, Int]
 
-  val unusedStages =
-    new UnusedStages(podContext, () => entries.values.flatMap(_.run).flatMap(_.inUse).toSeq)
+  val unusedStages = new UnusedStages(podContext, () => dataOf(entries.values), () => evictable)
+
+  private def dataOf(stages: Iterable[Entry]) = stages.flatMap(_.run).flatMap(_.inUse).toSeq
+
+  private def evictable: Seq[Digest] = {
+    val demoted = entries.values.filter(entry => entry.demotions == entry.users)
+    dataOf((demoted ++ demoted.flatMap(_.regrouped.keys.map(entries))).filter(it => isReady(it.id)))
+  }
+
+  /** The nodes may evict a finished stage once all its users need it only to recover from a loss. */
+  def countDemotions(stage: Stage, change: Int): Unit = {
+    entries(stage.id).demotions += change
+    unusedStages.sweepSoon()
+  }
 
   /** A job says what it will need, which may be long before it starts. */
   def claim(stages: Seq[Stage], stageOptions: Stage => StageOptions): Unit = stages.foreach {
     stage =>
       val entry = entries.getOrElseUpdate(stage.id, new Entry(stage.id, stageOptions(stage)))
       readers.add(stage, stageOptions(stage).readers)
+      if (entry.demotions > 0) unusedStages.sweepSoon()
       entry.users += 1
       entry.mostUsers = math.max(entry.mostUsers, entry.users)
   }

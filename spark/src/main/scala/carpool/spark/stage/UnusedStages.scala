@@ -20,8 +20,13 @@ import carpool.shuffle.retention.StageRetention.Verdict
  * tells the nodes which stages are in use and how long to keep the others.
  *
  * @param inUse the names of the data of the stages that running jobs have claimed
+ * @param evictable those of them that the nodes may treat as unused
  */
-private[spark] final class UnusedStages(podContext: StageContext, inUse: () => Seq[Digest]) {
+private[spark] final class UnusedStages(
+    podContext: StageContext,
+    inUse: () => Seq[Digest],
+    evictable: () => Seq[Digest]
+) {
   import UnusedStages._
   import podContext.onLoop
 
@@ -55,12 +60,14 @@ private[spark] final class UnusedStages(podContext: StageContext, inUse: () => S
     )
   }
 
+  private def pinned = inUse().diff(evictable()).asJava
+
   /** Call it when a stage that is kept has gone out of use. */
   def sweepSoon(): Unit = if (!isSweepDue) {
     isSweepDue = true
     podContext.loop.execute { () =>
       isSweepDue = false
-      podContext.pod.sweeper.sweep(inUse().asJava, retention.keepMillis)
+      podContext.pod.sweeper.sweep(pinned, retention.keepMillis)
     }
   }
 
@@ -71,7 +78,7 @@ private[spark] final class UnusedStages(podContext: StageContext, inUse: () => S
     else
       for {
         journalled <- podContext.background(podContext.stageJournal.stages())
-        listed <- podContext.pod.sweeper.sweepAndList(inUse().asJava, retention.keepMillis).asScala
+        listed <- podContext.pod.sweeper.sweepAndList(pinned, retention.keepMillis).asScala
         kept <- listed.toScala
       } {
         val stale = journalled -- kept.asScala -- inUse()

@@ -20,7 +20,8 @@ import org.apache.spark.sql.types._
  * Spark's parsers give today's date to a text such as `08:30` that they read as a timestamp. No plan
  * shows that they read the clock, so what they may have made is named after the day, and a later day
  * does not reuse it. A text such as `08:30+05:00` gets the date at its own offset, and it is always
- * midnight at some offset. So what they may have made is also named after the run.
+ * midnight at some offset. So a program's map outputs and copies of files serve another run only if no
+ * text did get the date, which the tasks and the load find out.
  */
 object TodaysDate {
 
@@ -33,12 +34,21 @@ object TodaysDate {
   /** In a program's process, what its names hold besides the dates. */
   @volatile private var runAt: Instant => String = _ => ""
 
+  @volatile private var ofStages: Option[String] = None
+  @volatile private var hasNamedAStage = false
+
+  /** Whether any stage that this process has planned may read the date. */
+  def mayBeInAStage: Boolean = hasNamedAStage
+
   /**
+   * @param job takes the place of the run in the names of stages, unless this is a server
    * @param run is the same only for the tries of a program that resume each other's work
    * @param isServer whether its queries are new ones, which must not get an earlier one's date
    */
-  def setRun(run: String, isServer: Boolean): Unit = runAt = now =>
-    if (isServer) s"$run ${now.getEpochSecond / QuarterHourSeconds}" else run
+  def setRun(run: String, job: String, isServer: Boolean): Unit = {
+    runAt = now => if (isServer) s"$run ${now.getEpochSecond / QuarterHourSeconds}" else run
+    ofStages = Option.unless(isServer)(job)
+  }
 
   /** The session's stages are then named after the night, since a text may have a zone of its own. */
   private[plan] def setNight(session: SparkSession, time: Instant): Unit =
@@ -48,22 +58,25 @@ object TodaysDate {
   private[plan] def ofStage(plan: SparkPlan, partitioning: Option[Partitioning]): Option[String] = {
     val keys = partitioning.collect { case keys: Expression => keys }.toSeq
     val zones = plan.collect { case step => zonesOf(step) }.flatten ++ zonesOf(keys, plan.conf)
-    Option.when(zones.nonEmpty)(
-      plan.session.conf.getOption(NightKey).getOrElse(nameAt(Instant.now, zones))
-    )
+    Option.when(zones.nonEmpty) {
+      hasNamedAStage = true
+      plan.session.conf.getOption(NightKey).getOrElse(nameAt(Instant.now, zones, ofStages))
+    }
   }
 
   /** What belongs in the name of a copy of these files, if their reader may read the date. */
   def ofFiles(files: HadoopFsRelation, now: Instant = Instant.now): Option[String] =
-    Some(zonesOf(files, files.dataSchema)).filter(_.nonEmpty).map(nameAt(now, _))
+    Some(zonesOf(files, files.dataSchema)).filter(_.nonEmpty).map(nameAt(now, _, None))
 
   private[plan] def mayBeReadBy(plan: SparkPlan): Boolean =
     plan.collectWithSubqueries { case step => zonesOf(step) }.exists(_.nonEmpty)
 
   /** UTC is for texts such as `08:30Z`. A zone that is not valid is left to Spark to report. */
-  private def nameAt(now: Instant, zones: Seq[String]): String = {
+  private def nameAt(now: Instant, zones: Seq[String], job: Option[String]): String = {
     val valid = zones.distinct.sorted.flatMap(zone => Try(DateTimeUtils.getZoneId(zone)).toOption)
-    (valid :+ ZoneOffset.UTC).map(now.atZone(_).toLocalDate).mkString(s"${runAt(now)} ", " ", "")
+    (valid :+ ZoneOffset.UTC)
+      .map(now.atZone(_).toLocalDate)
+      .mkString(s"${job.getOrElse(runAt(now))} ", " ", "")
   }
 
   /** The time zones in which this operator may read the date. */

@@ -93,7 +93,7 @@ private final class Application(inherited: Option[(Job, Workspace)]) {
   val catalogChoice =
     new CatalogChoice(new LocalMetastore(LocalChild.poolDir), launch.isReference)
 
-  TodaysDate.setRun(launch.functionSalt, ApplicationSpec.isServer(job))
+  TodaysDate.setRun(launch.functionSalt, job.name, ApplicationSpec.isServer(job))
 
   LocalSaves.current = Some(
     new LocalSaves(Path.of(sys.props("java.io.tmpdir")), Path.of("").toAbsolutePath, isShared)

@@ -22,6 +22,7 @@ private final class Cache(
     isWhole: () => Boolean = () => false
 ) {
   private val kept = mutable.Map.empty[Int, Wanted.Partition]
+  private var shipped = List.empty[Shipped]
   @volatile private var missing = partitions
 
   /** What a task's code holds in order to read the partition. */
@@ -33,12 +34,15 @@ private final class Cache(
     val fresh = needed.filterNot(kept.contains)
     if (fresh.nonEmpty) {
       val stage = keep(fresh)
+      shipped ::= stage
       for ((partition, place) <- fresh.zipWithIndex)
         kept(partition) = new Wanted.Partition(keyOf(partition), stage, place)
       missing -= fresh.size
     }
     wanted.map(kept)
   }
+
+  def stages: Seq[Shipped] = shipped
 
   /** Thread-safe. */
   def isFull: Boolean = missing == 0

@@ -15,7 +15,7 @@ import carpool.spark.load.{SourceSplits, TableLoad}
 import carpool.spark.load.source.{Source, Workers}
 import carpool.spark.plan.{Snapshot, StoredTable}
 import carpool.spark.plan.rules.TodaysDate
-import carpool.spark.program.protocol.Request
+import carpool.spark.program.protocol.{DateReads, Request}
 import carpool.spark.task.{BlockPartition, BlockRDD}
 import com.google.common.cache.CacheBuilder
 import org.apache.hadoop.conf.Configuration
@@ -43,8 +43,8 @@ import org.apache.spark.sql.vectorized.ColumnarBatch
 /**
  * Loads the files that a query or an RDD reads as a table, so that its first shuffle can be coded and no node
  * needs to reach them. The table is named after the job and the files' names and contents. So a
- * restart and the job's next run find the same chunks, unless a file has changed. A copy that may
- * hold [[TodaysDate]] serves only a restart.
+ * restart and the job's next run find the same chunks, unless a file has changed. A copy that
+ * holds [[TodaysDate]] serves only a restart.
  */
 private final class FileTables(application: Application) extends PredicateHelper {
   import FileTables._
@@ -57,6 +57,7 @@ private final class FileTables(application: Application) extends PredicateHelper
   private val contents = new FileContents
   private val used = new FileCopies(keepsAll = !ApplicationSpec.isServer(application.job))
   private val origins = mutable.Map.empty[String, Origin]
+  private val needTheDate = mutable.Set.empty[String]
   private val ofLake = CacheBuilder.newBuilder.weakKeys.build[Table, Origin]()
   private val texts = CacheBuilder.newBuilder.weakKeys.build[RDD[_], (Snapshot, StoredText)]()
 
@@ -221,23 +222,50 @@ private final class FileTables(application: Application) extends PredicateHelper
       if now.nonEmpty && now.map(_.status.getLen) == listed.map(_.getLen)
       source = Source.of(files, withTimesOf(now, folders), withPaths)
       if !withPaths || source.slices.size <= TextSplits.MaxSplits
-      today = TodaysDate.ofFiles(files)
       reading = Seq(files.fileFormat, source.schema.json, files.options.toSeq.sorted) ++
-        today ++ timesOf(folders, files.partitionSchema) ++ readersSettings(conf)
-      prefix = if (today.isEmpty) jobPrefix else runPrefix
-      name = nameOf(reading ++ Shipper.settingsOf(session) ++ now.map(_.identity), prefix)
+        timesOf(folders, files.partitionSchema) ++ readersSettings(conf) ++
+        Shipper.settingsOf(session) ++ now.map(_.identity)
       place = (files.location.rootPaths ++ onFolders.map(_.sql) :+ withPaths).mkString("\n")
-      table <- tableNamed(name, place, session.sparkContext) { load =>
-        if (today.nonEmpty) dropDatedCopiesOfEarlierRuns()
+      table <- copyOf(reading, TodaysDate.ofFiles(files), place, session.sparkContext) { load =>
         // The source holds each file to the version that it sees first, which must be this one.
         source.slices.foreach(source.whileUnchanged(_)(()))
         now.foreach(_.requireUnchanged(conf))
         if (withPaths) load.run(new SourceSplits(source)) else load.run(source)
       }
     } yield {
+      val name = table.table.name
       val current = () => contentsOf(now.map(_.path), conf).map(_.map(_.digest))
       synchronized(origins(name) = Origin(name, () => scan, onFolders, now.map(_.digest), current))
       table
+    }
+  }
+
+  /**
+   * Few files have a text that gets today's date. Only those are loaded a second time, for this run.
+   *
+   * @param today present if the files' reader may read the date
+   */
+  private def copyOf(reading: Seq[Any], today: Option[String], place: String, sc: SparkContext)(
+      run: TableLoad => Unit
+  ): Option[Snapshot] = today.fold(tableNamed(nameOf(reading), place, sc)(run)) { date =>
+    // A copy of release 0.4.0 may hold a date without saying so.
+    val (undated, dated) = (nameOf(reading :+ "undated"), nameOf(reading :+ date, runPrefix))
+    synchronized {
+      if (!used.contains(undated) && pool.catalog.table(dated).isPresent) needTheDate += undated
+      val lasting =
+        if (needTheDate(undated)) None
+        else
+          tableNamed(undated, place, sc) { load =>
+            val hasReadTheDate = DateReads.watch()
+            run(load.committingOnlyIf(() => !hasReadTheDate()))
+            if (hasReadTheDate()) needTheDate += undated
+          }
+      if (!needTheDate(undated)) lasting
+      else
+        tableNamed(dated, place, sc) { load =>
+          dropDatedCopiesOfEarlierRuns()
+          run(load)
+        }
     }
   }
 

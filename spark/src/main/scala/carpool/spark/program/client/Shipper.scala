@@ -14,6 +14,7 @@ import carpool.metadata.jobs.{ApplicationSpec, Job}
 import carpool.shuffle.tasks.Reruns
 import carpool.spark.plan.{Snapshot, Stage, ToHolders}
 import carpool.spark.plan.portable.PortableStage
+import carpool.spark.plan.rules.TodaysDate
 import carpool.spark.program.compat.{LocalProperties, ProgramSettings}
 import carpool.spark.program.protocol.{
   Code,
@@ -22,6 +23,7 @@ import carpool.spark.program.protocol.{
   Records,
   ReplySpec,
   Request,
+  ShippedStage,
   SplitWithFiles,
   StageSpec,
   Value
@@ -30,7 +32,7 @@ import carpool.spark.task.Router
 import org.apache.spark.{ShuffleDependency, SparkContext}
 import org.apache.spark.carpool.{AddedFiles, Internals, LocalInputs, Packer, PythonZone}
 import org.apache.spark.rdd.RDD
-import org.apache.spark.scheduler.carpool.{InputMetrics, ShownStage}
+import org.apache.spark.scheduler.carpool.ShownStage
 import org.apache.spark.sql.SparkSession
 import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.catalyst.expressions.SparkPartitionID
@@ -45,8 +47,8 @@ private final class Shipped(
     val number: Long,
     val id: Digest,
     val partitions: Int,
-    val earlier: Seq[Shipped],
-    val tables: Seq[Snapshot],
+    @volatile private var earlier: Seq[Shipped],
+    @volatile private var tables: Seq[Snapshot],
     val shown: ShownStage,
     host: HostLine
 ) extends AutoCloseable {
@@ -54,12 +56,23 @@ private final class Shipped(
 
   override def close(): Unit = forgetting.clean()
 
+  /** For a checkpoint that has been computed. The host can still compute it again, from the tables. */
+  def forgetEarlierStages(): Unit = if (shown.hasEnded && earlier.nonEmpty) {
+    tables = lineageWhile(_ => true).flatMap(_.tables).distinct
+    earlier = Nil
+  }
+
+  /** See [[Request.Demote]]. */
+  lazy val demote: Unit = host(Request.Demote(number))
+
   /** Those of this stage and all before it whose tasks the program's listeners have yet to hear of. */
-  def pending: Seq[Shipped] = {
+  def pending: Seq[Shipped] = lineageWhile(!_.shown.hasEnded)
+
+  private def lineageWhile(isWanted: Shipped => Boolean): Seq[Shipped] = {
     val (found, todo) = (mutable.LinkedHashSet.empty[Shipped], mutable.Queue(this))
     while (todo.nonEmpty) {
       val stage = todo.dequeue()
-      if (!stage.shown.hasEnded && found.add(stage)) todo ++= stage.earlier
+      if (isWanted(stage) && found.add(stage)) todo ++= stage.earlier
     }
     found.toSeq.sortBy(_.number)
   }
@@ -127,7 +140,7 @@ private final class Shipper(host: HostLine, job: Job, standIns: () => RDD[_] => 
       throw new UserError(
         "Carpool does not run barrier stages, since it does not start a stage's tasks together"
       )
-    dropUnpersisted()
+    tidyCaches()
     val standIn = heldStandIns.get.getOrElse(standIns())
     val lineage = new Lineage(bound.rows, shuffle, cache, locate, standIn)
     val wanted = lineage.reads.flatten
@@ -159,7 +172,9 @@ private final class Shipper(host: HostLine, job: Job, standIns: () => RDD[_] => 
     val id = Digest.hasher().putDigest(pack.digest).putString(salt).putString(schema.json)
     // Only their RDDs' ids tell two shuffles of the same code apart, and each context counts anew.
     id.putLong(numberOf(bound.rows.context).toLong)
-    id.putLong(InputMetrics.Bytes.toLong) // Each map output begins its memo with that many.
+    id.putLong(
+      ShippedStage.MemoHeaderBytes.toLong
+    ) // Each map output begins its memo with that many.
     earlier.foreach(stage => id.putDigest(stage.id))
     job.files.forEach(file => id.putString(file.name).putDigest(file.digest))
     val nodeJars = Application.current.workspace.nodeJars
@@ -200,6 +215,7 @@ private final class Shipper(host: HostLine, job: Job, standIns: () => RDD[_] => 
       isAction,
       holdsFunctions || lineage.outsideRdds.nonEmpty,
       pack.holdsUserCode,
+      TodaysDate.mayBeInAStage,
       reruns(pack),
       code,
       router,
@@ -311,8 +327,14 @@ private final class Shipper(host: HostLine, job: Job, standIns: () => RDD[_] => 
   private def locate(cache: Cache, partitions: Seq[Int]): Seq[Wanted.Partition] =
     shuffles.synchronized(cache.locate(partitions))
 
-  /** A checkpoint outlasts `unpersist`. */
-  private def dropUnpersisted(): Unit = shuffles.synchronized {
+  /** A checkpoint outlasts `unpersist`. Spark would delete a local one, so the nodes may evict that. */
+  private def tidyCaches(): Unit = shuffles.synchronized {
+    for (
+      (rdd, reader) <- caches.asScala if Internals.isCheckpoint(rdd); stage <- reader.kept.stages
+    ) {
+      stage.forgetEarlierStages()
+      if (Internals.isUnpersistedLocalCheckpoint(rdd)) stage.demote
+    }
     caches.asScala.filterInPlace((rdd, kept) =>
       Internals.isCheckpoint(rdd) || !kept.isUnpersisted()
     )

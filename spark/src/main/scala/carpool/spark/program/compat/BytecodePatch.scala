@@ -289,6 +289,11 @@ object BytecodePatch {
     "The command of pipe would not start among the program's files."
   )
 
+  val TimeOfDay: BytecodePatch =
+    patch(s"$Sql.catalyst.util.SparkDateTimeUtils", "stringToTimestamp")(
+      "Nothing would show whether parsed timestamps hold today's date, so no rerun could reuse them."
+    )
+
   val HdfsSync: BytecodePatch = patch("org.apache.hadoop.hdfs.DFSOutputStream", Constructor)(
     "A file could be lost in a power cut after its save was confirmed."
   )

@@ -20,6 +20,9 @@ trait Host {
   def claim(stage: Stage): Unit
   def release(stage: Stage): Unit
 
+  /** Lets the nodes evict the rows of a claimed stage. They are made again if they are needed. */
+  def demote(stage: Stage): Unit
+
   /** See the [[Request]]s of these names. Those that wait throw once `cancelled` completes. */
   def run(stage: Stage, mostBytes: Long, cancelled: Future[Unit]): Long
   def stretch(stage: Stage, from: Long): Array[Byte]

@@ -44,6 +44,7 @@ final class ProgramService(
 
   /** The numbers of the stages that are held until the job ends, since later statements may read them. */
   private val sharedNumbers = ConcurrentHashMap.newKeySet[Long]
+  private val holds = new StageHolds
   private val localData = new LocalData(ProgramService.MaxHeldBytes)
   private val leases = new HeldLeases
   private val stowed = TrieMap.empty[Digest, BlockSource]
@@ -67,6 +68,7 @@ final class ProgramService(
     case Define(number, spec) =>
       val stage = define(number, spec)
       stages.put(number, stage)
+      holds.add(number, spec.earlier)
       host.claim(stage)
     case plan: DefinePlan => definePlan(plan)
     case NextToForesee => peers.get.nextToForesee()
@@ -87,11 +89,10 @@ final class ProgramService(
     case EndLease(number) => leases.end(number)
     case Cancel(_) | Finish => ()
     case Withdraw(name) => synchronized[Unit](written -= name)
+    case Demote(number) => demote(number)
     case Forget(number) =>
-      for (stage <- Option(stages.remove(number)) if !sharedNumbers.remove(number)) {
-        host.release(stage)
-        Some(stage).collect { case code: ShippedStage => localData.release(code.shippedId) }
-      }
+      holds.forget(number).foreach(release)
+      demote(number)
     case ReadNothing(table, Seq()) => synchronized(if (!read.contains(table)) read(table) = Nil)
     case ReadNothing(table, segmentIds) => noteRead(table, segmentIds)
     case Saw(json) =>
@@ -150,6 +151,15 @@ final class ProgramService(
     }
   }
 
+  private def demote(number: Long): Unit =
+    for (stage <- Option(stages.get(number)) if !sharedNumbers.contains(number)) host.demote(stage)
+
+  private def release(number: Long): Unit =
+    for (stage <- Option(stages.remove(number)) if !sharedNumbers.remove(number)) {
+      host.release(stage)
+      Some(stage).collect { case code: ShippedStage => localData.release(code.shippedId) }
+    }
+
   private def done[A](stage: Stage)(run: Stage => A): Done[A] = {
     val value = run(stage)
     val news = stage.lineage.collect { case each: ShippedStage => each.takeNews(host.memos(each)) }
@@ -172,6 +182,7 @@ final class ProgramService(
     for (failure <- opened.failed)
       host.log(redactor.redact(s"a stage is neither shared nor kept: ${Failures.explain(failure)}"))
     opened.toOption.map { stage =>
+      holds.add(number, earlier)
       if (readers.isEmpty) {
         stages.put(number, stage)
         host.claim(stage)
@@ -248,6 +259,7 @@ final class ProgramService(
         Cargo(workspace, inherited ++ keys.zip(values)),
         costs,
         saltOf(spec),
+        Option.when(spec.mayReadTheDate)(Digest.of(launch.functionSalt.getBytes).low),
         spec.reply.map(it =>
           ToHolders.shipped(tableOf(it.table).only(it.places.to(BitSet)), it.isLast)
         )
@@ -262,10 +274,14 @@ final class ProgramService(
     if (others.nonEmpty && !table.startsWith(Names.LAKE_CACHE_PREFIX)) read(table) = others
   }
 
-  /** An action's tasks may write, and each try of the program needs all of those writes. */
+  /**
+   * An action's tasks may write, and each try of the program needs all of those writes. A stage that
+   * writes files has no memos to tell whether it has read the date.
+   */
   private def saltOf(spec: StageSpec): String =
     if (spec.isAction) s"$salt ${launch.run}"
-    else if (spec.holdsFunctions) s"$salt ${launch.functionSalt}"
+    else if (spec.holdsFunctions || spec.mayReadTheDate && spec.partitions == 0)
+      s"$salt ${launch.functionSalt}"
     else salt
 
   private def once[T <: AnyRef](kind: String, parts: Array[Byte]*)(make: => T): T = {

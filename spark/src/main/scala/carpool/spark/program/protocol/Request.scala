@@ -81,7 +81,10 @@ object Request {
   /** Makes a [[Run]] or [[Publish]] of the channel's number `request` fail, unless it has ended. */
   final case class Cancel(request: Long) extends Request[Unit]
 
-  /** No later stage will read this one. */
+  /** The stage will hardly be read again, so the nodes may evict its rows. */
+  final case class Demote(number: Long) extends Request[Unit]
+
+  /** No later stage will read this one. It is demoted until those that do are forgotten too. */
   final case class Forget(number: Long) extends Request[Unit]
 
   /** It has found no chunk that it wants in a table with these segments, or no table of that name. */
@@ -191,6 +194,7 @@ final case class ReplayInputs(
  * @param isAction whether its rows are an action's result
  * @param holdsFunctions false only if its rows follow from its inputs by Spark's own code alone
  * @param runsUserCode whether its tasks are known to call the program's own code
+ * @param mayReadTheDate see [[carpool.spark.plan.rules.TodaysDate]]
  * @param reruns as far as the write or the action that it belongs to restricts them
  * @param code a packed [[Code]]
  * @param router a packed `Router`
@@ -214,6 +218,7 @@ final case class StageSpec(
     isAction: Boolean,
     holdsFunctions: Boolean,
     runsUserCode: Boolean,
+    mayReadTheDate: Boolean,
     reruns: Reruns,
     code: Array[Byte],
     router: Array[Byte],

@@ -74,6 +74,7 @@ private final class ShippedRDD(
     cargo: Cargo,
     reported: CollectionAccumulator[(Int, Array[Byte])],
     mayHaveSideEffects: Boolean,
+    datedRun: Option[Long],
     @transient private val inputs: Seq[ShippedInput]
 ) extends RDD[InternalRow](sc, Nil) {
   override protected def getPartitions: Array[Partition] = inputs.toArray
@@ -83,6 +84,7 @@ private final class ShippedRDD(
     if (mayHaveSideEffects) ExecutorLease.holdFor(task)
     CheckedRowQueues.install()
     SyncOnClose.inTasks
+    val hasReadTheDate = datedRun.fold(() => false)(DateReads.watchFor)
     OwnFileSystems.inTasks
     OwnJdbcDrivers.inTasks
     cargo.current.nodeJars.locate()
@@ -113,10 +115,11 @@ private final class ShippedRDD(
     new RowsWithMemo {
       private var count = 0L
 
-      /** The input's metrics, and then its updates to accumulators, if there are any. */
+      /** See [[ShippedStage.MemoHeaderBytes]]. */
       override lazy val memo: Option[Array[Byte]] = {
         val metrics = meter.finish(count, TaskNotes.cpuNanos - startCpuNanos)
-        Some(metrics.encoded ++ unpack.updates.getOrElse(Array.emptyByteArray))
+        val mark = ShippedStage.dateMark(datedRun.filter(_ => hasReadTheDate()))
+        Some(metrics.encoded ++ mark ++ unpack.updates.getOrElse(Array.emptyByteArray))
       }
 
       private var hasEnded = false

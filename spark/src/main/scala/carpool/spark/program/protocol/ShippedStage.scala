@@ -1,5 +1,7 @@
 package carpool.spark.program.protocol
 
+import java.nio.ByteBuffer
+
 import scala.jdk.CollectionConverters._
 
 import carpool.link.Digest
@@ -24,6 +26,7 @@ import org.apache.spark.sql.types.{DataType, StructType}
  * A stage of an application. Its plan says only what it reads, for its code is opened in tasks.
  *
  * @param earlier by the application's numbers
+ * @param datedRun present if it may read the date. It is the same for the tries that may share a date.
  */
 final class ShippedStage(
     sc: SparkContext,
@@ -35,6 +38,7 @@ final class ShippedStage(
     cargo: Cargo,
     broadcasts: Seq[BroadcastCost],
     salt: String,
+    datedRun: Option[Long],
     reply: Option[ToHolders]
 ) extends Stage(
       ShippedStage.outline(spec, tables, spec.earlier.map(earlier)),
@@ -67,6 +71,11 @@ final class ShippedStage(
   override def mayRunAnew: Boolean = spec.reruns == Reruns.FREELY
 
   override def isReusable: Boolean = !spec.isAction
+
+  override def saltIfOutdated(memos: => Seq[Array[Byte]]): Option[Long] = datedRun.filter { own =>
+    val current = Seq(None, Some(own)).map(ShippedStage.dateMark)
+    !memos.forall(memo => current.exists(memo.startsWith(_, InputMetrics.Bytes)))
+  }
 
   override def keepsPartitions: Boolean = spec.keepsPartitions
 
@@ -108,6 +117,7 @@ final class ShippedStage(
         cargo,
         reported,
         reruns != Reruns.FREELY,
+        datedRun,
         inputs
       ),
       ShippedRDD.router(partitions, packed.router, cargo),
@@ -126,7 +136,7 @@ final class ShippedStage(
       val kept = memos.zipWithIndex.collect { case (memo, input) if memo.nonEmpty => input -> memo }
       val all = (kept ++ reported.value.asScala).distinctBy(_._1).sortBy(_._1)
       isCounted = true
-      val updates = all.map(_._2.drop(InputMetrics.Bytes)).filter(_.nonEmpty)
+      val updates = all.map(_._2.drop(ShippedStage.MemoHeaderBytes)).filter(_.nonEmpty)
       StageNews(
         number,
         all.map { case (input, memo) => input -> memo.take(InputMetrics.Bytes) },
@@ -137,6 +147,13 @@ final class ShippedStage(
 }
 
 object ShippedStage {
+
+  /** A memo has its input's metrics, a [[dateMark]], and then any updates to accumulators. */
+  val MemoHeaderBytes: Int = InputMetrics.Bytes + java.lang.Long.BYTES
+
+  /** @param run the one whose date the rows may hold, if any */
+  private[protocol] def dateMark(run: Option[Long]): Array[Byte] =
+    ByteBuffer.allocate(java.lang.Long.BYTES).putLong(run.getOrElse(0L)).array
 
   /** The parts of a stage's spec that may hold local data, which the spec then no longer has. */
   final case class Packed(code: HeldBytes, router: HeldBytes, splits: IndexedSeq[HeldBytes])

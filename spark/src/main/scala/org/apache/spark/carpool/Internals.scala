@@ -16,7 +16,13 @@ import org.apache.spark.deploy.SparkHadoopUtil
 import org.apache.spark.broadcast.Broadcast
 import org.apache.spark.internal.config.MAX_RESULT_SIZE
 import org.apache.spark.partial.{ApproximateEvaluator, PartialResult}
-import org.apache.spark.rdd.{AsyncRDDActions, EmptyRDD, ParallelCollectionRDD, RDD}
+import org.apache.spark.rdd.{
+  AsyncRDDActions,
+  EmptyRDD,
+  LocalRDDCheckpointData,
+  ParallelCollectionRDD,
+  RDD
+}
 import org.apache.spark.scheduler.JobWaiter
 import org.apache.spark.scheduler.carpool.CancellingScheduler
 import org.apache.spark.sql.catalyst.expressions.NamedExpression
@@ -198,6 +204,11 @@ object Internals {
   def isBarrier(rdd: RDD[_]): Boolean = rdd.isBarrier()
 
   def isCheckpoint(rdd: RDD[_]): Boolean = rdd.checkpointData.nonEmpty
+
+  def isUnpersistedLocalCheckpoint(rdd: RDD[_]): Boolean =
+    rdd.checkpointData.exists(
+      _.isInstanceOf[LocalRDDCheckpointData[_]]
+    ) && !rdd.getStorageLevel.isValid
 
   /**
    * Gives a test of whether the RDD has been unpersisted since, even if it is now persisted again.

@@ -46,23 +46,24 @@ class TodaysDateTest {
     val query = spark.session.read.schema("at TIMESTAMP").csv(file).queryExecution
     val files = query.analyzed.collect { case scan: LogicalRelation => scan.relation }.head
     def copy(run: String, time: String, isServer: Boolean = false) = {
-      TodaysDate.setRun(run, isServer)
+      TodaysDate.setRun(run, "job", isServer)
       TodaysDate.ofFiles(
         files.asInstanceOf[HadoopFsRelation],
         Instant.parse(s"2026-06-01T${time}Z")
       )
     }
-    def stage(run: String) = {
-      TodaysDate.setRun(run, isServer = false)
+    def stage(run: String, job: String) = {
+      TodaysDate.setRun(run, job, isServer = false)
       TodaysDate.ofStage(query.executedPlan, None)
     }
     try {
       assertNotEquals(copy("first", "18:14:59"), copy("second", "18:15:00"))
-      assertNotEquals(stage("first"), stage("second"))
+      // UnusedStagesTest shows that a job's second run maps such texts again.
+      assertNotEquals(stage("first", "job"), stage("first", "another job"))
       assertEquals(copy("first", "18:14:59"), copy("first", "23:00:00"))
       def inNotebook(time: String) = copy("server", time, isServer = true)
       assertNotEquals(inNotebook("18:14:59"), inNotebook("18:15:00"))
       assertEquals(inNotebook("18:15:00"), inNotebook("18:29:59"))
-    } finally TodaysDate.setRun("", isServer = false)
+    } finally TodaysDate.setRun("", "", isServer = false)
   }
 }
