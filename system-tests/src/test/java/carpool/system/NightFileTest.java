@@ -139,6 +139,18 @@ class NightFileTest {
   }
 
   @Test
+  void getAndCancelFindEachNightOfARunId() {
+    Path waiting = pool.folder().write("waiting.py", "import time\ntime.sleep(600)");
+    pool.carpool("run", "--run-id", "both", pool.job("early", "SELECT 1 AS n")).succeeds();
+    pool.carpool("run", "--run-id", "both", "--detach", waiting).succeeds();
+    pool.carpool("run", "--run-id", "both", pool.job("late", "SELECT 2 AS n")).succeeds();
+
+    assertThat(pool.carpool("cancel", "--night", "both").out()).isEqualTo("cancelled waiting\n");
+    pool.carpool("get", "--night", "both", "early", pool.folder().root().resolve("early-rows"))
+        .succeeds();
+  }
+
+  @Test
   void showPrintsTheFirstRowsOfATableOrOfText() {
     run("""
         jobs.ranked.sql = "SELECT id FROM parcels WHERE id < 50 ORDER BY id"

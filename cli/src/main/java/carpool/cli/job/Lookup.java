@@ -33,7 +33,27 @@ public record Lookup(Journal journal) {
           .orElseThrow(
               () -> new UserError("nothing has run on this pool yet. Start with `carpool run`."));
     }
-    return among(journal.history().nights(Integer.MAX_VALUE), wanted);
+    return nights(wanted).get(0);
+  }
+
+  /** As {@link #night}, but all the nights of a run id, with the latest first. */
+  public List<Night> nights(String wanted) {
+    return allAmong(journal.history().nights(Integer.MAX_VALUE), wanted);
+  }
+
+  /** The latest of those {@link #nights} that has the job, or else the latest of all. */
+  public Night nightWith(String job, String wanted) {
+    List<Night> meant = nights(wanted);
+    return meant.stream()
+        .filter(night -> night.jobs().stream().anyMatch(each -> each.name().equals(job)))
+        .findFirst()
+        .orElse(meant.get(0));
+  }
+
+  /** Schedulers give one run id to several nights. A name says nothing about an earlier night. */
+  static List<Night> allAmong(List<Night> latestFirst, String wanted) {
+    List<Night> ofRun = latestFirst.stream().filter(night -> wanted.equals(night.runId())).toList();
+    return ofRun.isEmpty() ? List.of(among(latestFirst, wanted)) : ofRun;
   }
 
   /**

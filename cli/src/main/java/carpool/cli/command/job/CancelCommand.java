@@ -26,7 +26,10 @@ public final class CancelCommand extends PoolCommand {
   @Parameters(paramLabel = "JOB", description = "The jobs' names.")
   private List<String> names = List.of();
 
-  @Option(names = "--night", paramLabel = "ID", description = "All jobs of a night: see `history`.")
+  @Option(
+      names = "--night",
+      paramLabel = "ID",
+      description = "All jobs of a night or a run id: see `history`.")
   private String night;
 
   @Option(names = "--all", description = "Every unfinished job in the pool.")
@@ -44,9 +47,9 @@ public final class CancelCommand extends PoolCommand {
       if (all) {
         jobs.addAll(journal.jobs());
       } else if (night != null) {
-        jobs.addAll(journal.history().currentRunsOf(lookup.night(night)));
+        lookup.nights(night).forEach(each -> jobs.addAll(journal.history().currentRunsOf(each)));
       }
-      describe(journal.cancel(jobs.stream().map(job -> job.job().name()).toList()));
+      describe(journal.cancel(jobs.stream().map(job -> job.job().name()).distinct().toList()));
       return ExitCode.OK;
     }
   }

@@ -69,7 +69,7 @@ public final class GetCommand extends PoolCommand {
       var lookup = new Lookup(pool.journal());
       JobRecord record = lookup.job(job);
       if (night != null) {
-        record.requireNight(lookup.night(night).id(), night);
+        record.requireNight(lookup.nightWith(record.job().name(), night).id(), night);
       }
       Output output = record.completeOutput();
       pool.journal().claim(record.night()); // Until the pool is closed.
