@@ -3,8 +3,10 @@ package carpool.system.lake;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import carpool.system.harness.FileTree;
+import carpool.system.harness.Host;
 import carpool.system.harness.Meanwhile;
 import carpool.system.harness.Outcome;
+import carpool.system.harness.Python;
 import carpool.system.harness.TestPool;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -35,6 +37,19 @@ class LakeCacheTest {
   @AfterAll
   void stop() {
     pool.close();
+  }
+
+  @Test
+  void aNotebookReadsTheFilesOnceTheirCopiesHaveBeenDropped() {
+    Outcome notebook =
+        Python.run(
+            Path.of("src/test/resources/programs/dropped_copies.py").toAbsolutePath(),
+            Host.ROOT.resolve("carpool"),
+            pool.folder().root().resolve("pool"),
+            pool.folder().resolve("notebook").root());
+
+    assertThat(notebook.succeeds().out())
+        .isEqualTo("500500 501501\n[False, True]\n500500 501501\n");
   }
 
   @Test

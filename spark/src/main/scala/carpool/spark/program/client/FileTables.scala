@@ -2,6 +2,7 @@ package carpool.spark.program.client
 
 import scala.collection.mutable
 import scala.jdk.CollectionConverters._
+import scala.jdk.OptionConverters._
 import scala.util.Using
 
 import carpool.link.Digest
@@ -55,7 +56,8 @@ private final class FileTables(application: Application) extends PredicateHelper
   private val runPrefix =
     s"$datedPrefix${Digest.of(application.launch.functionSalt.getBytes).hex.take(12)}_"
   private val contents = new FileContents
-  private val used = new FileCopies(keepsAll = !ApplicationSpec.isServer(application.job))
+  private val isServer = ApplicationSpec.isServer(application.job)
+  private val used = new FileCopies(keepsAll = !isServer)
   private val origins = mutable.Map.empty[String, Origin]
   private val needTheDate = mutable.Set.empty[String]
   private val ofLake = CacheBuilder.newBuilder.weakKeys.build[Table, Origin]()
@@ -91,13 +93,24 @@ private final class FileTables(application: Application) extends PredicateHelper
       }
   }
 
-  /** Those of the tables that stand for files which have changed since they were loaded. */
-  def changesTo(tables: Seq[Snapshot]): Changes = tables
-    .flatMap(originOf)
-    .distinctBy(_.name)
-    .map(origin => origin -> origin.current())
-    .collect { case (origin, now) if !now.contains(origin.digests) => origin.name -> now }
-    .toMap
+  /** Those of the tables that no longer stand for their files, which must be read in place. */
+  def changesTo(tables: Seq[Snapshot]): Changes = {
+    val copies = tables.flatMap(table => originOf(table).map(table -> _))
+    val dropped = copies.collect { case (table, origin) if isDropped(table) => origin.name }.toSet
+    copies
+      .map(_._2)
+      .distinctBy(_.name)
+      .map(origin => origin -> origin.current())
+      .filter { case (origin, now) => dropped(origin.name) || !now.contains(origin.digests) }
+      .map { case (origin, now) => origin.name -> now }
+      .toMap
+  }
+
+  /** The nodes keep a dropped copy for the jobs that are running, but not for an idle server. */
+  private def isDropped(copy: Snapshot): Boolean = isServer &&
+    !pool.catalog.table(copy.table.name).toScala.exists {
+      _.segmentIds.containsAll(copy.table.segmentIds)
+    }
 
   /** Watches the files of a copy in the lake's cache too, for as long as a plan reads it. */
   def watch(snapshot: Snapshot, copied: LakeCache.Copied): Unit = {
