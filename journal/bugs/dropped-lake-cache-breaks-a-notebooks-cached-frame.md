@@ -8,6 +8,6 @@
 
 **Fix.** In a server, `FileTables.changesTo` also counts a copy that has left the catalog, so its files are read in place. That holds for the copies of unlisted files too.
 
-**Test.** `LakeCacheTest.aNotebookReadsTheFilesOnceTheirCopiesHaveBeenDropped`. Its program was seen to fail without the fix.
+**Test.** `UnusedStagesTest.aNotebookReadsTheFilesOnceTheirCopiesHaveBeenDropped`. Its program was seen to fail without the fix.
 
 **Cost.** A look at the catalog for each copy that a notebook's action reads. After a drop, such a plan's first shuffle is not coded.

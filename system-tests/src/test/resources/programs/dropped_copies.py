@@ -22,17 +22,21 @@ def blobs() -> set[Path]:
     return {path for path in Path(pool).glob("nodes/*/blobs/*") if path.is_file()}
 
 
+def copies() -> set[str]:
+    return set(re.findall(r"_files_\w+", carpool("tables")))
+
+
 def read_after_a_drop(session: SparkSession) -> None:
-    earlier, paths = blobs(), [f"{folder}/listed", f"{folder}/unlisted"]
+    earlier, others, paths = blobs(), copies(), [f"{folder}/listed", f"{folder}/unlisted"]
     for rows, path in enumerate(paths, 1001):
         session.range(rows).write.parquet(path)
     time.sleep(3)  # The cache takes no file that has just changed.
     cached, plain = (session.read.parquet(path).groupBy().sum("id") for path in paths)
     print(cached.collect()[0][0], plain.collect()[0][0])
     cached.cache()
-    copies = set(re.findall(r"_files_\w+", carpool("tables")))
-    print(sorted("_lake_" in copy for copy in copies))
-    for copy in copies:
+    own = copies() - others
+    print(sorted("_lake_" in copy for copy in own))
+    for copy in own:
         carpool("drop", copy)
     for blob in blobs() - earlier:  # As the nodes would, a while later.
         blob.unlink(missing_ok=True)

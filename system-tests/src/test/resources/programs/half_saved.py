@@ -19,6 +19,29 @@ def half_saved(name):
     return str(folder)
 
 
+def table_at(folder: str, days: int) -> str:
+    table = f"spark_catalog.default.{Path(folder).name}"
+    spark.sql(f"CREATE TABLE {table} (value STRING, day INT) USING text PARTITIONED BY (day) LOCATION '{folder}'")
+    spark.sql(f"ALTER TABLE {table} ADD " + " ".join(f"PARTITION (day={day + 1})" for day in range(days)))
+    return table
+
+
+def read_table(table: str) -> None:
+    assert sorted(row.value for row in spark.table(table).collect()) == ["one", "two"]
+
+
+def repair(table: str) -> None:
+    spark.sql(f"MSCK REPAIR TABLE {table} DROP PARTITIONS")
+    read_table(table)
+
+
+def half_saved_table(name: str, days: int) -> str:
+    table = table_at(str(Path(sys.argv[1], name)), days)
+    Path(sys.argv[1], name, "day=1").rmdir()
+    half_saved(name)
+    return table
+
+
 def compact(folder):
     spark.read.text(folder).repartition(1).write.mode("overwrite").partitionBy("day").text(folder)
     assert sorted(row.value for row in spark.read.text(folder).collect()) == ["one", "two"]
@@ -39,5 +62,10 @@ def delete(folder):
 
 
 # Each waits 20 s for a sign of life from the other job.
-with ThreadPoolExecutor(4) as threads:
-    list(threads.map(lambda use: use(half_saved(use.__name__)), [compact, read_lines, read_files, delete]))
+cases = [(use, half_saved(use.__name__)) for use in (compact, read_lines, read_files, delete)]
+cases += [(read_table, half_saved_table("few", 2)), (read_table, half_saved_table("many", 30))]
+cases += [(repair, half_saved_table("repaired", 2))]
+with ThreadPoolExecutor(len(cases)) as threads:
+    results = {target: threads.submit(use, target) for use, target in cases}
+failures = {target: repr(result.exception()) for target, result in results.items() if result.exception()}
+assert not failures, failures

@@ -127,6 +127,19 @@ class UnusedStagesTest {
     assertThat(notebook.succeeds().out()).isEqualTo("1000 rows\nstages left: 0\n1000 rows\n");
   }
 
+  @Test
+  void aNotebookReadsTheFilesOnceTheirCopiesHaveBeenDropped() {
+    Outcome notebook =
+        Python.run(
+            Path.of("src/test/resources/programs/dropped_copies.py").toAbsolutePath(),
+            Host.ROOT.resolve("carpool"),
+            pool.folder().root().resolve("pool"),
+            pool.folder().resolve("notebook").root());
+
+    assertThat(notebook.succeeds().out())
+        .isEqualTo("500500 501501\n[False, True]\n500500 501501\n");
+  }
+
   private String rerunOn(String name, String texts) {
     Path script = Path.of("src/test/resources/programs/parsing.py").toAbsolutePath();
     Path folder = pool.folder().write(name + "/times.csv", texts).getParent();

@@ -3,15 +3,17 @@ package carpool.system.lake;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import carpool.system.harness.FileTree;
-import carpool.system.harness.Host;
 import carpool.system.harness.Meanwhile;
 import carpool.system.harness.Outcome;
-import carpool.system.harness.Python;
 import carpool.system.harness.TestPool;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -40,16 +42,29 @@ class LakeCacheTest {
   }
 
   @Test
-  void aNotebookReadsTheFilesOnceTheirCopiesHaveBeenDropped() {
-    Outcome notebook =
-        Python.run(
-            Path.of("src/test/resources/programs/dropped_copies.py").toAbsolutePath(),
-            Host.ROOT.resolve("carpool"),
-            pool.folder().root().resolve("pool"),
-            pool.folder().resolve("notebook").root());
+  void aCopyThatHasLostAChunkIsFilledAgain() throws IOException {
+    upstream("CREATE TABLE lost STORED AS ORC AS SELECT id * 7 AS n, hash(id) AS h FROM range(0, 9000, 1, 1)");
+    List<Path> earlier = blobs();
+    assertThat(cached("lost", "SELECT max(n) FROM lost")).isEqualTo("62993");
+    List<Path> added = blobs().stream().filter(blob -> !earlier.contains(blob)).toList();
+    Path chunk = Collections.max(added, Comparator.comparing(blob -> blob.toFile().length()));
+    for (Path copy : added) {
+      if (copy.endsWith(chunk.getFileName())) {
+        Files.delete(copy);
+      }
+    }
 
-    assertThat(notebook.succeeds().out())
-        .isEqualTo("500500 501501\n[False, True]\n500500 501501\n");
+    pool.carpool("run", "--cache", "lost", pool.job("meets", "SELECT sum(n) FROM lost"))
+        .failsSaying("The next run reads the files again");
+
+    assertThat(cached("lost", "SELECT max(n + 1) FROM lost")).isEqualTo("62994");
+  }
+
+  private List<Path> blobs() {
+    return Stream.of(pool.folder().resolve("pool/nodes").root().toFile().listFiles())
+        .flatMap(node -> Stream.of(new File(node, "blobs").listFiles(File::isFile)))
+        .map(File::toPath)
+        .toList();
   }
 
   @Test

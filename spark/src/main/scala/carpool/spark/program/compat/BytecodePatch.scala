@@ -160,6 +160,15 @@ object BytecodePatch {
       "A reader could list a folder in which a save has made only some of its renames."
     )
 
+  val FileIndexListing: BytecodePatch =
+    patch(s"$Sql.execution.datasources.InMemoryFileIndex$$", "bulkListLeafFiles")(
+      DataSourcePaths.reason
+    )
+
+  val RepairTable: BytecodePatch = patch(s"$Sql.execution.command.RepairTableCommand", "run")(
+    "MSCK REPAIR would drop the partitions that a half-done save has moved aside."
+  )
+
   val OldInputListing: BytecodePatch =
     patch("org.apache.hadoop.mapred.FileInputFormat", "listStatus")(DataSourcePaths.reason)
 

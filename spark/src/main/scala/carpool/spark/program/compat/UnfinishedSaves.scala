@@ -4,14 +4,17 @@ import java.io.IOException
 
 import scala.collection.mutable
 import scala.concurrent.duration.FiniteDuration
-import scala.util.Try
+import scala.util.{Try, Using}
 
+import carpool.spark.load.source.Workers
 import carpool.spark.program.compat.CommitFiles.below
 import org.apache.hadoop.conf.Configuration
 import org.apache.hadoop.fs.{FileSystem, GlobPattern, Path}
 import org.apache.hadoop.mapred.{FileInputFormat => OldFileInputFormat, JobConf}
 import org.apache.hadoop.mapreduce.JobContext
 import org.apache.hadoop.mapreduce.lib.input.FileInputFormat
+import org.apache.spark.sql.SparkSession
+import org.apache.spark.sql.execution.command.RepairTableCommand
 
 /**
  * Keeps readers from a folder in which a commit has made only some of its renames. A program that
@@ -20,11 +23,23 @@ import org.apache.hadoop.mapreduce.lib.input.FileInputFormat
  * It finds the commits to a path or a glob's matches, and to any folder above or below those.
  */
 object UnfinishedSaves {
+  private val BatchPaths = 8
+  private val LookingThreads = 16
 
-  /** Makes a program's DataFrames and RDDs settle them, and note their paths, before they list files. */
+  /** Makes a program's DataFrames and RDDs settle them before they list files. */
   def install(): Unit = {
     before(BytecodePatch.DataSourcePaths) { case Seq(names: Seq[_], conf: Configuration, _*) =>
       names.map(name => new Path(s"$name")) -> conf
+    }
+    before(BytecodePatch.FileIndexListing) { case Seq(paths: Seq[_], conf: Configuration, _*) =>
+      paths.collect { case path: Path => path } -> conf
+    }
+    Interception.around(BytecodePatch.RepairTable) { call =>
+      val state = call.arguments.head.asInstanceOf[SparkSession].sessionState
+      val name = call.receiver.asInstanceOf[RepairTableCommand].tableName
+      val location = state.catalog.getTableMetadata(name).storage.locationUri
+      settleForReader(location.map(new Path(_)).toSeq, state.newHadoopConf())
+      call.proceed()
     }
     before(BytecodePatch.OldInputListing) { case Seq(job: JobConf) =>
       OldFileInputFormat.getInputPaths(job).toSeq -> job
@@ -52,13 +67,8 @@ object UnfinishedSaves {
       patience: FiniteDuration = CommitLock.Patience,
       looksBelow: Boolean = true
   ): Unit = HadoopWrites.unobserved {
-    val files = new CommitFiles(fs)
-    // If the file system is down, each look would wait as long as the caller's own call will.
-    val answers = Try(files.exists(paths.head)).isSuccess
-    val locks =
-      if (answers) locksAround(files, paths.map(fs.makeQualified), looksBelow) else Iterator.empty
-    for (lock <- locks if isHalfDone(files, lock)) {
-      try new CommitLock(files, lock, owner, patience).awaitFree()
+    for (lock <- halfDone(fs, paths, looksBelow)) {
+      try new CommitLock(new CommitFiles(fs), lock, owner, patience).awaitFree()
       catch {
         case e: IOException =>
           throw new IOException(s"a save that $lock records is half done, and cannot be undone", e)
@@ -69,13 +79,37 @@ object UnfinishedSaves {
   private def before(patch: BytecodePatch)(
       inputs: PartialFunction[Seq[AnyRef], (Seq[Path], Configuration)]
   ): Unit = Interception.around(patch) { call =>
-    for (recorder <- WriteRecorder.current) {
-      val (paths, conf) = inputs(call.arguments)
-      for (some <- paths.groupBy(path => (path.toUri.getScheme, path.toUri.getAuthority)).values) {
-        settle(some.head.getFileSystem(conf), some, recorder.stagingPrefix)
-      }
-    }
+    val (paths, conf) = inputs(call.arguments)
+    settleForReader(paths, conf)
     call.proceed()
+  }
+
+  private def settleForReader(paths: Seq[Path], conf: Configuration): Unit = for {
+    recorder <- WriteRecorder.current
+    all <- paths.groupBy(path => (path.toUri.getScheme, path.toUri.getAuthority)).values
+    fs = all.head.getFileSystem(conf)
+    some <- batchesToSettle(fs, all)
+  } settle(fs, some, recorder.stagingPrefix)
+
+  /** A table may have thousands of partitions, so several threads rule out the quiet ones first. */
+  private def batchesToSettle(fs: FileSystem, paths: Seq[Path]): Seq[Seq[Path]] =
+    if (paths.size <= BatchPaths) Seq(paths)
+    else {
+      val batches = paths.grouped(BatchPaths.max(paths.size / LookingThreads + 1)).toIndexedSeq
+      Using
+        .resource(new Workers(LookingThreads)) {
+          _.map(batches)(batch =>
+            Option.when(halfDone(fs, batch, looksBelow = true).hasNext)(batch)
+          )
+        }
+        .flatten
+    }
+
+  private def halfDone(fs: FileSystem, paths: Seq[Path], looksBelow: Boolean): Iterator[Path] = {
+    val files = new CommitFiles(fs)
+    // If the file system is down, each look would wait as long as the caller's own call will.
+    if (Try(files.exists(paths.head)).isFailure) Iterator.empty
+    else locksAround(files, paths.map(fs.makeQualified), looksBelow).filter(isHalfDone(files, _))
   }
 
   /** Outermost first, and lazily, since an undo may bring back a folder with a lock in it. */
