@@ -7,6 +7,7 @@ import scala.concurrent.{ExecutionContext, Promise}
 import scala.jdk.CollectionConverters._
 import scala.util.{Try, Using}
 
+import carpool.link.Threads
 import carpool.metadata.common.{Json, UserError}
 import carpool.metadata.jobs.{ApplicationSpec, Decisions, JobRecord, Output, ProgramState}
 import carpool.metadata.journal.Recomputation
@@ -99,8 +100,12 @@ private[spark] final class ApplicationRun(
     Option(record.program.runningAt).map(_ => "once its earlier try has stopped")
 
   /** Others share a server, and one's query of a table that is gone must not end their sessions. */
-  override protected def abandon(void: StageFailure): Unit =
+  override protected def abandon(void: StageFailure): Unit = {
+    // If the catalog is out of reach, the next run that meets the loss tries again.
+    if (void.blame == FailureKind.POD)
+      Threads.start("lost-copies", () => Try(LostCopies.dropNamedBy(void, podContext.pool.catalog)))
     if (void.blame != FailureKind.POD || !ApplicationSpec.isServer(record.job)) super.abandon(void)
+  }
 
   /** The tables that it reads are known only at its end, and only the reference needs them. */
   override def decisions: Decisions =

@@ -43,7 +43,8 @@ class LakeCacheTest {
 
   @Test
   void aCopyThatHasLostAChunkIsFilledAgain() throws IOException {
-    upstream("CREATE TABLE lost STORED AS ORC AS SELECT id * 7 AS n, hash(id) AS h FROM range(0, 9000, 1, 1)");
+    upstream(
+        "CREATE TABLE lost STORED AS ORC AS SELECT id * 7 AS n, hash(id) AS h FROM range(0, 9000, 1, 1)");
     List<Path> earlier = blobs();
     assertThat(cached("lost", "SELECT max(n) FROM lost")).isEqualTo("62993");
     List<Path> added = blobs().stream().filter(blob -> !earlier.contains(blob)).toList();
@@ -55,7 +56,8 @@ class LakeCacheTest {
     }
 
     pool.carpool("run", "--cache", "lost", pool.job("meets", "SELECT sum(n) FROM lost"))
-        .failsSaying("The next run reads the files again");
+        .failsSaying("no intact copy");
+    Meanwhile.await("the damaged copy to be dropped", () -> cachedRows() == 0);
 
     assertThat(cached("lost", "SELECT max(n + 1) FROM lost")).isEqualTo("62994");
   }

@@ -1,12 +1,13 @@
 package carpool.spark.program.compat
 
 import java.io.IOException
+import java.util.concurrent.FutureTask
 
 import scala.collection.mutable
 import scala.concurrent.duration.FiniteDuration
-import scala.util.{Try, Using}
+import scala.util.Try
 
-import carpool.spark.load.source.Workers
+import carpool.link.Threads
 import carpool.spark.program.compat.CommitFiles.below
 import org.apache.hadoop.conf.Configuration
 import org.apache.hadoop.fs.{FileSystem, GlobPattern, Path}
@@ -95,14 +96,13 @@ object UnfinishedSaves {
   private def batchesToSettle(fs: FileSystem, paths: Seq[Path]): Seq[Seq[Path]] =
     if (paths.size <= BatchPaths) Seq(paths)
     else {
-      val batches = paths.grouped(BatchPaths.max(paths.size / LookingThreads + 1)).toIndexedSeq
-      Using
-        .resource(new Workers(LookingThreads)) {
-          _.map(batches)(batch =>
-            Option.when(halfDone(fs, batch, looksBelow = true).hasNext)(batch)
-          )
-        }
-        .flatten
+      val batches = paths.grouped(BatchPaths.max(paths.size / LookingThreads + 1)).toList
+      val looks = batches.map { batch =>
+        val look = new FutureTask[Boolean](() => halfDone(fs, batch, looksBelow = true).hasNext)
+        Threads.start("unfinished-saves", look)
+        batch -> look
+      }
+      looks.collect { case (batch, look) if look.get => batch }
     }
 
   private def halfDone(fs: FileSystem, paths: Seq[Path], looksBelow: Boolean): Iterator[Path] = {
