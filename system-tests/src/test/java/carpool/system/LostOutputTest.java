@@ -77,6 +77,28 @@ class LostOutputTest {
       ids.write.mode("overwrite").saveAsTable("reminded")
       """;
 
+  private static final String PROGRAM_WITH_OTHER_CHANGES =
+      """
+      from contextlib import suppress
+      from pathlib import Path
+      from pyspark.sql import SparkSession
+      spark = SparkSession.builder.getOrCreate()
+      others = [
+          "ALTER TABLE tolls DROP PARTITION (day = 2)",
+          "TRUNCATE TABLE tolls",
+          "DROP TABLE tolls",
+          "CREATE DATABASE archive",
+      ]
+      for statement in others if Path("%1$s").exists() else []:
+          with suppress(Exception):
+              spark.sql(statement)
+              with open("%2$s", "a") as steps:
+                  print(statement, file=steps)
+      Path("%1$s").touch()
+      spark.sql("ALTER TABLE tolls DROP PARTITION (day = 1)")
+      spark.range(800, 803, 1, 1).write.mode("overwrite").saveAsTable("expired")
+      """;
+
   private final TestPool pool = new TestPool("lost-output");
 
   @BeforeAll
@@ -171,6 +193,24 @@ class LostOutputTest {
     outcome.failsSaying("the output of reminds is lost");
   }
 
+  @Test
+  void norMayItMakeAnotherChangeInPlaceOfOneThatItHadMade() throws IOException {
+    pool.folder().write("tolls/day=1/a.csv", "id\n1\n");
+    pool.folder().write("tolls/day=2/a.csv", "id\n2\n");
+    pool.carpool("load", "tolls", pool.folder().root().resolve("tolls")).succeeds();
+    Path started = pool.folder().root().resolve("expires.started");
+    Path done = pool.folder().write("expires.txt", "");
+    pool.folder().write("expires.py", PROGRAM_WITH_OTHER_CHANGES.formatted(started, done));
+    Path gate = pool.folder().write("expires.gate", "");
+    String jobs = NIGHT_WITH_A_PROGRAM.formatted(gate).replaceAll("weights|weigh", "expires");
+
+    Outcome outcome = runLosing("expires", pool.folder().write("expires.toml", jobs), gate);
+
+    assertThat(done).hasContent("");
+    outcome.succeeds();
+    assertThat(pool.carpool("logs", "expires").out()).contains("its output is being made again");
+  }
+
   private List<String> savedSegments() {
     return Stream.of("fees", "prices")
         .map(table -> pool.carpool("tables", table, "--json").json().get("segments").toString())
@@ -188,10 +228,14 @@ class LostOutputTest {
   private Outcome runLosingTheOutputOf(String name, String sql) throws IOException {
     Path gate = pool.folder().write(name + ".gate", "");
     Path night = pool.folder().write(name + ".toml", NIGHT.formatted(sql, gate));
+    return runLosing("early", night, gate);
+  }
+
+  private Outcome runLosing(String job, Path night, Path gate) throws IOException {
     var run = CompletableFuture.supplyAsync(() -> pool.carpool("run", night));
     Meanwhile.await("the gate", () -> Files.exists(Path.of(gate + ".reached")) || run.isDone());
 
-    deleteEveryCopyOf("early");
+    deleteEveryCopyOf(job);
     Files.delete(gate);
     return run.join();
   }

@@ -166,13 +166,22 @@ public final class NightWatch {
         .filter(
             record ->
                 record.night().equals(night.id())
-                    || jobs.contains(record.job()) && record.mayServe(night))
+                    || jobs.contains(record.job()) && record.mayServe(night) && hasOurTables(record))
         .forEach(record -> ours.put(record.job().name(), record));
     for (boolean shrank = true; shrank; ) {
       Set<String> names = Set.copyOf(ours.keySet());
       shrank = ours.values().removeIf(record -> !names.containsAll(record.job().needs().values()));
     }
     return ours;
+  }
+
+  /** Another night gets past this one with {@code --replace}, or while this client is cut off. */
+  private boolean hasOurTables(JobRecord record) {
+    return record.job().isProgram()
+        || pool.journal()
+            .night(record.night())
+            .filter(later -> later.repeats(night) || night.repeats(later))
+            .isPresent();
   }
 
   /** A night succeeds only if all its outputs are there together, whatever came in between. */

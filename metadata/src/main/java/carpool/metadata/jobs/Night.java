@@ -109,16 +109,25 @@ public record Night(
     return Set.copyOf(jobs).equals(Set.copyOf(other.jobs));
   }
 
-  /** The names that stand for one job here and for another there, or for another run of it. */
+  /** Whether it runs that night again: it has its run id, or has none and the same jobs. */
+  public boolean repeats(Night earlier) {
+    return runId != null ? runId.equals(earlier.effectiveRunId()) : hasJobsOf(earlier);
+  }
+
+  /**
+   * The names that stand for one job here and for another there, or for another run of it. Nights
+   * without run ids share a program's run, since a second one would repeat its writes.
+   */
   public List<String> clashesWith(Night other) {
     Map<String, Job> theirs = other.jobs.stream().collect(Collectors.toMap(Job::name, job -> job));
-    boolean isOtherWork =
-        runId != null
-            ? !runId.equals(other.effectiveRunId())
-            : other.runId != null && !hasJobsOf(other);
+    boolean isOtherWork = !repeats(other);
+    boolean haveNoIds = runId == null && other.runId == null;
     return jobs.stream()
         .filter(job -> theirs.containsKey(job.name()))
-        .filter(job -> !theirs.get(job.name()).equals(job) || isOtherWork)
+        .filter(
+            job ->
+                !theirs.get(job.name()).equals(job)
+                    || isOtherWork && !(job.isProgram() && haveNoIds))
         .map(Job::name)
         .toList();
   }

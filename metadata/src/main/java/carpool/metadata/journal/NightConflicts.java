@@ -31,20 +31,51 @@ final class NightConflicts {
    * that still needs the earlier run of one of this one's jobs, or that this one may not join.
    */
   Optional<Night> inTheWayOf(Night night) {
-    Stream<Night> claimed = nights(claims.nights().stream());
     List<JobRecord> records = journal.jobs();
     List<JobRecord> open = records.stream().filter(job -> !job.state().finished()).toList();
-    Stream<Night> unfinished = nights(open.stream().map(JobRecord::night));
     Set<String> stranded = strandedBy(night, records);
     stranded.removeAll(upsetBy(night, records));
     Stream<String> needing =
         open.stream()
             .filter(it -> stranded.contains(it.job().name()) || isOtherWorkUnderWay(it, night))
             .map(JobRecord::night);
-    return Stream.concat(claimed, unfinished.filter(Night::detached))
+    return wanted(open)
         .filter(other -> !night.clashesWith(other).isEmpty())
         .findFirst()
         .or(() -> nights(needing).findFirst());
+  }
+
+  /**
+   * A different night may join a program that is running, since that keeps its tables. One that has
+   * yet to start would lose them. And if the night has to wait, it would run the program twice.
+   *
+   * @throws carpool.metadata.common.UserError if only a run id can tell what the user wants
+   */
+  void requireNoProgramInDoubt(Night night) {
+    if (night.runId() != null || night.jobs().stream().noneMatch(Job::isProgram)) {
+      return;
+    }
+    List<JobRecord> open = journal.jobs().stream().filter(it -> !it.state().finished()).toList();
+    for (Night other : wanted(open).filter(it -> it.runId() == null).toList()) {
+      List<String> names = other.jobs().stream().map(Job::name).toList();
+      List<Job> shared = night.jobs().stream().filter(it -> names.contains(it.name())).toList();
+      if (night.repeats(other) || !other.jobs().containsAll(shared)) {
+        continue;
+      }
+      boolean mustWait = !night.clashesWith(other).isEmpty();
+      for (JobRecord record : open) {
+        boolean isShared = record.job().isProgram() && shared.contains(record.job());
+        if (isShared && (mustWait || !record.isRunningProgram())) {
+          throw RetryMessages.inAnotherNight(record.job().name(), other);
+        }
+      }
+    }
+  }
+
+  private Stream<Night> wanted(List<JobRecord> unfinished) {
+    return Stream.concat(
+        nights(claims.nights().stream()),
+        nights(unfinished.stream().map(JobRecord::night)).filter(Night::detached));
   }
 
   Stream<Night> nights(Stream<String> ids) {

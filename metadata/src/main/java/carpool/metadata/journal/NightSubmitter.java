@@ -77,6 +77,7 @@ final class NightSubmitter {
           }
           if (!replace) {
             requireOwnNames(night, restarts);
+            conflicts.requireNoProgramInDoubt(night);
             if (conflicts.inTheWayOf(night).isPresent()) {
               return false;
             }

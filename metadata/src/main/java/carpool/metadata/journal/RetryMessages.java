@@ -143,6 +143,12 @@ final class RetryMessages {
                 running.identity().idForShell()));
   }
 
+  static UserError inAnotherNight(String program, Night other) {
+    return new UserError(
+        "nothing was submitted, because %s is unfinished in night %s, which has other jobs and its own tables. To join that night, give the same jobs. To run %s once more afterwards, give a new --run-id."
+            .formatted(program, other.id(), program));
+  }
+
   static UserError couldUndo(String name, JobRecord dependent) {
     String remedy =
         dependent.isRunningProgram()

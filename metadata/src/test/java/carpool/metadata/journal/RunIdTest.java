@@ -440,6 +440,27 @@ class RunIdTest extends OneKeeper {
   }
 
   @Test
+  void nightsWithoutIdsTakeTurnsUnlessTheyHaveTheSameJobs() {
+    Job other = Samples.job("other", 10);
+    nights.run().detached(true).submit(query, stream);
+
+    assertThat(nights.run().submit(query, other)).as("while it is unfinished").isEmpty();
+    nights.complete(query);
+    assertThat(nights.run().submit(query)).as("once it is complete").isEmpty();
+    assertThat(nights.run().submit(query, stream)).containsOnly(QUEUED);
+  }
+
+  @Test
+  void anotherNightWithoutAnIdJoinsAProgramOnlyOnceThatHasItsTables() {
+    nights.run().detached(true).submit(query, billing);
+
+    assertThatThrownBy(() -> nights.run().submit(billing))
+        .hasMessageContainingAll("billing", "the same jobs", "--run-id");
+    nights.start(billing);
+    assertThat(nights.run().submit(billing)).containsExactly(RUNNING);
+  }
+
+  @Test
   void aProgramThatSavedToAPathDoesNotRunAgainForItsOutput() {
     nights.run("monday").restartable("billing").submit(billing);
     nights.writeAndComplete(billing);
@@ -558,6 +579,49 @@ class RunIdTest extends OneKeeper {
           .isEqualTo(clocks.get(day).night());
       nights.fail(query);
     }
+  }
+
+  @Test
+  void aRetryHasItsClockAndItsDateAfterTheHistoryHasForgottenItsNight() {
+    nights.run("monday").submit(query);
+    Night first = pool.journal().lastNight().orElseThrow();
+    var clock = plannedAt(7);
+    nights.fail(query);
+    for (int later = 0; later <= History.NIGHTS_KEPT; later++) {
+      nights.run().submit(query);
+      nights.complete(query);
+    }
+    assertThat(pool.journal().history().keeps(first)).isFalse();
+
+    var nextYear = ZonedDateTime.parse("1971-01-04T23:00Z");
+    assertThat(pool.journal().runDates().settle("monday", List.of("query"), nextYear))
+        .isEqualTo("1970-01-01");
+    assertRetryHas(clock);
+  }
+
+  @Test
+  void aRetryHasItsClockAfterANightWithoutAnIdHasJoinedTheRun() {
+    nights.run("monday").submit(query);
+    var clock = plannedAt(7);
+    nights.run().submit(query);
+    plannedAt(8);
+    nights.fail(query);
+
+    assertRetryHas(clock);
+  }
+
+  private Decisions.Clock plannedAt(long micros) {
+    var clock = new Decisions.Clock(nights.record(query).night(), micros);
+    nights.update(query, now -> now.withDecisions(new Decisions(1, "", Map.of(), clock)));
+    return clock;
+  }
+
+  private void assertRetryHas(Decisions.Clock clock) {
+    nights.run("monday").submit(query);
+    JobRecord retry = nights.record(query);
+    assertThat(retry.decisions().clock()).isEqualTo(clock);
+    assertThat(retry.identity().firstAttemptOf(pool.journal().lastNight().orElseThrow()))
+        .isEqualTo(clock.night());
   }
 
   @Test
