@@ -68,6 +68,22 @@ class RetriesTest {
   }
 
   @Test
+  void aJobThatTheFirstAttemptNeverCameToHasThatAttemptsTime() {
+    String jobs =
+        """
+        jobs.arrived.sql = "SELECT count(*) AS n FROM arrivals"
+        jobs.stamped = { sql = "SELECT unix_millis(now()) < max(bigint(value)) AS early FROM arrivals", needs = ["arrived"] }
+        """;
+    Path night = pool.folder().write("stamps.toml", jobs);
+    pool.carpool("run", "--run-id", "stamps", night).failsSaying("no table");
+    load("arrivals", System.currentTimeMillis() + "\n");
+
+    pool.carpool("run", "--run-id", "stamps", night).succeeds();
+
+    pool.oracle().assertAnswers(pool.get("stamped"), "SELECT true AS early");
+  }
+
+  @Test
   void theRunAfterALateNightIsNewWorkUnlessItHasTheSameId() {
     Path night =
         pool.folder()

@@ -51,6 +51,12 @@ public final class ZnodePaths {
   /** By job: an {@link carpool.metadata.jobs.EarlierRun.Log}. */
   public static final String EARLIER_RUNS = "/earlier-runs";
 
+  /** By run id: see {@link carpool.metadata.journal.RunDates}. */
+  public static final String RUN_DATES = "/run-dates";
+
+  /** By run id: the times of its nights that {@link History} no longer keeps. */
+  public static final String FORGOTTEN_NIGHTS = "/forgotten-nights";
+
   /** By job: see {@link JobLogs}. */
   public static final String LOGS = "/logs";
 
@@ -103,9 +109,6 @@ public final class ZnodePaths {
 
   /** The id of the night that was submitted last. */
   public static final String LAST_NIGHT = LAST + "/night";
-
-  /** See {@link carpool.metadata.journal.RunDates}. */
-  public static final String RUN_DATES = LAST + "/run-dates";
 
   /** See {@link carpool.metadata.membership.PendingRestart}. */
   public static final String PENDING_RESTART = LAST + "/restart";
@@ -166,6 +169,8 @@ public final class ZnodePaths {
           LAST,
           REPLACED,
           EARLIER_RUNS,
+          RUN_DATES,
+          FORGOTTEN_NIGHTS,
           LOGS,
           MARKS,
           CLAIMS,

@@ -1,5 +1,6 @@
 package carpool.metadata.jobs;
 
+import java.util.Optional;
 import carpool.metadata.common.UserError;
 import carpool.metadata.journal.History;
 import carpool.metadata.journal.Recomputation;
@@ -206,6 +207,13 @@ public record JobRecord(
    */
   public boolean mayServe(Night other) {
     return other.runId() == null || identity.runIds().contains(other.runId());
+  }
+
+  /** The clock with which it was planned for this night, or for the one that this retries. */
+  public Optional<Decisions.Clock> clockFor(Night other) {
+    return Optional.ofNullable(decisions)
+        .map(Decisions::clock)
+        .filter(clock -> clock.night().equals(identity.firstAttemptOf(other)));
   }
 
   /** False once the job has been started anew, even with the same text. */

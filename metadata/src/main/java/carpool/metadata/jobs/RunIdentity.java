@@ -67,6 +67,18 @@ public record RunIdentity(
     return runIds.get(0).equals(night.runId()) && !night.again() ? nights.get(0) : night.id();
   }
 
+  /** Makes that night the {@link #firstAttemptOf first attempt} of the run id's retries. */
+  public RunIdentity begunBy(String runId, String night) {
+    return new RunIdentity(
+        Stream.concat(Stream.of(runId), runIds.stream()).distinct().toList(),
+        Stream.concat(Stream.of(night), nights.stream()).distinct().toList(),
+        parameters,
+        submitter,
+        neededOutputs,
+        generation,
+        acceptedOutputs);
+  }
+
   public RunIdentity sharedWith(Night night) {
     return new RunIdentity(
         plus(runIds, night.effectiveRunId()),

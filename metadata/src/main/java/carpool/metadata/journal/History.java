@@ -1,5 +1,7 @@
 package carpool.metadata.journal;
 
+import java.time.Instant;
+import java.util.stream.Stream;
 import carpool.link.Digest;
 import carpool.metadata.client.Document;
 import carpool.metadata.client.Documents;
@@ -60,12 +62,28 @@ public final class History {
     return paths.stream().flatMap(path -> nights.get(path).optional().stream()).toList();
   }
 
-  /** The kept nights that have this run id and any of these jobs, newest first. */
-  List<Night> attemptsAt(String runId, List<String> jobs) {
-    return nights(Integer.MAX_VALUE).stream()
-        .filter(night -> night.effectiveRunId().equals(runId))
-        .filter(night -> night.jobs().stream().map(Job::name).anyMatch(jobs::contains))
+  /** The nights, however old, that have this run id and any of these jobs, newest first. */
+  List<AttemptTimes> attemptsAt(String runId, List<String> jobs) {
+    Stream<AttemptTimes> kept =
+        nights(Integer.MAX_VALUE).stream()
+            .filter(night -> night.effectiveRunId().equals(runId))
+            .map(night -> AttemptTimes.of(night, jobsOf(night)));
+    return Stream.concat(kept, attemptsIn(readForgotten(runId)))
+        .filter(attempt -> !Collections.disjoint(attempt.jobs(), jobs))
         .toList();
+  }
+
+  /** When one of a run's nights was submitted, however long ago. */
+  public Optional<Instant> submissionOf(String runId, String night) {
+    return readNight(night)
+        .map(Night::submittedAtMillis)
+        .or(
+            () ->
+                attemptsIn(readForgotten(runId))
+                    .filter(attempt -> attempt.night().equals(night))
+                    .map(AttemptTimes::submittedAtMillis)
+                    .findAny())
+        .map(Instant::ofEpochMilli);
   }
 
   /**
@@ -110,9 +128,7 @@ public final class History {
    */
   public boolean keeps(Night night) {
     session.barrier();
-    return documents
-        .read(ZnodePaths.of(ZnodePaths.NIGHTS, night.id()), Night.class)
-        .optional()
+    return readNight(night.id())
         .isPresent();
   }
 
@@ -121,9 +137,7 @@ public final class History {
     Set<String> sought = new HashSet<>(names);
     Map<String, PastRun> found = new HashMap<>();
     for (Iterator<String> ids = newestFirst().iterator(); ids.hasNext() && !sought.isEmpty(); ) {
-      documents
-          .read(ZnodePaths.of(ZnodePaths.NIGHTS, ids.next()), Night.class)
-          .optional()
+      readNight(ids.next())
           .filter(night -> night.jobs().stream().map(Job::name).anyMatch(sought::contains))
           .stream()
           .flatMap(night -> PastRun.allOf(night, jobsOf(night)))
@@ -144,7 +158,7 @@ public final class History {
     Set<String> counted = new HashSet<>();
     for (int i = ids.size() - 1; i >= 0; i--) {
       Optional<Night> night =
-          documents.read(ZnodePaths.of(ZnodePaths.NIGHTS, ids.get(i)), Night.class).optional();
+          readNight(ids.get(i));
       for (JobRecord job : night.map(this::jobsOf).orElse(List.of())) {
         String name = job.job().name();
         JobRecord outcome = job.takenOver() ? store.read(name).record() : job;
@@ -169,14 +183,43 @@ public final class History {
     Map<String, List<JobRecord>> byNight =
         replaced.stream().collect(Collectors.groupingBy(JobRecord::night));
     byNight.forEach((id, records) -> file(transaction, id, records));
+    List<Night> forgotten = new ArrayList<>();
     for (String id : List.copyOf(ids.subList(0, Math.max(0, ids.size() - NIGHTS_KEPT)))) {
       if (!inUse.contains(id) && !byNight.containsKey(id)) {
         ids.remove(id);
+        readNight(id).ifPresent(old -> forgotten.add(0, old));
         documents.erase(transaction, ZnodePaths.of(ZnodePaths.NIGHTS, id));
         documents.erase(transaction, ZnodePaths.of(ZnodePaths.REPLACED, id));
       }
     }
+    forgotten.stream()
+        .filter(this::mayBeRetried)
+        .collect(Collectors.groupingBy(Night::effectiveRunId))
+        .forEach((runId, nights) -> keepTimes(transaction, runId, nights));
     transaction.put(index, new Index(ids));
+  }
+
+  /** Most queries by hand have no run id and succeed, and need leave nothing behind. */
+  private boolean mayBeRetried(Night night) {
+    return night.runId() != null || !jobsOf(night).stream().allMatch(JobRecord::hasSucceeded);
+  }
+
+  private void keepTimes(Transaction transaction, String runId, List<Night> newestFirst) {
+    Document<AttemptTimes.Log> log = readForgotten(runId);
+    Stream<AttemptTimes> added = newestFirst.stream().map(it -> AttemptTimes.of(it, jobsOf(it)));
+    transaction.put(log, new AttemptTimes.Log(Stream.concat(added, attemptsIn(log)).toList()));
+  }
+
+  private static Stream<AttemptTimes> attemptsIn(Document<AttemptTimes.Log> log) {
+    return log.optional().stream().flatMap(it -> it.attempts().stream());
+  }
+
+  private Document<AttemptTimes.Log> readForgotten(String runId) {
+    return documents.read(ZnodePaths.of(ZnodePaths.FORGOTTEN_NIGHTS, runId), AttemptTimes.Log.class);
+  }
+
+  private Optional<Night> readNight(String id) {
+    return documents.read(ZnodePaths.of(ZnodePaths.NIGHTS, id), Night.class).optional();
   }
 
   private void file(Transaction transaction, String night, List<JobRecord> records) {

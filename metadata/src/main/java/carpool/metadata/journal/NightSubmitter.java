@@ -221,31 +221,34 @@ final class NightSubmitter {
   private void restoreClocks(Night night, List<SubmittedJob> jobs, Map<String, JobRecord> records) {
     List<String> names =
         jobs.stream()
-            .filter(job -> !job.isRetry() && !job.joins() && job.next().decisions() != null)
+            .filter(job -> !job.job().isProgram() && !job.joins() && job.earlier() != null)
             .map(SubmittedJob::name)
-            .filter(name -> records.get(name).state() == JobRecord.State.QUEUED)
-            .collect(Collectors.toCollection(ArrayList::new));
+            .filter(name -> records.get(name).clockFor(night).isEmpty())
+            .toList();
     if (night.runId() == null || night.again() || names.isEmpty()) {
       return;
     }
-    for (Night attempt : journal.history().attemptsAt(night.runId(), names)) {
-      for (JobRecord past : journal.history().jobsOf(attempt)) {
-        Decisions.Clock clock = past.decisions() == null ? null : past.decisions().clock();
-        String name = past.job().name();
-        if (clock != null
-            && clock.night().equals(past.identity().firstAttemptOf(night))
-            && names.remove(name)) {
-          JobRecord next = records.get(name);
-          RunIdentity request = next.identity();
-          RunIdentity run =
-              past.identity()
-                  .sharedWith(night)
-                  .withRequest(request.parameters(), request.submitter());
-          records.put(
-              name, next.withIdentity(run).withDecisions(next.decisions().withClock(clock)));
-        }
+    List<AttemptTimes> attempts = journal.history().attemptsAt(night.runId(), names);
+    for (String name : names) {
+      List<AttemptTimes> own = attempts.stream().filter(it -> it.jobs().contains(name)).toList();
+      if (!own.isEmpty()) {
+        records.put(name, withClockOf(own, records.get(name), night.runId()));
       }
     }
+  }
+
+  private static JobRecord withClockOf(List<AttemptTimes> attempts, JobRecord retry, String runId) {
+    List<String> nights = attempts.stream().map(AttemptTimes::night).toList();
+    Optional<Decisions.Clock> clock =
+        attempts.stream()
+            .map(attempt -> attempt.clocks().get(retry.job().name()))
+            .filter(it -> it != null && nights.contains(it.night()))
+            .findFirst();
+    String first = clock.map(Decisions.Clock::night).orElse(nights.get(nights.size() - 1));
+    JobRecord restored = retry.withIdentity(retry.identity().begunBy(runId, first));
+    return clock.isEmpty() || retry.decisions() == null
+        ? restored
+        : restored.withDecisions(retry.decisions().withClock(clock.get()));
   }
 
   /**

@@ -3,7 +3,6 @@ package carpool.metadata.journal;
 import carpool.metadata.client.Document;
 import carpool.metadata.client.Documents;
 import carpool.metadata.common.ZnodePaths;
-import carpool.metadata.jobs.ProgramState;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.ZonedDateTime;
@@ -14,10 +13,8 @@ import java.util.Optional;
 
 /** Remembers each run's {@code ${today}}, so that a retry after midnight computes the same day. */
 public final class RunDates {
-  private static final int MAX_RUNS = 200;
-
   /** Schedulers give one id to several nights, so a retry must also have a job in common. */
-  record Run(String runId, List<String> jobs, String today) {}
+  record Run(List<String> jobs, String today) {}
 
   record Log(List<Run> runs) {}
 
@@ -38,17 +35,17 @@ public final class RunDates {
     return documents.transact(
         null,
         transaction -> {
-          Document<Log> log = documents.read(ZnodePaths.RUN_DATES, Log.class);
+          Document<Log> log = documents.read(ZnodePaths.of(ZnodePaths.RUN_DATES, runId), Log.class);
           List<Run> runs = new ArrayList<>(log.optional().map(Log::runs).orElse(List.of()));
           for (Run run : runs) {
-            if (run.runId().equals(runId) && !Collections.disjoint(run.jobs(), jobs)) {
+            if (!Collections.disjoint(run.jobs(), jobs)) {
               return LocalDate.parse(run.today());
             }
           }
           Instant first = firstSubmission(runId, jobs).orElse(now.toInstant());
           LocalDate today = LocalDate.ofInstant(first, now.getZone());
-          runs.add(new Run(runId, jobs, today.toString()));
-          transaction.put(log, new Log(ProgramState.last(MAX_RUNS, runs)));
+          runs.add(new Run(jobs, today.toString()));
+          transaction.put(log, new Log(runs));
           return today;
         });
   }

@@ -181,16 +181,18 @@ private[spark] final class JobPlanner(podContext: NightContext) extends Logging 
     decide(night, record, java.util.Map.of(), all, clockOf(night, record))
   }
 
-  /** The time at which the job was first planned for this night, or for the one that it retries. */
-  private def clockOf(night: Night, record: JobRecord): Decisions.Clock = {
-    val firstAttempt = record.identity.firstAttemptOf(night)
-    Option(record.decisions)
-      .flatMap(decisions => Option(decisions.clock))
-      .filter(_.night == firstAttempt)
-      .getOrElse(
-        new Decisions.Clock(firstAttempt, ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now))
-      )
-  }
+  /**
+   * The time at which the job was first planned for this night, or for the one that it retries. If
+   * that one never came to the job, it is the time of its submission.
+   */
+  private def clockOf(night: Night, record: JobRecord): Decisions.Clock =
+    record.clockFor(night).toScala.getOrElse {
+      val firstAttempt = record.identity.firstAttemptOf(night)
+      val time =
+        if (firstAttempt == night.id) Instant.now
+        else journal.history.submissionOf(night.runId, firstAttempt).orElse(Instant.now)
+      new Decisions.Clock(firstAttempt, ChronoUnit.MICROS.between(Instant.EPOCH, time))
+    }
 
   /** Earlier decisions stand while the tables do, so that a second attempt has the same stages. */
   private def decide(
