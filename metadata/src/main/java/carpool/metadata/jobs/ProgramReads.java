@@ -18,7 +18,7 @@ import java.util.stream.Stream;
  * @param segments of those tables: some that it saved itself, and those that have no rows
  * @param copies for each way in which it read files, the table that they were loaded as each time,
  *     or an empty string. Likewise for each path that a save needed to be new, whether it was
- *     taken.
+ *     taken, and for each table or database, which changes it made.
  */
 public record ProgramReads(
     Map<String, List<Version>> tables, List<Segment> segments, Map<String, List<String>> copies) {

@@ -112,7 +112,7 @@ private final class PartitionOverwrite(
     })
     val key = keyOf(values.map(TableShape.asPartitionValue))
     val storedKey = keyOf(values.map(TableShape.partitionOfStored))
-    write(query) { parts =>
+    write(query, "their partitions") { parts =>
       val found = if (values.isEmpty) Nil else parts.distinct(shape.partitionedBy)
       val keys = found.map { row =>
         val types = values.map(_.dataType)
@@ -180,13 +180,13 @@ private final class PartitionOverwrite(
       else Rewrite.Nothing
     }
     check(rewrite)
-    write(query) { _ =>
+    write(query, condition.sql) { _ =>
       afterOwnOverwrites(columns, condition).fold(rewrite)(_.rewriteOf(columns, condition, query))
     }
   }
 
-  private def write(query: LogicalPlan)(rewrite: Parts => Rewrite): Unit =
-    Application.current.writes.toTable(session, query, shape, SaveMode.Append, takesTurns = true)(
+  private def write(query: LogicalPlan, partitions: String)(rewrite: Parts => Rewrite): Unit =
+    Application.current.writes.toTable(session, query, shape, SaveMode.Append, Some(partitions))(
       rewrite
     )
 

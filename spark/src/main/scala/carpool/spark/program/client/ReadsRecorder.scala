@@ -27,6 +27,12 @@ private final class ReadsRecorder(host: HostLine, launch: Launch) {
   def noteCopy(reading: String, table: Option[String]): Unit =
     send(new ProgramReads(JMap.of(), JList.of(), JMap.of(reading, JList.of(table.getOrElse("")))))
 
+  /** It never throws either. */
+  def noteChange(name: String, change: String): Unit = Try {
+    val (question, answer) = Replay.changing(name, change)
+    noteCopy(question, Some(answer))
+  }
+
   /** For a save that needs its path to be new. */
   def noteTaken(path: String, isTaken: Boolean): Unit =
     noteCopy(Replay.lookingAt(path), Option.when(isTaken)("taken"))

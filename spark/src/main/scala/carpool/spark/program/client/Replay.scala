@@ -1,5 +1,6 @@
 package carpool.spark.program.client
 
+import java.nio.charset.StandardCharsets.UTF_8
 import java.nio.file.{Files, Path}
 import java.nio.file.StandardCopyOption.ATOMIC_MOVE
 import java.util.{List => JList}
@@ -32,9 +33,13 @@ private final class Replay(reads: ProgramReads, folder: Option[Path], stored: ()
 
   def covers(name: String): Boolean = reads.tables.containsKey(name)
 
-  /** Whether the job changed that table more often than its replay has so far. */
-  def expectsChange(name: String): Boolean =
-    synchronized(covers(name) && changes(name) + 1 < reads.tables.get(name).size)
+  /** Throws unless the job made this very change more often than its replay has so far. */
+  def requireMade(name: String, change: String): Unit = synchronized {
+    val (question, answer) = Replay.changing(name, change)
+    val made = reads.copies.getOrDefault(question, JList.of()).asScala.count(_ == answer)
+    readings(question + answer) += 1
+    if (readings(question + answer) > made) throw Replay.newWrite(name)
+  }
 
   /** Those that it covers, and that exist at this point of the program. */
   def tables(now: Seq[Table]): Seq[Table] = synchronized {
@@ -118,6 +123,10 @@ private object Replay {
 
   /** A digest, since a path may hold a password. */
   def lookingAt(path: String): String = Digest.of(s"save to $path".getBytes).hex
+
+  /** How [[ProgramReads.copies]] has a change. Its digest is short, since there may be thousands. */
+  def changing(name: String, change: String): (String, String) =
+    s"changes to $name" -> Digest.of(change.getBytes(UTF_8)).hex.take(16)
 
   /** A program that took such a write for done might go on to archive or delete its input. */
   def newWrite(target: String): UserError = new UserError(

@@ -130,21 +130,40 @@ private final class Tables(
   /** Whether a write must find out what it replaces. The reference seldom does. */
   def needsRewrite(name: String): Boolean = replay.forall(_.needsSparedRows(name))
 
-  def drop(name: String): Boolean =
+  /**
+   * The job records each change that it makes. The run that makes its lost output again changes
+   * nothing, so it must not be told that any other change is done.
+   *
+   * @param change tells it from all other changes to that name, apart from the rows that it adds
+   */
+  def accounting[T](name: String, change: String)(body: => T): T =
+    if (FileTables.owns(name)) body
+    else {
+      if (launch.isReplayOnPod) replay.get.requireMade(name, change)
+      val result = body
+      recorder.foreach(_.noteChange(name, change))
+      result
+    }
+
+  def drop(name: String): Boolean = accounting(name, "drop") {
     if (launch.isReference) { replayChange(name, Nil); true }
     else changing(name)(catalog.drop(name))
+  }
 
-  def rename(from: String, to: String): Unit =
+  def rename(from: String, to: String): Unit = accounting(from, s"rename to $to") {
     if (launch.isReference) Seq(from, to).foreach(replayChange(_, Nil))
     else changing(from)(changing(to)(catalog.rename(from, to)))
+  }
 
   /** The properties of each database but the default one, by its name. */
   def databases: Map[String, java.util.Map[String, String]] = catalog.databases.asScala.toMap
 
   def createDatabase(name: String, properties: java.util.Map[String, String]): Unit =
+    accounting(name, "create database") {
     if (!launch.isReference) changingAll(Nil)(catalog.createDatabase(name, properties))
+    }
 
-  def dropDatabase(name: String, cascade: Boolean): Unit = {
+  def dropDatabase(name: String, cascade: Boolean): Unit = accounting(name, "drop database") {
     val inside = all.map(_.name).filter(_.startsWith(s"$name."))
     if (launch.isReference) inside.foreach(replayChange(_, Nil))
     else changingAll(inside)(catalog.dropDatabase(name, cascade))
@@ -193,9 +212,7 @@ private final class Tables(
    * on all that the job saved there.
    */
   def replayChange(name: String, sources: => Seq[Source]): Unit =
-    if (launch.isReplayOnPod && !FileTables.owns(name) && !replay.get.expectsChange(name))
-      throw Replay.newWrite(name)
-    else if (!isReplayed(name)) replayed.add(name.toLowerCase)
+    if (!isReplayed(name)) replayed.add(name.toLowerCase)
     else {
       changed.add(name)
       Using.resource(new Workers(Tables.LoadThreads))(replay.get.change(name, sources, _))

@@ -69,7 +69,8 @@ private final class Writes(application: Application) {
       }
 
   /**
-   * @param takesTurns whether it waits, once its rows are known, for other such writes to the table
+   * @param partitions names those that it replaces, if it does. Once its rows are known, it then waits
+   *   for other such writes to the table.
    * @param rewrite says what the write replaces, once its rows are known
    */
   def toTable(
@@ -77,7 +78,7 @@ private final class Writes(application: Application) {
       query: LogicalPlan,
       table: TableShape,
       mode: SaveMode,
-      takesTurns: Boolean = false
+      partitions: Option[String] = None
   )(
       rewrite: Parts => Rewrite
   ): Unit = unlessIgnored(mode)(
@@ -90,7 +91,9 @@ private final class Writes(application: Application) {
               val remainder = Remainder(kept.source(table.stored), segment, folders)
               saveWith(replaced, rest, done :+ remainder)
             }
-          case Nil => save(table, mode, replaced, done)(parts.source(table.stored))
+          case Nil => 
+val kind = partitions.fold("rows")(which => s"rows in place of $which")
+save(table, mode, kind, replaced, done)(parts.source(table.stored))
         }
       def commit(): Unit = Internals.withSpareIds(session.sparkContext) {
         val replaced = if (tables.needsRewrite(table.name)) rewrite(parts) else Rewrite.Nothing
@@ -102,14 +105,14 @@ private final class Writes(application: Application) {
         val noted = replaced.copy(foldersRead = origin.foldersRead, outsideRows = Some(outside))
         saveWith(noted, replaced.spared, Nil)
       }
-      if (takesTurns) turns.getOrElseUpdate(table.name, new Object).synchronized(commit())
+      if (partitions.nonEmpty) turns.getOrElseUpdate(table.name, new Object).synchronized(commit())
       else commit()
     }
   )
 
   /** It adds nothing to the job's output. */
   def withoutRows(table: TableShape, mode: SaveMode, rewrite: Rewrite): Unit =
-    save(table, mode, rewrite, Nil)(
+    save(table, mode, s"no rows ${table.columns.sql} ${table.partitionedBy.mkString(",")}", rewrite, Nil)(
       Source.empty(SparkSession.active, ParquetPart.withDistinctNames(table.stored))
     )
 
@@ -131,9 +134,9 @@ private final class Writes(application: Application) {
     try write
     catch { case _: TableAlreadyExistsException if mode == SaveMode.Ignore => () }
 
-  private def save(table: TableShape, mode: SaveMode, rewrite: Rewrite, spared: Seq[Remainder])(
+  private def save(table: TableShape, mode: SaveMode, kind: String, rewrite: Rewrite, spared: Seq[Remainder])(
       source: => Source
-  ): Unit = {
+  ): Unit = tables.accounting(table.name, s"$mode $kind") {
     if (launch.isReference) tables.replayChange(table.name, spared.map(_.rows) :+ source)
     else
       mode match {
