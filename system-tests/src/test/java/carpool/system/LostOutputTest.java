@@ -84,10 +84,10 @@ class LostOutputTest {
       from pyspark.sql import SparkSession
       spark = SparkSession.builder.getOrCreate()
       others = [
-          "ALTER TABLE tolls DROP PARTITION (day = 2)",
+          "TRUNCATE TABLE tolls PARTITION (day = 2)",
           "TRUNCATE TABLE tolls",
           "DROP TABLE tolls",
-          "CREATE DATABASE archive",
+          "ALTER TABLE tolls RENAME TO old_tolls",
       ]
       for statement in others if Path("%1$s").exists() else []:
           with suppress(Exception):
@@ -95,7 +95,7 @@ class LostOutputTest {
               with open("%2$s", "a") as steps:
                   print(statement, file=steps)
       Path("%1$s").touch()
-      spark.sql("ALTER TABLE tolls DROP PARTITION (day = 1)")
+      spark.sql("TRUNCATE TABLE tolls PARTITION (day = 1)")
       spark.range(800, 803, 1, 1).write.mode("overwrite").saveAsTable("expired")
       """;
 

@@ -166,7 +166,9 @@ public final class NightWatch {
         .filter(
             record ->
                 record.night().equals(night.id())
-                    || jobs.contains(record.job()) && record.mayServe(night) && hasOurTables(record))
+                    || jobs.contains(record.job())
+                        && record.mayServe(night)
+                        && hasOurTables(record))
         .forEach(record -> ours.put(record.job().name(), record));
     for (boolean shrank = true; shrank; ) {
       Set<String> names = Set.copyOf(ours.keySet());

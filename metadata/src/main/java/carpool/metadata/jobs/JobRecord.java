@@ -1,6 +1,5 @@
 package carpool.metadata.jobs;
 
-import java.util.Optional;
 import carpool.metadata.common.UserError;
 import carpool.metadata.journal.History;
 import carpool.metadata.journal.Recomputation;
@@ -13,7 +12,9 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * The latest submission under a job's name, and what became of it.
@@ -183,6 +184,21 @@ public record JobRecord(
   @JsonIgnore
   public boolean isRunningProgram() {
     return hasStartedAsProgram() && !state.finished() && !hasCompleted();
+  }
+
+  /** The ids of a program's latest tries that may have written, and ended without completing. */
+  public List<String> failedTries() {
+    List<String> own = program.writes().isEmpty() ? List.of() : program.tries();
+    boolean lastIsSound = hasCompleted() || !state.finished() && program.tryId() != null;
+    int count = Math.max(0, own.size() - (lastIsSound ? 1 : 0));
+    return Stream.concat(program.failedTries().stream(), own.stream().limit(count))
+        .distinct()
+        .toList();
+  }
+
+  /** Its program's state, as the next run under its name takes it over. */
+  public ProgramState programForNextRun() {
+    return program.withFailedTries(failedTries());
   }
 
   boolean remakesItsOutput() {

@@ -27,6 +27,7 @@ import java.util.stream.Stream;
  *     SQL job. Such code may read anything, so only a retry or a rerun after a fault inherits it.
  * @param tries the ids of the latest tries that may have made its {@code writes}
  * @param script null unless it is an SQL script that a later try may resume
+ * @param failedTries the latest {@link JobRecord#failedTries} of earlier runs under the job's name
  */
 public record ProgramState(
     boolean restartable,
@@ -41,7 +42,8 @@ public record ProgramState(
     String functionSalt,
     PendingKeep pendingKeep,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> tries,
-    @JsonInclude(JsonInclude.Include.NON_NULL) ScriptProgress script) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) ScriptProgress script,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> failedTries) {
   public static final ProgramState NONE =
       new ProgramState(
           false,
@@ -56,7 +58,8 @@ public record ProgramState(
           "",
           PendingKeep.NONE,
           List.of(),
-          null);
+          null,
+          List.of());
 
   /** For a program that an older release began. That release did not record writes. */
   public static final ProgramState UNKNOWN =
@@ -65,6 +68,7 @@ public record ProgramState(
 
   private static final int MAX_STAGING_FOLDERS = 100;
   private static final int MAX_TRIES = 10;
+  private static final int MAX_FAILED_TRIES = 100;
 
   /** The driver that started a try. */
   public record Site(int pod, int node) {}
@@ -88,6 +92,8 @@ public record ProgramState(
     functionSalt = Objects.requireNonNullElse(functionSalt, "");
     pendingKeep = Objects.requireNonNullElse(pendingKeep, PendingKeep.NONE);
     tries = tries == null ? List.of() : List.copyOf(last(MAX_TRIES, tries));
+    failedTries =
+        failedTries == null ? List.of() : List.copyOf(last(MAX_FAILED_TRIES, failedTries));
     otherRuns = List.copyOf(otherRuns);
     stagingFolders = List.copyOf(stagingFolders);
   }
@@ -182,7 +188,8 @@ public record ProgramState(
         salt,
         PendingKeep.NONE,
         inheritedWrites.isEmpty() ? List.of() : tries,
-        null);
+        null,
+        failedTries);
   }
 
   public ProgramState withWrites(UnaryOperator<WriteLog> change) {
@@ -200,6 +207,10 @@ public record ProgramState(
 
   public ProgramState withStagingFolders(List<String> folders) {
     return edited(draft -> draft.stagingFolders = folders);
+  }
+
+  public ProgramState withFailedTries(List<String> ids) {
+    return edited(draft -> draft.failedTries = ids);
   }
 
   public ProgramState withRefused(boolean value) {
@@ -234,7 +245,8 @@ public record ProgramState(
         functionSalt,
         draft.pendingKeep,
         draft.tries,
-        draft.script);
+        draft.script,
+        draft.failedTries);
   }
 
   private final class Draft {
@@ -249,5 +261,6 @@ public record ProgramState(
     PendingKeep pendingKeep = pendingKeep();
     List<String> tries = tries();
     ScriptProgress script = script();
+    List<String> failedTries = failedTries();
   }
 }

@@ -1,7 +1,5 @@
 package carpool.metadata.journal;
 
-import java.time.Instant;
-import java.util.stream.Stream;
 import carpool.link.Digest;
 import carpool.metadata.client.Document;
 import carpool.metadata.client.Documents;
@@ -15,6 +13,7 @@ import carpool.metadata.jobs.JobStore;
 import carpool.metadata.jobs.Night;
 import carpool.metadata.jobs.Output;
 import carpool.metadata.spec.StoredFile;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -28,6 +27,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Past nights, and what became of their jobs. The journal has one record under each job's name, so
@@ -128,8 +128,7 @@ public final class History {
    */
   public boolean keeps(Night night) {
     session.barrier();
-    return readNight(night.id())
-        .isPresent();
+    return readNight(night.id()).isPresent();
   }
 
   /** For each of the named jobs that has one, its latest run that passes the test. */
@@ -157,8 +156,7 @@ public final class History {
   Optional<Night> lastIncompleteAmong(List<String> ids) {
     Set<String> counted = new HashSet<>();
     for (int i = ids.size() - 1; i >= 0; i--) {
-      Optional<Night> night =
-          readNight(ids.get(i));
+      Optional<Night> night = readNight(ids.get(i));
       for (JobRecord job : night.map(this::jobsOf).orElse(List.of())) {
         String name = job.job().name();
         JobRecord outcome = job.takenOver() ? store.read(name).record() : job;
@@ -215,7 +213,8 @@ public final class History {
   }
 
   private Document<AttemptTimes.Log> readForgotten(String runId) {
-    return documents.read(ZnodePaths.of(ZnodePaths.FORGOTTEN_NIGHTS, runId), AttemptTimes.Log.class);
+    return documents.read(
+        ZnodePaths.of(ZnodePaths.FORGOTTEN_NIGHTS, runId), AttemptTimes.Log.class);
   }
 
   private Optional<Night> readNight(String id) {

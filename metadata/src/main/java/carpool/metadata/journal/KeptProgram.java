@@ -78,7 +78,10 @@ public final class KeptProgram {
         .withIdentity(identity.withRequest(identity.parameters(), identity.submitter()))
         .withDecisions(pending.decisions())
         .withOutput(pending.output())
-        .withProgram(state.forNewRun(state.restartable(), WriteLog.EMPTY, pending.night()));
+        .withProgram(
+            pending
+                .programForNextRun()
+                .forNewRun(state.restartable(), WriteLog.EMPTY, pending.night()));
   }
 
   private static boolean needsAreComplete(JobRecord program, Function<String, JobRecord> jobs) {

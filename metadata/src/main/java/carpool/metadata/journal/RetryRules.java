@@ -323,7 +323,8 @@ public final class RetryRules {
   }
 
   private JobRecord queued(SubmittedJob job, RunIdentity identity, WriteLog writes) {
-    ProgramState before = job.earlier() == null ? ProgramState.NONE : job.earlier().program();
+    ProgramState before =
+        job.earlier() == null ? ProgramState.NONE : job.earlier().programForNextRun();
     boolean needsNewSalt = job.job().mayRunUsersCode() && !reusesUsersCode(job);
     String salt = needsNewSalt ? night.id() : before.functionSalt();
     return job.next()

@@ -125,7 +125,8 @@ class JournalTest extends OneKeeper {
     Night edited = night("edited", job("b", 10));
     Subscription claim = keepers.connect().journal().claim("one");
     journal.submit(night("one", a, b));
-    assertThat(journal.submit(night("same", b), null, false, RestartOptions.NONE)).isTrue();
+    assertThat(journal.submit(night("part", b), null, false, RestartOptions.NONE)).isFalse();
+    assertThat(journal.submit(night("same", a, b), null, false, RestartOptions.NONE)).isTrue();
     assertThat(journal.submit(edited, null, false, RestartOptions.NONE)).isFalse();
     claim.close();
     await("the claim ends", () -> journal.inTheWayOf(edited).isEmpty());

@@ -2,12 +2,13 @@ package carpool.spark.lake
 
 import java.util.UUID
 
+import carpool.metadata.common.UserError
 import carpool.metadata.jobs.ScriptProgress
 import carpool.spark.program.compat.{StagingFolder, WriteRecorder}
 import org.apache.hadoop.fs.Path
 import org.apache.spark.sql.catalyst.TableIdentifier
 import org.apache.spark.sql.catalyst.catalog.ExternalCatalogUtils.unescapePathName
-import org.apache.spark.sql.catalyst.catalog.{CatalogTable, CatalogTablePartition}
+import org.apache.spark.sql.catalyst.catalog.{CatalogTable, CatalogTablePartition, CatalogTableType}
 import org.apache.spark.sql.classic.SparkSession
 
 /**
@@ -31,6 +32,9 @@ private final class InterruptedWrite(
   /**
    * Makes a query of the table show the statement's files, unless a repeat may still replace them.
    * Hive may have moved only some of them, and `IF NOT EXISTS` would accept that partition.
+   *
+   * Only in a managed table do files prove that nobody has dropped their partition. In any other, the
+   * user must say what becomes of them.
    */
   def settle(recorder: WriteRecorder, confirmed: Int): Unit = {
     val filesStay = isAppend || statement < confirmed
@@ -41,7 +45,15 @@ private final class InterruptedWrite(
         (values, folder) <- folders
         if !Places.pathsOf(Seq(folder.toUri)).subsetOf(known) && filesIn(folder).nonEmpty
       } yield CatalogTablePartition(values, table.storage.copy(locationUri = Some(folder.toUri)))
-      if (missing.nonEmpty) recorder.asPartOfAWrite {
+      if (table.tableType != CatalogTableType.MANAGED)
+        for (first <- missing.headOption if statement < confirmed) {
+          val file = filesIn(new Path(first.location)).head
+          throw new UserError(
+            s"statement ${statement + 1} was skipped, but its table lacks some of its rows. " +
+              s"${UnregisteredFiles.advice(table, first.spec, file)} Then retry without --skip."
+          )
+        }
+      else if (missing.nonEmpty) recorder.asPartOfAWrite {
         catalog.createPartitions(table.identifier, missing, ignoreIfExists = true)
       }
     }
@@ -74,14 +86,14 @@ private object InterruptedWrite {
 
   /** Runs a script's statement, and has its files marked. */
   def marking[T](recorder: WriteRecorder)(statement: => T): T = {
-    recorder.fileMark = UUID.randomUUID.toString.take(23)
+    recorder.statementMark = UUID.randomUUID.toString.slice(13, 26)
     try statement
-    finally recorder.fileMark = ""
+    finally recorder.statementMark = ""
   }
 
   /** Records that the running statement will write to the table. Its confirmation forgets that. */
   def expect(table: CatalogTable, isAppend: Boolean): Unit =
-    for (recorder <- WriteRecorder.current if recorder.fileMark.nonEmpty) {
+    for (recorder <- WriteRecorder.current if recorder.statementMark.nonEmpty) {
       val values = Seq(table.database, table.identifier.table, recorder.fileMark, s"$isAppend")
       def noted(progress: ScriptProgress) = {
         val all = Memo.decode(progress.memos) :+ Memo(progress.confirmed, Memo.Target, values)

@@ -1,8 +1,12 @@
 package carpool.spark.lake
 
+import java.util.Locale
+
 import carpool.spark.program.compat.StagedCommitProtocol
 import org.apache.spark.sql.SaveMode
+import org.apache.spark.sql.catalyst.catalog.{CatalogTable, ExternalCatalogUtils}
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan
+import org.apache.spark.sql.classic.SparkSession
 import org.apache.spark.sql.execution.command.{
   CreateDataSourceTableAsSelectCommand,
   DataWritingCommand
@@ -25,13 +29,34 @@ object TableWrites {
       write match {
         case files: InsertIntoHadoopFsRelationCommand =>
           files.catalogTable.foreach(InterruptedWrite.expect(_, files.mode == SaveMode.Append))
-          StagedCommitProtocol.withIntent(files)
+          val check = files.catalogTable
+            .filter(_ => files.mode == SaveMode.Append)
+            .flatMap(checkOfAppend(_, Nil))
+          StagedCommitProtocol.withIntent(files.copy(options = files.options ++ check))
         case withHiveSerDe: InsertIntoHiveTable =>
           InterruptedWrite.expect(withHiveSerDe.table, isAppend = !withHiveSerDe.overwrite)
+          if (!withHiveSerDe.overwrite)
+            for ((key, value) <- checkOfAppend(withHiveSerDe.table, staticFolders(withHiveSerDe)))
+              withHiveSerDe.hiveTmpPath.hadoopConf.set(key, value)
           write
         case _ => write
       }
   }
+
+  /** @param above the partition's folders that the write does not make itself */
+  private def checkOfAppend(table: CatalogTable, above: Seq[String]): Option[(String, String)] =
+    Option.when(table.partitionColumnNames.nonEmpty && table.tracksPartitionsInCatalog) {
+      val session = SparkSession.active
+      StagedCommitProtocol.checkedBy { written =>
+        val folders = written.map(folder => (above :+ folder).filter(_.nonEmpty).mkString("/"))
+        UnregisteredFiles.requireNoneIn(session, table, folders)
+      }
+    }
+
+  private def staticFolders(write: InsertIntoHiveTable): Seq[String] = for {
+    column <- write.table.partitionColumnNames
+    case (name, Some(value)) <- write.partition if name.equalsIgnoreCase(column)
+  } yield ExternalCatalogUtils.getPartitionPathString(column.toLowerCase(Locale.ROOT), value)
 
   def isLeftToSpark(write: DataWritingCommand, isScript: Boolean): Boolean =
     Metastore.isInUse && (isScript || !isSaveToPath(write))

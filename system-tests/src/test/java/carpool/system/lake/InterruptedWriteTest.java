@@ -1,6 +1,5 @@
 package carpool.system.lake;
 
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import carpool.system.harness.FileTree;
@@ -10,6 +9,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;

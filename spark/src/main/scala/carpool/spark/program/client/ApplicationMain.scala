@@ -174,7 +174,8 @@ object ApplicationMain {
         Redactor.of(application.job),
         change => journal.update(change(_)),
         () => lease.requireFresh(),
-        () => application.requireIntactFiles()
+        () => application.requireIntactFiles(),
+        () => pool.journal.jobs.asScala.toSeq
       )
       WriteRecorder.current = Some(recorder)
       lease

@@ -159,14 +159,16 @@ private final class Tables(
   def databases: Map[String, java.util.Map[String, String]] = catalog.databases.asScala.toMap
 
   def createDatabase(name: String, properties: java.util.Map[String, String]): Unit =
-    accounting(name, "create database") {
     if (!launch.isReference) changingAll(Nil)(catalog.createDatabase(name, properties))
-    }
 
-  def dropDatabase(name: String, cascade: Boolean): Unit = accounting(name, "drop database") {
+  def dropDatabase(name: String, cascade: Boolean): Unit = {
     val inside = all.map(_.name).filter(_.startsWith(s"$name."))
-    if (launch.isReference) inside.foreach(replayChange(_, Nil))
-    else changingAll(inside)(catalog.dropDatabase(name, cascade))
+    // To the reference every database seems to exist, so `IF EXISTS` lets a missing one through.
+    if (!launch.isReference || inside.nonEmpty || databases.contains(name))
+      accounting(name, "drop database") {
+        if (launch.isReference) inside.foreach(replayChange(_, Nil))
+        else changingAll(inside)(catalog.dropDatabase(name, cascade))
+      }
   }
 
   /** Replaces the whole table, provided that it is still as the program saw it. */

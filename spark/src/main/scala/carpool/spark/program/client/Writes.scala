@@ -91,9 +91,9 @@ private final class Writes(application: Application) {
               val remainder = Remainder(kept.source(table.stored), segment, folders)
               saveWith(replaced, rest, done :+ remainder)
             }
-          case Nil => 
-val kind = partitions.fold("rows")(which => s"rows in place of $which")
-save(table, mode, kind, replaced, done)(parts.source(table.stored))
+          case Nil =>
+            val kind = partitions.fold("rows")(which => s"rows in place of $which")
+            save(table, mode, kind, replaced, done)(parts.source(table.stored))
         }
       def commit(): Unit = Internals.withSpareIds(session.sparkContext) {
         val replaced = if (tables.needsRewrite(table.name)) rewrite(parts) else Rewrite.Nothing
@@ -112,7 +112,13 @@ save(table, mode, kind, replaced, done)(parts.source(table.stored))
 
   /** It adds nothing to the job's output. */
   def withoutRows(table: TableShape, mode: SaveMode, rewrite: Rewrite): Unit =
-    save(table, mode, s"no rows ${table.columns.sql} ${table.partitionedBy.mkString(",")}", rewrite, Nil)(
+    save(
+      table,
+      mode,
+      s"no rows ${table.columns.sql} ${table.partitionedBy.mkString(",")}",
+      rewrite,
+      Nil
+    )(
       Source.empty(SparkSession.active, ParquetPart.withDistinctNames(table.stored))
     )
 
@@ -134,7 +140,13 @@ save(table, mode, kind, replaced, done)(parts.source(table.stored))
     try write
     catch { case _: TableAlreadyExistsException if mode == SaveMode.Ignore => () }
 
-  private def save(table: TableShape, mode: SaveMode, kind: String, rewrite: Rewrite, spared: Seq[Remainder])(
+  private def save(
+      table: TableShape,
+      mode: SaveMode,
+      kind: String,
+      rewrite: Rewrite,
+      spared: Seq[Remainder]
+  )(
       source: => Source
   ): Unit = tables.accounting(table.name, s"$mode $kind") {
     if (launch.isReference) tables.replayChange(table.name, spared.map(_.rows) :+ source)

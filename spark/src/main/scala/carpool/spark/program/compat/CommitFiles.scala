@@ -162,7 +162,7 @@ private final class CommitFiles(fileSystem: FileSystem, onCall: () => Unit = () 
   }
 }
 
-private object CommitFiles {
+private[spark] object CommitFiles {
 
   /** Begins the name of every folder that a write needs for itself. */
   val HiddenPrefix = ".carpool-"

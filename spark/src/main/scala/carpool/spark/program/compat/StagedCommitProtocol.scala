@@ -1,7 +1,9 @@
 package carpool.spark.program.compat
 
 import java.io.IOException
+import java.util.UUID
 
+import scala.collection.concurrent.TrieMap
 import scala.util.Try
 
 import carpool.metadata.common.UserError
@@ -75,12 +77,17 @@ final class StagedCommitProtocol(jobId: String, path: String, replacesPartitions
   override def commitJob(job: JobContext, tasks: Seq[TaskCommitMessage]): Unit = {
     val counted = tasks.map(_.obj.asInstanceOf[Counted])
     stock.commitJob(job, counted.map(_.message))
+    Option(job.getConfiguration.get(CheckKey)).flatMap(checks.remove).foreach { check =>
+      val files = new CommitFiles(target.getFileSystem(job.getConfiguration))
+      check(files.filesIn(staging.output).map(it => it.take(it.lastIndexOf('/'))).distinct.toSeq)
+    }
     try staging.commit(counted.map(_.files).sum)
     catch { case _: FileAlreadyExistsException if isNew(job) => throw pathExists(target) }
     elsewhere.foreach(_.remove())
   }
 
   override def abortJob(job: JobContext): Unit = {
+    Option(job.getConfiguration.get(CheckKey)).foreach(checks.remove)
     Try(stock.abortJob(job))
     staging.abort()
   }
@@ -119,6 +126,20 @@ object StagedCommitProtocol {
 
   private val ModeKey = "carpool.save.mode"
   private val PartitionKey = "carpool.save.partition"
+  private val CheckKey = "carpool.save.check"
+
+  private val checks = TrieMap.empty[String, Seq[String] => Unit]
+
+  /**
+   * The option with which a write calls `check` just before its commit.
+   *
+   * @param check gets the folders that have new files, relative to the target. It may throw.
+   */
+  def checkedBy(check: Seq[String] => Unit): (String, String) = {
+    val id = UUID.randomUUID.toString
+    checks(id) = check
+    CheckKey -> id
+  }
 
   private final case class Counted(message: TaskCommitMessage, files: Int)
 

@@ -2,7 +2,7 @@ package carpool.spark.program.compat
 
 import scala.jdk.CollectionConverters._
 
-import carpool.metadata.jobs.{ProgramState, Redactor, ScriptProgress, WriteLog}
+import carpool.metadata.jobs.{JobRecord, ProgramState, Redactor, ScriptProgress, WriteLog}
 import carpool.metadata.jobs.WriteLog.Write
 import org.apache.hadoop.fs.{FileSystem, Path}
 
@@ -15,13 +15,15 @@ import org.apache.hadoop.fs.{FileSystem, Path}
  * @param journal changes the record durably, and throws if this try has been deposed
  * @param requireFresh throws if this try was deposed more than a moment ago: see [[TryLease]]
  * @param requireIntactFiles throws if a file is damaged, from which the program may have its target
+ * @param allJobs reads the records of all the pool's jobs
  */
 final class WriteRecorder(
     tryId: String,
     redactor: Redactor,
     journal: (ProgramState => ProgramState) => ProgramState,
     val requireFresh: () => Unit,
-    requireIntactFiles: () => Unit = () => ()
+    requireIntactFiles: () => Unit = () => (),
+    val allJobs: () => Seq[JobRecord] = () => Nil
 ) {
 
   /** Whether this thread is within a recorded write, of which any other write is only a part. */
@@ -33,8 +35,11 @@ final class WriteRecorder(
   /** Begins the name of each of this try's staging folders. Spark and Hadoop skip such names. */
   val stagingPrefix: String = WriteRecorder.stagingPrefixOf(tryId)
 
-  /** Begins the random part of the names of the files that are written now. A script sets it. */
-  @volatile var fileMark = ""
+  /** A script sets it, to tell the files of its running statement from those of the others. */
+  @volatile var statementMark = ""
+
+  /** Begins the random part of the names of the files that are written now. */
+  def fileMark: String = WriteRecorder.markOf(tryId) + statementMark
 
   /** Whether this thread is within [[record]]. */
   def isWithinAWrite: Boolean = isWriting.get
@@ -152,6 +157,9 @@ object WriteRecorder {
   /** For a writer that is no job's try, such as `carpool get`. It records nothing. */
   def withoutJob(id: String): WriteRecorder =
     new WriteRecorder(id, Redactor.NONE, _(ProgramState.NONE), () => ())
+
+  /** It has the form of a UUID's beginning. */
+  def markOf(tryId: String): String = s"${tryId.take(8)}-${tryId.slice(8, 12)}"
 
   def stagingPrefixOf(tryId: String): String = s".carpool-staging-${tryId.take(16)}-"
 }
