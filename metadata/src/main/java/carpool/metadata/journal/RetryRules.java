@@ -140,15 +140,17 @@ public final class RetryRules {
         }
         return started(job, run, WriteLog.EMPTY);
       }
+      boolean isForgotten = forgetsCompleteRuns(job) && !optionIsMeantForAnother(job);
+      boolean seemsHarmless = run.writes().isEmpty() && (isRestartable(job) || isScript(job));
       boolean mayRunAnew =
-          earlier.identity().ranInAnEarlierRelease()
-              ? forgetsCompleteRuns(job)
-              : run.writes().isEmpty() || mayRepeat(job, run);
+          isForgotten
+              || !earlier.identity().ranInAnEarlierRelease()
+                  && (seemsHarmless || isSafeToRepeat(job, run));
       if (mayRunAnew && night.runId() != null) {
         remembered.put(job.name(), runsBeside(job, run));
       }
       JobRecord kept = shared(earlier);
-      if (forgetsCompleteRuns(job)) {
+      if (isForgotten) {
         kept = kept.withIdentity(kept.identity().withAcceptedOutputs(null));
       }
       return KeptProgram.keptOrPending(kept, records::get, mayRunAnew);
@@ -162,6 +164,30 @@ public final class RetryRules {
     return night.runId() == null
         ? repeatedWithoutId(job, repeated)
         : retriedButNotKept(job, repeated);
+  }
+
+  /**
+   * A refusal advises {@code --forget-writes} for one program. That repeats it and those that need
+   * it. Any other complete program must first be refused itself, so that its user sees its writes.
+   */
+  private boolean optionIsMeantForAnother(SubmittedJob job) {
+    List<SubmittedJob> meant =
+        jobs.stream()
+            .filter(it -> it.isRetry() && it.isBatchProgram() && it.earlier().hasCompleted())
+            .filter(
+                it ->
+                    it.earlier().program().refused()
+                        || !it.earlier().job().equals(it.job())
+                        || !it.replacedTables().isEmpty() && isNeededByAJobThatStarts(it))
+            .toList();
+    Set<String> covered = new HashSet<>();
+    for (SubmittedJob other : jobs) {
+      if (meant.contains(other)
+          || other.job().needs().values().stream().anyMatch(covered::contains)) {
+        covered.add(other.name());
+      }
+    }
+    return !meant.isEmpty() && !covered.contains(job.name());
   }
 
   /** However indirectly. A complete or running program of this run has had its input already. */
@@ -205,9 +231,8 @@ public final class RetryRules {
 
   /** Null if a later run has come between, since that may have changed the script's tables. */
   private static ScriptProgress progressOf(SubmittedJob job, EarlierRun run) {
-    boolean isScript = ApplicationSpec.of(job.job()).form() == ApplicationSpec.Form.SQL;
     boolean isLatest = job.earlier().identity().equals(run.identity());
-    return isScript && isLatest ? job.earlier().program().script() : null;
+    return isScript(job) && isLatest ? job.earlier().program().script() : null;
   }
 
   /** Without a run id, the next night's command could not be told from a retry. */
@@ -231,24 +256,37 @@ public final class RetryRules {
   private JobRecord retriedButNotKept(SubmittedJob job, EarlierRun run) {
     boolean isLatest = job.isRetry() && job.earlier().hasCompleted();
     // Carpool cannot see every write, so it takes an edit or the user's word to repeat even these.
-    boolean seemsHarmless = run.writes().isEmpty() && (job.isRetry() || isRestartable(job));
+    boolean isEdit = isLatest || job.isRetry() && !job.earlier().program().refused();
+    boolean seemsHarmless = run.writes().isEmpty() && (isEdit || isRestartable(job));
     if (seemsHarmless || (job.isRetry() ? mayRepeat(job, run) : forgetsCompleteRuns(job))) {
       return started(job, run, WriteLog.EMPTY);
     }
     if (isLatest) {
-      throw RetryMessages.changedAfterWriting(job, run, night);
+      throw RetryMessages.changedAfterWriting(job, run, night, otherEditedWriters(job));
     }
     remembered.put(job.name(), job.runs());
     JobRecord unstarted = queued(job, RunIdentity.of(night, options.parameters()), WriteLog.EMPTY);
     return refused(job, run, unstarted, RetryMessages.replacedAfterWriting(run.writes()));
   }
 
-  /** A restartable program is safe to repeat over its own writes, but not over those of others. */
   private boolean mayRepeat(SubmittedJob job, EarlierRun complete) {
-    return forgetsCompleteRuns(job)
-        || isRestartable(job)
+    return forgetsCompleteRuns(job) || isSafeToRepeat(job, complete);
+  }
+
+  /** A restartable program is safe to repeat over its own writes, but not over those of others. */
+  private boolean isSafeToRepeat(SubmittedJob job, EarlierRun complete) {
+    return isRestartable(job)
             && job.laterWrites().isEmpty()
             && (complete.restartable() || optionsApplyToCompleteRuns(job));
+  }
+
+  private List<String> otherEditedWriters(SubmittedJob job) {
+    return jobs.stream()
+        .filter(it -> it != job && it.isRetry() && !options.keep().contains(it.name()))
+        .filter(it -> it.earlier().hasCompleted() && !it.earlier().program().writes().isEmpty())
+        .filter(it -> night.again() || !it.earlier().job().equals(it.job()))
+        .map(SubmittedJob::name)
+        .toList();
   }
 
   private boolean forgetsCompleteRuns(SubmittedJob job) {
@@ -432,6 +470,10 @@ public final class RetryRules {
 
   private JobRecord shared(JobRecord record) {
     return record.withNight(night.id()).withIdentity(record.identity().sharedWith(night));
+  }
+
+  private static boolean isScript(SubmittedJob job) {
+    return ApplicationSpec.of(job.job()).form() == ApplicationSpec.Form.SQL;
   }
 
   private boolean isRestartable(SubmittedJob job) {

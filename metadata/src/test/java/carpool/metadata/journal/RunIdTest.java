@@ -127,7 +127,7 @@ class RunIdTest extends OneKeeper {
     nights.complete(query);
     assertThat(List.of(nights.resolve(writer), nights.resolve(reader))).containsOnly(COMPLETE);
 
-    nights.run("monday").submit(query, writer, reader);
+    nights.run("monday").restartable("report").submit(query, writer, reader);
     nights.complete(query, "other rows");
     assertThat(nights.resolve(writer)).isEqualTo(FAILED);
     assertThat(nights.record(writer).error()).contains("--keep billing", "--forget-writes");
@@ -622,6 +622,48 @@ class RunIdTest extends OneKeeper {
     assertThat(retry.decisions().clock()).isEqualTo(clock);
     assertThat(retry.identity().firstAttemptOf(pool.journal().lastNight().orElseThrow()))
         .isEqualTo(clock.night());
+  }
+
+  @Test
+  void anUnchangedRetryRepeatsNoUnseenWriteWhenAnInputHasGrown() {
+    Job sender = needing(billing, query);
+    nights.run("monday").submit(query, sender);
+    nights.complete(query);
+    nights.complete(sender);
+
+    nights.run("monday").submit(query, sender);
+    nights.complete(query, "more rows");
+
+    assertThat(nights.resolve(sender)).isEqualTo(FAILED);
+  }
+
+  @Test
+  void aLateRetryThatWasRefusedIsRefusedAgain() {
+    nights.run("monday").submit(billing);
+    nights.complete(billing);
+    nights.run("tuesday").submit(billing);
+    nights.fail(billing);
+
+    for (int retry = 0; retry < 3; retry++) {
+      assertThat(nights.run("monday").submit(billing)).containsExactly(FAILED);
+    }
+    assertThat(nights.run("monday").restartable("billing").submit(billing)).containsExactly(QUEUED);
+  }
+
+  @Test
+  void forgettingTheWritesOfAnEditedProgramRepeatsNoOtherBeforeItsOwnRefusal() {
+    Job writer = needing(billing, query);
+    Job report = program("report");
+    nights.run("monday").submit(query, writer, report);
+    nights.complete(query);
+    nights.writeAndComplete(writer);
+    nights.writeAndComplete(report);
+
+    for (JobRecord.State expected : List.of(FAILED, QUEUED)) {
+      nights.run("monday").forgetWrites().submit(query, writer, edited(report));
+      nights.complete(query, "more rows");
+      assertThat(nights.resolve(writer)).isEqualTo(expected);
+    }
   }
 
   @Test
