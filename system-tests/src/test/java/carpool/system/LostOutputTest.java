@@ -211,6 +211,29 @@ class LostOutputTest {
     assertThat(pool.carpool("logs", "expires").out()).contains("its output is being made again");
   }
 
+  @Test
+  void norIsItToldThatItHasSavedAFileWhichArrivedSince() throws IOException {
+    Path inbox = pool.folder().write("inbox/1.csv", "901\n").getParent();
+    String program =
+        """
+        from pathlib import Path
+        from pyspark.sql import SparkSession
+        inbox = Path("%s")
+        rows = SparkSession.builder.getOrCreate().read.schema("id INT").csv(str(inbox))
+        rows.repartition(2).write.mode("overwrite").saveAsTable("ingested")
+        inbox.with_suffix(".saved").write_text(str(len(rows.inputFiles())))
+        (inbox / "2.csv").write_text("902")
+        """;
+    pool.folder().write("ingests.py", program.formatted(inbox));
+    Path gate = pool.folder().write("ingests.gate", "");
+    String jobs = NIGHT_WITH_A_PROGRAM.formatted(gate).replaceAll("weights|weigh", "ingests");
+
+    Outcome outcome = runLosing("ingests", pool.folder().write("ingests.toml", jobs), gate);
+
+    assertThat(Path.of(inbox + ".saved")).hasContent("1");
+    outcome.failsSaying("the output of ingests is lost");
+  }
+
   private List<String> savedSegments() {
     return Stream.of("fees", "prices")
         .map(table -> pool.carpool("tables", table, "--json").json().get("segments").toString())

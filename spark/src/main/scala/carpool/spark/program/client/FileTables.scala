@@ -205,14 +205,21 @@ private final class FileTables(application: Application) extends PredicateHelper
       case _ => scan
     }
 
-  /** The reference reads the copy that the job read, since the job may have saved other files there. */
+  /**
+   * The reference reads the copy that the job read, since the job may have saved other files there. A
+   * replay on a pod must read the files that it finds, or it might archive them unread.
+   */
   private def asInTheJob(files: HadoopFsRelation, onFolders: Seq[Expression], withPaths: Boolean)(
       load: => Option[Snapshot]
   ): Option[Snapshot] = {
     val paths = files.options.getOrElse("path", files.location.rootPaths)
     val how = Seq(files.fileFormat, files.schema.json, files.options.toSeq.sorted, withPaths)
     val reading = Digest.of((paths +: how :++ onFolders.map(_.sql)).mkString("\n").getBytes).hex
-    val table = application.tables.replay.flatMap(_.nextCopy(reading)).fold(load) { name =>
+    def findsFiles = files.location.listFiles(onFolders, Nil).exists(_.files.nonEmpty)
+    val copy = application.tables.replay
+      .flatMap(_.nextCopy(reading))
+      .filterNot(_ => application.launch.isReplayOnPod && findsFiles)
+    val table = copy.fold(load) { name =>
       tableNamed(name, name, files.sparkSession.sparkContext)(_ => ())
     }
     application.reads.foreach(_.noteCopy(reading, table.map(_.table.name)))
