@@ -221,8 +221,10 @@ final class NightSubmitter {
   private void restoreClocks(Night night, List<SubmittedJob> jobs, Map<String, JobRecord> records) {
     List<String> names =
         jobs.stream()
-            .filter(job -> !job.job().isProgram() && !job.joins() && job.earlier() != null)
+            .filter(job -> !job.joins() && job.earlier() != null)
+            .filter(job -> !job.job().isProgram() || !job.isRetry())
             .map(SubmittedJob::name)
+            .filter(name -> records.get(name).state() == JobRecord.State.QUEUED)
             .filter(name -> records.get(name).clockFor(night).isEmpty())
             .toList();
     if (night.runId() == null || night.again() || names.isEmpty()) {

@@ -1,5 +1,7 @@
 package carpool.spark.lake
 
+import java.time.Instant
+
 import scala.util.control.NonFatal
 
 import carpool.metadata.common.UserError
@@ -14,13 +16,15 @@ import org.apache.spark.sql.classic.SparkSession
  * from where an earlier try stopped. See journal/resuming-scripts.md.
  *
  * @param tell adds a note to the job's report
+ * @param firstAttempt when the run began, if this is a retry of it
  */
 final class ScriptRunner(
     script: Script,
     job: String,
     recorder: WriteRecorder,
     print: String => Unit,
-    tell: String => Unit
+    tell: String => Unit,
+    firstAttempt: Option[Instant] = None
 ) {
   import ScriptRunner._
 
@@ -35,7 +39,7 @@ final class ScriptRunner(
   def run(session: SparkSession): Unit = {
     val found = recorder.state
     hasUsersCode = script.callsJava || found.script != null
-    val first = new ScriptSession(script, session, print)
+    val first = new ScriptSession(script, session, print, firstAttempt)
     Option(found.script).filterNot(_ => found.writes.isEmpty) match {
       case None => runFrom(0, first)
       case Some(progress) =>
@@ -52,7 +56,7 @@ final class ScriptRunner(
             )
             session.sharedState.globalTempViewManager.clear()
             recorder.recordScript(_ => null)
-            runFrom(0, new ScriptSession(script, session.newSession(), print))
+            runFrom(0, new ScriptSession(script, session.newSession(), print, firstAttempt))
           case Some(Objection(reason, advice)) =>
             val effect = Script.effectOf(progress.confirmed)
             throw new UserError(s"${script.file} cannot be resumed, since $reason\n$effect$advice")

@@ -1,5 +1,6 @@
 package carpool.spark.lake
 
+import java.time.Instant
 import java.util.{Base64, Locale}
 
 import carpool.metadata.common.UserError
@@ -26,7 +27,8 @@ import org.apache.spark.sql.execution.{HiveResult, QueryExecution, SQLExecution}
 private final class ScriptSession(
     script: Script,
     val session: SparkSession,
-    print: String => Unit
+    print: String => Unit,
+    firstAttempt: Option[Instant]
 ) {
   import ScriptSession._
 
@@ -36,7 +38,7 @@ private final class ScriptSession(
 
   /** Runs a statement, and prints its rows as `spark-sql` does. */
   def run(index: Int): Option[Memo] = {
-    val (query, changedViews) = execute(index)
+    val (query, changedViews) = execute(index, isNew = true)
     val rows =
       if (Script.isAssignment(script.parsed(index))) Nil
       else
@@ -81,8 +83,10 @@ private final class ScriptSession(
   }
 
   /** Also describes each temporary view that the statement has made, changed or dropped. */
-  private def execute(index: Int): (QueryExecution, Seq[String]) = {
+  private def execute(index: Int, isNew: Boolean = false): (QueryExecution, Seq[String]) = {
     script.prepare(session, index)
+    for (began <- firstAttempt if isNew)
+      RunDate.requireSameFor(session, script.sql(index), began)
     val before = temporaryViews
     val query = session.sql(script.sql(index)).queryExecution
     val after = temporaryViews

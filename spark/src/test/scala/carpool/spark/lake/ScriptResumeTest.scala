@@ -27,10 +27,12 @@ class ScriptResumeTest {
     .newSession()
 
   private var state = ProgramState.NONE
+  private var firstAttempt = Option.empty[java.time.Instant]
   private object Killed extends ControlThrowable
 
   @BeforeEach def startAfresh(): Unit = {
     state = ProgramState.NONE
+    firstAttempt = None
     spark.sql("DROP DATABASE IF EXISTS dw CASCADE")
     spark.sql("CREATE DATABASE dw")
   }
@@ -48,7 +50,7 @@ class ScriptResumeTest {
       () => ()
     )
     val script = new Script(session, "daily.sql", text, basis)
-    new ScriptRunner(script, "daily", recorder, printed += _, _ => ()).run(session)
+    new ScriptRunner(script, "daily", recorder, printed += _, _ => (), firstAttempt).run(session)
     printed.toSeq
   }
 
@@ -72,6 +74,22 @@ class ScriptResumeTest {
   }
 
   private val Ledger = "CREATE TABLE dw.ledger USING parquet AS SELECT 1 AS n;"
+
+  @Test def aRetryOnALaterDateStampsRowsButComputesNoOtherDay(): Unit = {
+    val begun =
+      s"DECLARE d = current_date(); CREATE TEMP VIEW v AS SELECT current_date AS day; $Ledger"
+    kill(begun, 3, isConfirmed = true)
+    firstAttempt = Some(java.time.Instant.parse("2020-01-04T12:00:00Z"))
+
+    Seq(
+      "INSERT INTO dw.ledger SELECT day(date_sub(current_date(), 1))",
+      "CREATE TABLE dw.days USING parquet AS SELECT * FROM v",
+      "SELECT (SELECT max(n) FROM dw.ledger WHERE n < day(now()))",
+      "SET VAR d = current_date()"
+    ).foreach(rest => assertRefused(begun + rest, "reads the clock", "DATE '2020-01-0"))
+    val stamps = "CREATE TABLE dw.stamps USING parquet AS SELECT d, now() AS at; SELECT 7"
+    assertEquals(Seq("7"), run(begun + stamps)())
+  }
 
   @Test def aScriptThatIsKilledAfterAnyStatementGivesTheSameRows(): Unit = {
     val text = Ledger +

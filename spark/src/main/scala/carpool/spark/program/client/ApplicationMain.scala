@@ -2,6 +2,8 @@ package carpool.spark.program.client
 
 import java.io.IOException
 import java.lang.reflect.InvocationTargetException
+import java.time.Instant
+import java.time.temporal.ChronoUnit
 
 import scala.annotation.tailrec
 import scala.jdk.CollectionConverters._
@@ -143,10 +145,15 @@ object ApplicationMain {
     import application.{job, launch, spec, tell}
     val session = SparkSession.builder().getOrCreate()
     val basis = Metastore.current.fold("")(_.address) + launch.neededOutputs
+    val record = application.pool.journal.job(job.name).get
+    val firstAttempt = Option(record.decisions)
+      .flatMap(decisions => Option(decisions.clock))
+      .filter(_.night != record.firstNight)
+      .map(clock => Instant.EPOCH.plus(clock.micros, ChronoUnit.MICROS))
     ScriptSandbox.around(job, Metastore.isInUse) { sandbox =>
       val script = new Script(session, spec.main, spec.sql, basis, Redactor.of(job), sandbox)
       val runner =
-        new ScriptRunner(script, job.name, WriteRecorder.current.get, System.out.println, tell)
+        new ScriptRunner(script, job.name, WriteRecorder.current.get, System.out.println, tell, firstAttempt)
       runner.run(session)
       !runner.mayHaveRunUsersCode
     }
