@@ -51,7 +51,8 @@ final class RetryMessages {
             + "  carpool run --run-id %s ...".formatted(night.id()));
   }
 
-  static UserError changedAfterWriting(SubmittedJob job, EarlierRun run, Night night, List<String> alike) {
+  static UserError changedAfterWriting(
+      SubmittedJob job, EarlierRun run, Night night, List<String> alike) {
     String cause =
         night.again()
             ? "--again would run it again"
@@ -63,8 +64,11 @@ final class RetryMessages {
             : "Another run could undo %s. ".formatted(String.join(" and ", job.laterWrites()));
     return new UserError(
         "nothing was submitted, because %s has completed under this run id, and %s. %s%sTo keep that run, %s. %s"
-            .formatted(job.name(), cause, risk, describe(run.writes()), remedy, HOW_TO_REPEAT)
- + (alike.isEmpty() ? "" : "\nThat option would also repeat the writes of %s.".formatted(String.join(", ", alike))));
+                .formatted(job.name(), cause, risk, describe(run.writes()), remedy, HOW_TO_REPEAT)
+            + (alike.isEmpty()
+                ? ""
+                : "\nThat option would also repeat the writes of %s."
+                    .formatted(String.join(", ", alike))));
   }
 
   static String replacedAfterWriting(WriteLog writes) {

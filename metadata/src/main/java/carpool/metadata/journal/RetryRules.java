@@ -276,8 +276,8 @@ public final class RetryRules {
   /** A restartable program is safe to repeat over its own writes, but not over those of others. */
   private boolean isSafeToRepeat(SubmittedJob job, EarlierRun complete) {
     return isRestartable(job)
-            && job.laterWrites().isEmpty()
-            && (complete.restartable() || optionsApplyToCompleteRuns(job));
+        && job.laterWrites().isEmpty()
+        && (complete.restartable() || optionsApplyToCompleteRuns(job));
   }
 
   private List<String> otherEditedWriters(SubmittedJob job) {

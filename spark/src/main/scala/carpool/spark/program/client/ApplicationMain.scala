@@ -153,7 +153,14 @@ object ApplicationMain {
     ScriptSandbox.around(job, Metastore.isInUse) { sandbox =>
       val script = new Script(session, spec.main, spec.sql, basis, Redactor.of(job), sandbox)
       val runner =
-        new ScriptRunner(script, job.name, WriteRecorder.current.get, System.out.println, tell, firstAttempt)
+        new ScriptRunner(
+          script,
+          job.name,
+          WriteRecorder.current.get,
+          System.out.println,
+          tell,
+          firstAttempt
+        )
       runner.run(session)
       !runner.mayHaveRunUsersCode
     }
