@@ -47,7 +47,7 @@ was kept if everything that it was seen to read was unchanged. Each hole in that
   would save a little in rare jobs. The setting that allows code does not decide it, because a night may give that to all its jobs: the analysed plan does.
 - **A name belongs to whoever submitted its run.** This guards against mistakes and is no access control. An operator's retry under the same id leaves the owner as it was, or the scheduler's next night would be refused.
 
-**What is left.** Under the same id, a complete program with no recorded write runs anew if it was edited or its needed outputs have changed. That repeats the writes that Carpool cannot see.
+**What is left.** Under the same id, a complete program with no recorded write runs anew if it was edited. That repeats the writes that Carpool cannot see. A retry also knows nothing of a program's run that is older than its last 1,000.
 
 **Tests.** `RunIdTest` has each rule, `RetryHistoriesTest` plays random histories against four invariants, and `RetriesTest` goes through the command line.
 

@@ -76,6 +76,5 @@ The verdicts that say "by reasoning" were not tried on a pool.
 - Stolen tasks and `Codebooks` on a wide pod. The rows were right, but no task was seen to be stolen, and no codebook was trained.
 - A real table of 50 million rows, and row ids beyond 2^33 in one partition.
 - A node of 0.3.0 as the driver of a 0.4.0 pool, and 44 blobs that were once seen on one node. This release refuses older nodes.
-- Two nights without run ids that share some SQL jobs still join, so the earlier one can get the later one's tables for those jobs.
 - ZooKeeper's "First digest mismatch" on a new keeper, and the bits of NaNs in Spark's own operators.
 - A sink that does not commit through Hadoop and writes to a path that the nodes do not share, and changes in place to a jar's cached objects.

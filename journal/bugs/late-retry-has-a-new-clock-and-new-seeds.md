@@ -10,4 +10,4 @@
 
 **Test.** `RunIdTest.aRetryAfterAnotherRunHasTheClockAndTheSeedsOfItsFirstAttempt`.
 
-**Cost.** A submission with a new run id reads the history, which has the last 100 nights. An older run, or one that 0.4.0 replaced, still gets a new clock.
+**Cost.** A submission with a new run id reads the history, which has the last 100 nights. [Older runs](retry-of-a-forgotten-night-computes-another-day.md) needed a fix of their own.

@@ -6,7 +6,7 @@
 
 **Cause.** `JobRecord.mayServe` and `Night.clashesWith` assumed that plain SQL gives the same rows under any id. So Tuesday joined the job, and moved it to its own tables.
 
-**Fix.** A night with another run id waits for its turn, whatever its jobs are. Nights without ids still join each other's jobs, because that is how a night is run again.
+**Fix.** A night with another run id waits for its turn, whatever its jobs are. Nights without ids [join only if they have the same jobs](nights-without-ids-mix-their-tables.md).
 
 **Test.** `RunIdTest.unfinishedSqlIsAwaitedByAnotherIdEvenIfItsClientIsGone` and `completeSqlOfAnUnfinishedNightIsNotReplacedByAnotherId`.
 

@@ -13,4 +13,4 @@ A replay that took a new branch could also run a `foreach`.
 
 **Cost.** The output of a program that made too many changes to record is no longer made again.
 
-**What it does not cover.** A change without rows is only counted. So a replay that drops another partition than the complete run did is told that it has.
+**What it does not cover.** [Changes without rows](replay-takes-another-change-for-done.md) and [a folder that is read whole](remade-program-archives-new-files-of-the-folder-that-it-read.md) needed fixes of their own.

@@ -15,4 +15,4 @@ So a query shows what the statement has left. A `--repeat` of an append is refus
 
 **Cost.** Each insert makes one more transaction in the journal. Resuming lists the table's partition folders, and `--repeat` lists their files too.
 
-**What it does not cover.** A new run id and `--forget-writes` know nothing of the earlier try, so they append beside its files, as Spark would. A statement that 0.4.0 began has no mark.
+**What it does not cover.** A statement that 0.4.0 began has no mark. [New runs](new-run-appends-beside-unregistered-files.md) and [external tables](retry-brings-back-a-dropped-partition.md) needed fixes of their own.

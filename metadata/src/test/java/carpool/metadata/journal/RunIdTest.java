@@ -610,6 +610,18 @@ class RunIdTest extends OneKeeper {
     assertRetryHas(clock);
   }
 
+  @Test
+  void aRetryAfterAgainHasTheClockOfThatAttempt() {
+    nights.run("monday").submit(query);
+    plannedAt(7);
+    nights.fail(query);
+    nights.run("monday").again().submit(query);
+    var clock = plannedAt(8);
+    nights.fail(query);
+
+    assertRetryHas(clock);
+  }
+
   private Decisions.Clock plannedAt(long micros) {
     var clock = new Decisions.Clock(nights.record(query).night(), micros);
     nights.update(query, now -> now.withDecisions(new Decisions(1, "", Map.of(), clock)));

@@ -14,32 +14,8 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 
-/** A script's statement stops after its files are in place, and before their partitions are. */
-class InterruptedWriteTest {
-  private static final String SCRIPT =
-      """
-      SET hive.exec.dynamic.partition.mode=nonstrict;
-      CREATE TABLE IF NOT EXISTS %1$s (id BIGINT, Depot STRING) %2$s PARTITIONED BY (Depot);
-      %3$s;
-      SELECT count(*), max(Depot) FROM %1$s;
-      """;
-
-  private final TestPool pool = new TestPool("interrupted-write");
-  private final FileTree holds = pool.folder().resolve("metastore");
-  private ThriftMetastore metastore;
-
-  @BeforeAll
-  void start() throws Exception {
-    metastore = new ThriftMetastore(holds, pool.folder().resolve("warehouse").root().toString());
-    pool.carpool("up", "--nodes", "0,3,0").succeeds();
-  }
-
-  @AfterAll
-  void stop() {
-    metastore.close();
-    pool.close();
-  }
-
+/** A script is resumed whose files are in place, and whose partitions are not. */
+class InterruptedWriteTest extends InterruptedWrites {
   @Test
   void anAppendIsRepeatedOnlyOnceItsFilesAreGone() {
     String insert = "INSERT INTO fees PARTITION (Depot = 'oslo') SELECT id FROM range(0, 4, 1, 2)";
@@ -95,82 +71,4 @@ class InterruptedWriteTest {
     }
   }
 
-  @Test
-  void noLaterRunAppendsBesideFilesThatNoQueryShows() {
-    Map<String, String> tables =
-        Map.of(
-            "STORED AS TEXTFILE", "PARTITION (Depot = 'oslo') SELECT id",
-            "STORED AS SEQUENCEFILE", "SELECT id, 'oslo'",
-            "USING parquet", "SELECT id, 'oslo'");
-    tables.forEach(
-        (format, rows) -> {
-          String table = "legs" + format.length();
-          String insert = "INSERT INTO %s %s FROM range(0, 4, 1, 2)".formatted(table, rows);
-          Path script = interrupted(table, format, insert);
-          Path byHand = pool.job("by_hand", SCRIPT.formatted(table, format, insert));
-
-          run(script, "--forget-writes").failsSaying("no query shows", "oslo");
-          runAs("new " + table, byHand).failsSaying("no query shows");
-
-          pool.job("by_hand", SCRIPT.formatted(table, format, insert.replace("oslo", "bergen")));
-          assertThat(runAs("other " + table, byHand).succeeds().out()).isEqualTo("4\tbergen\n");
-        });
-  }
-
-  @Test
-  void norDoesAProgram() {
-    String code =
-        """
-        from pyspark.sql import SparkSession
-        spark = SparkSession.builder.enableHiveSupport().getOrCreate()
-        spark.sql("CREATE TABLE IF NOT EXISTS stops (id BIGINT, day INT) USING parquet PARTITIONED BY (day)")
-        spark.range(4).selectExpr("id", "1 AS day").write.partitionBy("day").mode("append").saveAsTable("stops")
-        print(spark.table("stops").count())
-        """;
-    Path program = pool.folder().write("stops.py", code);
-    interrupt(program);
-
-    run(program, "--forget-writes").failsSaying("no query shows");
-
-    pool.folder().resolve("warehouse/stops/day=1").delete();
-    assertThat(run(program, "--forget-writes").succeeds().out()).isEqualTo("4\n");
-  }
-
-  @Test
-  void aRetryDoesNotBringBackAPartitionThatWasDroppedFromAnExternalTable() {
-    String format = "STORED AS PARQUET LOCATION '%s'".formatted(pool.folder().root() + "/tolls");
-    Path script = interrupted("tolls", format, "INSERT INTO tolls SELECT id, 'oslo' FROM range(4)");
-    String add = "ALTER TABLE default.tolls ADD PARTITION (Depot = 'oslo')";
-    run(pool.job("mend", add + ";" + add.replace("ADD", "DROP"))).succeeds();
-
-    run(script).failsSaying("cannot be resumed");
-    assertThat(run(pool.job("look", "SHOW PARTITIONS tolls; SELECT 1")).succeeds().out())
-        .isEqualTo("1\n");
-
-    run(script, "--skip", "tolls=3").failsSaying("no query shows", add);
-    run(pool.job("keep", add)).succeeds();
-    assertThat(run(script).succeeds().out()).isEqualTo("4\toslo\n");
-  }
-
-  private Path interrupted(String table, String format, String insert) {
-    Path script = pool.job(table, SCRIPT.formatted(table, format, insert));
-    interrupt(script);
-    return script;
-  }
-
-  private void interrupt(Path script) {
-    holds.write("refuse partitions", "");
-    Outcome outcome = run(script);
-    holds.resolve("refuse partitions").delete();
-    assertThat(outcome.status()).isOne();
-    assertThat(outcome.err()).contains("no partition is added now");
-  }
-
-  private Outcome run(Path script, Object... options) {
-    return runAs(script.getFileName().toString(), script, options);
-  }
-
-  private Outcome runAs(String id, Path script, Object... options) {
-    return pool.carpool("run", "--run-id", id, metastore.options(), options, script);
-  }
 }

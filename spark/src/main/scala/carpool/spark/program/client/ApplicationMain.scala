@@ -146,8 +146,7 @@ object ApplicationMain {
     val session = SparkSession.builder().getOrCreate()
     val basis = Metastore.current.fold("")(_.address) + launch.neededOutputs
     val record = application.pool.journal.job(job.name).get
-    val firstAttempt = Option(record.decisions)
-      .flatMap(decisions => Option(decisions.clock))
+    val firstAttempt = Option(application.pool.journal.night(record.night).flatMap(record.clockFor).orElse(null))
       .filter(_.night != record.firstNight)
       .map(clock => Instant.EPOCH.plus(clock.micros, ChronoUnit.MICROS))
     ScriptSandbox.around(job, Metastore.isInUse) { sandbox =>
