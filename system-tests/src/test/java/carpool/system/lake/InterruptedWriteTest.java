@@ -2,16 +2,10 @@ package carpool.system.lake;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import carpool.system.harness.FileTree;
-import carpool.system.harness.Outcome;
-import carpool.system.harness.TestPool;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Map;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 
 /** A script is resumed whose files are in place, and whose partitions are not. */
@@ -70,5 +64,4 @@ class InterruptedWriteTest extends InterruptedWrites {
       assertThat(run(script, "--forget-writes").succeeds().out()).isEqualTo("4\toslo\n");
     }
   }
-
 }

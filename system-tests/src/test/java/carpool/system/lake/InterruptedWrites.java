@@ -5,14 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import carpool.system.harness.FileTree;
 import carpool.system.harness.Outcome;
 import carpool.system.harness.TestPool;
-import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
-import java.util.Map;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.Test;
 
 /** Stops a statement after its files are in place, and before their partitions are. */
 abstract class InterruptedWrites {

@@ -2,16 +2,8 @@ package carpool.system.lake;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import carpool.system.harness.FileTree;
-import carpool.system.harness.Outcome;
-import carpool.system.harness.TestPool;
-import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.Map;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 
 /** Files that no query shows join their table only if its user says so. */
@@ -72,5 +64,4 @@ class UnregisteredFilesTest extends InterruptedWrites {
     run(pool.job("keep", add)).succeeds();
     assertThat(run(script).succeeds().out()).isEqualTo("4\toslo\n");
   }
-
 }

@@ -146,9 +146,10 @@ object ApplicationMain {
     val session = SparkSession.builder().getOrCreate()
     val basis = Metastore.current.fold("")(_.address) + launch.neededOutputs
     val record = application.pool.journal.job(job.name).get
-    val firstAttempt = Option(application.pool.journal.night(record.night).flatMap(record.clockFor).orElse(null))
-      .filter(_.night != record.firstNight)
-      .map(clock => Instant.EPOCH.plus(clock.micros, ChronoUnit.MICROS))
+    val firstAttempt =
+      Option(application.pool.journal.night(record.night).flatMap(record.clockFor).orElse(null))
+        .filter(_.night != record.firstNight)
+        .map(clock => Instant.EPOCH.plus(clock.micros, ChronoUnit.MICROS))
     ScriptSandbox.around(job, Metastore.isInUse) { sandbox =>
       val script = new Script(session, spec.main, spec.sql, basis, Redactor.of(job), sandbox)
       val runner =
