@@ -370,6 +370,15 @@ class ProgramWritesTest {
   }
 
   @Test
+  void aLostDriversSaveIsUndoneBeforeTheNextTryStarts() {
+    Path out = pool.folder().root().resolve("lost-in-commit");
+    Path program = PROGRAMS.resolve("driver_lost_in_commit.py");
+
+    assertThat(pool.carpool("run", "--restartable", program, "--", out).succeeds().out())
+        .isEqualTo("half saved: False\n");
+  }
+
+  @Test
   void theReferenceChangesNoFileAndReachesNoDatabase() throws IOException {
     String script =
         """

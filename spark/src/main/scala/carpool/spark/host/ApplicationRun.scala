@@ -142,6 +142,7 @@ private[spark] final class ApplicationRun(
   override protected def work(): Output = {
     if (record.program.runningAt != null) ticket.release() // It must hold up no other meanwhile.
     tries.awaitEarlierTry(record)(requireWanted())
+    tries.undoSavesOfLostTry(record)
     def waiting(reason: String): Unit = {
       requireWanted()
       obstacle = Some(reason)
