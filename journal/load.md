@@ -111,5 +111,5 @@ Each table is committed by itself. If one is refused, the others are still loade
 
 ## Files as people save them
 
-A CSV file and a JSON file were written again in 109 ways, such as with other encodings, separators, titles and spellings, and read with the loader's own code.
-None crashed, and 14 were refused with the cause. The others loaded. A column whose dates or numbers have a local spelling, such as `14.03.2026` or `1,5`, is a `STRING`. A line of totals, of units or of separators alone is a row.
+A CSV, a JSON and a text file were written again in 142 ways, such as with other encodings, separators, titles and spellings, loaded into a pool, and read back.
+None crashed, and 18 were refused with the cause. The others loaded. A column whose dates or numbers have a local spelling, such as `14.03.2026` or `1,5`, is a `STRING`. A line of totals, of units or of separators alone is a row.

@@ -132,9 +132,10 @@ class TablesTest {
     Path outside = pool.folder().write("outside/1.csv", "hub\n9\n");
     Files.createSymbolicLink(lake.root().resolve("away"), outside.getParent());
     Files.createSymbolicLink(lake.root().resolve("Bays/3.csv"), outside);
+    lake.write("old-vans/1.csv", "van\n1\n");
     lake.write("vans/1.csv", "van\n1\n");
     pool.carpool("load", "--sync", "--all", lake.root())
-        .failsSaying("not loaded:\n  away", "\n  bays", "--follow-links");
+        .failsSaying("not loaded:\n  away", "\n  bays", "--follow-links", "\n  old-vans");
     assertThat(describe("vans").required("segments")).hasSize(1);
 
     pool.carpool("drop", "fees", "--before", "2025-03-02").failsSaying("--before day=VALUE");

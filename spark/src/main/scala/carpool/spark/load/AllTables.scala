@@ -1,5 +1,7 @@
 package carpool.spark.load
 
+import scala.util.Try
+
 import org.apache.hadoop.conf.Configuration
 import org.apache.hadoop.fs.Path
 
@@ -22,21 +24,26 @@ private[load] object AllTables {
   def load(requests: Seq[LoadRequest], conf: Configuration)(
       loadTable: LoadRequest => Unit
   ): Unit = {
-    val refused = tablesIn(requests.head.path, conf).flatMap { case (name, folder) =>
-      val request = requests.find(_.table == name).getOrElse(requests.head)
+    val refused = foldersIn(requests.head.path, conf).flatMap { folder =>
       try {
+        val name = Names.table(folder.getName)
+        val request = requests.find(_.table == name).getOrElse(requests.head)
         loadTable(request.copy(table = name, path = folder.toString))
         None
       } catch {
         case e: UserError if !e.isInstanceOf[UnavailableException] =>
-          Some(s"\n  $name: ${Failures.explain(e)}")
+          Some(s"\n  ${nameOf(folder)}: ${Failures.explain(e)}")
       }
     }
     if (refused.nonEmpty)
       throw new UserError(s"these tables were not loaded:${refused.mkString}")
   }
 
-  private def tablesIn(folder: String, conf: Configuration): Seq[(String, Path)] = {
+  /** The name of its table, or its own if no table can have that. */
+  private def nameOf(folder: Path): String =
+    Try(Names.table(folder.getName)).getOrElse(folder.getName)
+
+  private def foldersIn(folder: String, conf: Configuration): Seq[Path] = {
     val entries = FileSystems.explaining("open", folder) {
       val path = new Path(folder)
       path.getFileSystem(conf).listStatus(path).toSeq
@@ -47,11 +54,11 @@ private[load] object AllTables {
       throw new UserError(
         s"${ReadErrors.shown(folder)} has no folder to load as a table; check the path"
       )
-    val tables = folders.map(_.getPath).groupBy(path => Names.table(path.getName))
+    val tables = folders.map(_.getPath).groupBy(nameOf)
     for ((name, paths) <- tables if paths.size > 1)
       throw new UserError(s"${Units.listedPaths(paths)} would both be the table $name; rename one")
     if (files.nonEmpty)
       println(s"passed over ${Units.listedPaths(files.map(_.getPath))}: --all loads only folders")
-    tables.view.mapValues(_.head).toSeq.sortBy(_._1)
+    folders.map(_.getPath).sortBy(nameOf)
   }
 }

@@ -79,6 +79,19 @@ class ListedValuesTest extends SourceChanges {
     )
   }
 
+  @Test def aPointThatMayMarkThousandsNeedsAType(): Unit = {
+    for (rows <- Seq(Seq("id;parcels", "1;950", "2;1.001"), Seq("parcels\tkg", "1.001\t1,5"))) {
+      text("a.csv", rows: _*)
+      assertThatThrownBy(() => lines("a.csv")).hasMessageContainingAll("'1.001'", "--schema")
+    }
+    text("a.csv", "id;kg", "1;0.951", "2;1.001")
+    assertEquals(Seq("1|0.951", "2|1.001"), lines("a.csv"))
+    for (separator <- Seq(",", "\t")) {
+      text("a.csv", s"id${separator}kg", s"2${separator}1.001")
+      assertEquals(Seq("2|1.001"), lines("a.csv"))
+    }
+  }
+
   @Test def oneShortPriceAmongManyIsComparedWithThemAll(): Unit = {
     text("logs/a.csv", "price" +: (1 to 60000).map(it => s"$it.50"): _*)
     text("logs/b.csv", "price", "70000.5")

@@ -82,6 +82,7 @@ private[load] object CsvSource extends SourceFormat {
       }
       if (wanted.columns.isEmpty) header.foreach(CsvHeader.requireNoPadding(_, chosen))
       val typed = if (wanted.columns.isEmpty) values.inferred else values.checked(wanted)
+      if (wanted.columns.isEmpty) values.requireDecimalPoints(typed)
       val conventions =
         new FileConventions(own.headings, own.durationUnits, values.decimalsOf(typed))
       wanted.conventions.`with`(conventions, Units.listedPaths(files.paths))
@@ -113,6 +114,8 @@ private[load] object CsvSource extends SourceFormat {
         .getOrElse(FileConventions.NONE)
 
   private val SeparatorLine = "(?i)sep=.".r
+  private val Thousands = """[-+]?[1-9]\d{0,2}\.\d{3}""".r
+  private val DecimalComma = """[-+]?[\d.]+,\d+""".r
 
   private def requireOneColumn(firsts: Seq[(Path, Seq[String])], wanted: Wanted): Unit =
     if (firsts.exists(_._2.size > 1) || wanted.columns.exists(_.size > 1))
@@ -269,6 +272,22 @@ private[load] object CsvSource extends SourceFormat {
             s"as '$text' in ${ReadErrors.shown(file.toString)}. Give --schema: with a number " +
             "type if 1.1 and 1.10 are the same, or with STRING if they differ, as versions do"
         )
+    }
+
+    /** Spreadsheets that write decimal commas separate fields by semicolons, and write 1001 as 1.001. */
+    def requireDecimalPoints(typed: StructType): Unit = if (settings.delimiter != ",") {
+      val (numbers, others) = typed.indices.partition(i => hasFractions(typed(i).dataType))
+      def find(indexes: Seq[Int])(test: String => Boolean) =
+        firstIn(indexes)(() => (text, _) => test(text.trim)).headOption
+      for {
+        Change(file, index, text) <- find(numbers)(Thousands.matches)
+        if find(numbers)(it => it.contains('.') && !Thousands.matches(it)).isEmpty
+        if settings.delimiter == ";" || find(others)(DecimalComma.matches).nonEmpty
+      } throw new UserError(
+        s"the point in '$text', in the column ${columns(index).name} of ${shown(file)}, may mark " +
+          "decimals or thousands. Give --schema: with a number type for decimals, or with STRING " +
+          "for thousands"
+      )
     }
 
     /** In each of these columns of each slice, the first value that the slice's test finds. */
