@@ -8,6 +8,6 @@
 
 **Fix.** Its content must be the same too.
 
-**Test.** `SafeAppendTest.soIsOneThatWasRotatedOutOfAPartition`.
+**Test.** `SafeAppendTest.soIsOneThatWasRotatedOutOfAPartition`. It was seen to fail without the fix.
 
 **Cost.** While one depot's file is changed and not yet synced, another depot's append to that partition needs `--confirm-new`.

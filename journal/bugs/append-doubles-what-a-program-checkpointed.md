@@ -17,7 +17,7 @@ A new day's folder needs no option, and nor does a late file with new rows. A qu
 
 **Limit.** If a program changed every row of a file, and the file was then written again or belongs to another partition than those rows, nothing connects the two. That is [the open bug of rows that move and change](append-doubles-rows-that-moved-and-changed.md).
 
-**Test.** `SafeAppendTest.aFileThatIsOlderThanAProgramsSaveIsRefusedThoughItsRowsDiffer` and `aLaterFileIsRefusedOnlyIfItHasARowThatAProgramSaved`. `TableChangesTest.norThoseWhoseRowsItSavedByADetour` runs real programs.
+**Test.** `SafeAppendTest.aFileThatIsOlderThanAProgramsSaveIsRefusedThoughItsRowsDiffer` and `aLaterFileIsRefusedOnlyIfItHasARowThatAProgramSaved`. `TableChangesTest.norThoseWhoseRowsItSavedByADetour` runs real programs. Each was seen to fail without the fix.
 
 **Cost.** A segment's record has a new field, and a save into a partitioned table reads its partition columns once more. An append to a partition with such rows reads its files once more, and fetches the segments that have them, as a sync does.
 Each shard does so by itself, and a table without partition columns is one partition. `--confirm-new` skips that. It is also needed for an unrelated file that is older than the save, or that shares a row with it by chance.

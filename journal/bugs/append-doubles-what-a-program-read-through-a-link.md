@@ -8,6 +8,6 @@
 
 **Fix.** Both the save and the append also hash the folder that links lead to. [A checkpoint](append-doubles-what-a-program-checkpointed.md) hid the folder too.
 
-**Test.** `SafeAppendTest.aFolderThatAProgramReadIsKnownThroughALink`.
+**Test.** `SafeAppendTest.aFolderThatAProgramReadIsKnownThroughALink`. It was seen to fail without the fix.
 
 **Cost.** Links are resolved for each local file.

@@ -8,6 +8,6 @@
 
 **Fix.** If every point in a file's numbers could mark thousands, and the file has semicolons or a decimal comma, the load asks for `--schema`. One number such as `0.951` or `1.5` settles the doubt, and files that are separated by commas raise none.
 
-**Test.** `ListedValuesTest.aPointThatMayMarkThousandsNeedsAType`.
+**Test.** `ListedValuesTest.aPointThatMayMarkThousandsNeedsAType`. It was seen to fail without the fix.
 
 **Cost.** Inferring the types of a file that has fractions and another separator than the comma takes one to three more passes.

@@ -8,6 +8,6 @@
 
 **Fix.** `DataDirRules` refuses any path in a folder that the pool keeps for itself, also in `add` and in the file that describes the pool.
 
-**Test.** `DataDirsTest.foldersThatCannotWorkAreRefused`. The failure was seen without the fix.
+**Test.** `DataDirsTest.foldersThatCannotWorkAreRefused`. The failure was seen without the fix. So was that of `aLinkDoesNotLeadIntoThePoolsSecret`.
 
 **Cost.** None.

@@ -9,6 +9,6 @@
 **Fix.** Nothing tells a copy from an equal delivery, so both commands now ask (`MissingFiles.doubtAboutCopies`). They pass over a file unasked only if it has left its old place and is the very same file: a renamed folder keeps its files' inodes and change times, and their ids in HDFS.
 `--sync --delete` does not ask, since it makes the table hold only what its path has.
 
-**Test.** `SafeAppendTest.aDepotWhoseFilesAllEqualAnothersIsNotTakenForACopy`. `LoadedFilesTest.inRandomSequencesEachFileIsAppendedOnce` and `tools/load-sequences` demand each such refusal, and allow no other.
+**Test.** `SafeAppendTest.aDepotWhoseFilesAllEqualAnothersIsNotTakenForACopy`, which was seen to fail without the fix. `LoadedFilesTest.inRandomSequencesEachFileIsAppendedOnce` and `tools/load-sequences` demand each such refusal, and allow no other.
 
 **Cost.** A source that was copied to another path, or moved to another file system, needs `--confirm-new` once.

@@ -8,6 +8,6 @@
 
 **Fix.** A command that starts nodes first gives each of their folders 30 s to answer (`HungFolders`). Otherwise it names the folder, and changes nothing.
 
-**Test.** `LocalPoolTest.aFolderThatHangsIsNamedInsteadOfAwaitedForEver`.
+**Test.** `LocalPoolTest.aFolderThatHangsIsNamedInsteadOfAwaitedForEver`. It was seen to fail without the fix.
 
 **Cost.** That machine's other nodes cannot be started with `up` until the disk is repaired or unmounted.
