@@ -64,7 +64,8 @@ class ListedValuesTest extends SourceChanges {
       assertRefused(command("stream"), "batch.parquet", "_spark_metadata")
     Files.move(dir.resolve("stream/_spark_metadata"), dir.resolve("log"))
     delete("copy")
-    append("stream")
+    assertRefused(append("stream"), "from another folder")
+    append("stream", "--confirm-new")
     assertIds(0, 1, 2)
   }
 
