@@ -1,5 +1,8 @@
 package carpool.link.udp;
 
+import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntSupplier;
 
@@ -28,8 +31,12 @@ final class QueueShare {
   private static final long SLOW_TRIP_NANOS = 2 * USUAL_TRIP_NANOS;
   private static final double MAX_PAUSE_NANOS = TimeUnit.SECONDS.toNanos(2);
 
+  /** One long trip may be an acker's wait for a processor, so the least of this many counts. */
+  private static final int RECENT_TRIPS = 5;
+
   private final int burstBytes;
   private final IntSupplier peers;
+  private final Queue<Long> recentTripsNanos = new ArrayDeque<>();
   private long provenBytes;
   private long ackedBytes;
   private long tripNanos;
@@ -48,6 +55,7 @@ final class QueueShare {
   /** Call when the sender has been idle for so long that it knows nothing of the link. */
   void restart() {
     provenBytes = ackedBytes = 0;
+    recentTripsNanos.clear();
   }
 
   void onAcked(int wireBytes) {
@@ -55,7 +63,11 @@ final class QueueShare {
   }
 
   void onRoundTrip(long nanos) {
-    tripNanos = nanos;
+    if (recentTripsNanos.size() == RECENT_TRIPS) {
+      recentTripsNanos.remove();
+    }
+    recentTripsNanos.add(nanos);
+    tripNanos = Collections.min(recentTripsNanos);
   }
 
   /** Call when a round has ended in which at most so many bytes were in flight. */

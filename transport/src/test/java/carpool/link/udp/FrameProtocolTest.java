@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Congestion control and repair in a {@link SimulatedPod}. All times are simulated. */
 class FrameProtocolTest {
@@ -173,6 +174,16 @@ class FrameProtocolTest {
     assertThat(pod.payloadSeconds() / tookSeconds).isGreaterThan(0.9);
     assertThat(pod.overhead()).as("once the senders have found their pace").isLessThan(0.02);
     assertThat(pod.missed()).isZero();
+  }
+
+  @ParameterizedTest(name = "seed {0}")
+  @ValueSource(ints = {6, 10, 16})
+  void anAckerThatStallsIsNotTakenForASlowLink(int seed) {
+    SimulatedPod pod = new SimulatedPod(secret, 200, 9000, 150, seed);
+    pod.meanStallMillis = 20;
+    pod.offerMirroredLoad(6500, 10);
+
+    assertThat(pod.payloadSeconds() / pod.run()).isGreaterThan(0.9);
   }
 
   @ParameterizedTest(name = "{0} nodes at {1} Mbit/s")

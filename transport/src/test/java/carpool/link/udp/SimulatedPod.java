@@ -126,7 +126,7 @@ final class SimulatedPod {
   /** How long a node waits for a processor, after running for 10 ms on average. */
   double meanStallMillis;
 
-  private final Random random = new Random(1);
+  private final Random random;
   private double linkBytesPerSecond;
   private final Queue<Packet> link = new ArrayDeque<>();
   private final List<CompletableFuture<Void>> unfinished = new ArrayList<>();
@@ -145,6 +145,11 @@ final class SimulatedPod {
   }
 
   SimulatedPod(PoolSecret secret, int mbitPerSecond, int mtu, int nodeCount) {
+    this(secret, mbitPerSecond, mtu, nodeCount, 1);
+  }
+
+  SimulatedPod(PoolSecret secret, int mbitPerSecond, int mtu, int nodeCount, long seed) {
+    random = new Random(seed);
     setRate(mbitPerSecond);
     IntStream.range(0, nodeCount).forEach(node -> nodes.add(new Node(secret, node, mtu)));
   }
@@ -214,8 +219,6 @@ final class SimulatedPod {
     }
     double seconds = (nowNanos - startNanos) / 1e9;
     for (Node node : nodes) {
-      // A receiver that is not the acker may be stalled when the last frame is confirmed.
-      node.readSocket();
       for (byte[] payload; (payload = node.inbox.poll()) != null; ) {
         node.heard.set(Numbered.numberOf(payload));
       }
