@@ -7,9 +7,10 @@ import carpool.metadata.spec.NodeSpec;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 
 /** Keeps a command from waiting for ever, without a word, on a disk that hangs. */
-final class HungFolders {
+public final class HungFolders {
   private static final long TIMEOUT_SECONDS = 30;
 
   private HungFolders() {}
@@ -17,19 +18,24 @@ final class HungFolders {
   /**
    * @throws UserError if the own folder of one of these nodes does not answer, even with an error
    */
-  static void requireNone(List<NodeSpec> nodes) {
-    for (NodeSpec node : nodes) {
-      boolean answers =
-          CompletableFuture.supplyAsync(
-                  new NodeFolder(node)::label, read -> Threads.start("read-label", read))
-              .thenApply(label -> true)
-              .completeOnTimeout(false, TIMEOUT_SECONDS, TimeUnit.SECONDS)
-              .join();
-      if (!answers) {
-        throw new UserError(
-            "the folder %s of node %s has not answered for %d s, so nothing was changed. Repair or unmount its disk, and run this again."
-                .formatted(node.dir(), node.name(), TIMEOUT_SECONDS));
-      }
+  public static void requireNone(List<NodeSpec> nodes) {
+    nodes.forEach(
+        node -> read(node.dir() + " of node " + node.name(), new NodeFolder(node)::label));
+  }
+
+  /**
+   * @throws UserError if reading the folder takes too long
+   */
+  public static <T> T read(String folder, Supplier<T> reading) {
+    var answer = CompletableFuture.supplyAsync(reading, read -> Threads.start("read-folder", read));
+    if (!answer
+        .thenApply(it -> true)
+        .completeOnTimeout(false, TIMEOUT_SECONDS, TimeUnit.SECONDS)
+        .join()) {
+      throw new UserError(
+          "the folder %s has not answered for %d s, so nothing was changed. Repair or unmount its disk, and run this again."
+              .formatted(folder, TIMEOUT_SECONDS));
     }
+    return answer.join();
   }
 }

@@ -1,5 +1,6 @@
 package carpool.cli.setup;
 
+import carpool.cli.host.HungFolders;
 import carpool.metadata.common.UserError;
 import carpool.metadata.spec.NodeSpec;
 import java.io.IOException;
@@ -13,7 +14,8 @@ public final class DataDirRules {
   private DataDirRules() {}
 
   /**
-   * The absolute path of a data folder. A relative one is taken to be in the pool's folder.
+   * The absolute path of a data folder. A relative one is taken to be in the pool's folder. It
+   * reads no disk, since the folder's may hang.
    *
    * @throws UserError if no node could use it
    */
@@ -21,7 +23,6 @@ public final class DataDirRules {
     try {
       String path = poolDir.resolve(dir).normalize().toString();
       if (!dir.isBlank() && !path.contains(",")) {
-        requireNotThePoolsOwn(poolDir, Path.of(path));
         return path;
       }
     } catch (InvalidPathException e) {
@@ -32,9 +33,19 @@ public final class DataDirRules {
             .formatted(dir));
   }
 
+  /**
+   * Call it only for folders that are new to the pool, because it follows their links.
+   *
+   * @throws UserError if one hangs, or lies among the pool's own files
+   */
+  public static void checkNew(Path poolDir, List<String> dirs) {
+    dirs.forEach(dir -> requireNotThePoolsOwn(poolDir, Path.of(dir)));
+  }
+
   /** Commands copy, replace and delete these folders as a whole. */
   private static void requireNotThePoolsOwn(Path poolDir, Path dir) {
-    Path name = withoutLinks(poolDir).relativize(withoutLinks(dir)).getName(0);
+    Path real = HungFolders.read(dir.toString(), () -> withoutLinks(dir));
+    Path name = withoutLinks(poolDir).relativize(real).getName(0);
     if (name.toString().matches("secret(\\.(draft|next|old))?|run|crews|metastore")) {
       throw new UserError(
           "%s cannot be a data folder, because the pool keeps its own files in %s/. Give another."

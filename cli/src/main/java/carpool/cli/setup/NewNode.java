@@ -60,6 +60,7 @@ public record NewNode(
                 rack,
                 dataDirs != null ? dataDirs : model.map(this::dataDirsLike).orElse(List.of()))
             .toSpec(pool.nextId(), chosenPod, spareLoopbackAddress(pool), poolDir);
+    DataDirRules.checkNew(poolDir, node.dataDirs());
     requireRoom(pool, node);
     DataDirRules.check(Stream.concat(pool.nodes().stream(), Stream.of(node)).toList());
     return inItsRack(pool, node, replaced);

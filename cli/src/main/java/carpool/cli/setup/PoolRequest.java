@@ -180,6 +180,7 @@ public final class PoolRequest {
     int firstSubnet = SUBNETS * random.nextInt(256 / SUBNETS);
     List<NodeSpec> specs =
         nodeSpecs(poolDir, id -> podOf[id], id -> loopbackAddress(network, firstSubnet, id));
+    specs.forEach(node -> DataDirRules.checkNew(poolDir, node.dataDirs()));
     DataDirRules.check(specs);
     // The port lies below the kernel's ephemeral range, where no other socket lands by chance.
     return new PoolSpec(

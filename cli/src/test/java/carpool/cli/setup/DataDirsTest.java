@@ -52,8 +52,18 @@ class DataDirsTest {
   void aLinkDoesNotLeadIntoThePoolsSecret() throws IOException {
     Files.createSymbolicLink(dir.resolve("disk"), Files.createDirectories(dir.resolve("secret")));
 
-    assertThatThrownBy(() -> DataDirRules.resolve(dir, "disk/data"))
-        .hasMessageContaining("secret/");
+    assertThatThrownBy(() -> pool("'disk/data'")).hasMessageContaining("secret/");
+    assertThatThrownBy(() -> replace("own", List.of("disk/data"))).hasMessageContaining("secret/");
+  }
+
+  /** Its disk may hang. Following this link would show as a refusal. */
+  @Test
+  void aFolderThatThePoolHasIsNotRead() throws IOException {
+    PoolSpec pool = pool("'disk/data'");
+    Files.createSymbolicLink(dir.resolve("disk"), Files.createDirectories(dir.resolve("secret")));
+
+    assertThat(DataDirRules.resolve(dir, "disk/data")).isEqualTo(dir + "/disk/data");
+    assertThat(request("'disk/data'").nodeWithOtherDataDirs(pool, dir)).isEmpty();
   }
 
   @Test

@@ -76,8 +76,10 @@ public final class DisksCommand extends PoolCommand {
       if (diskBytes < MIN_DISK_BYTES) {
         throw new UserError("--disk " + disk + " is under a megabyte. Give it a unit, as in 20t.");
       }
+      List<String> newDirs = resolve(local, added);
+      DataDirRules.checkNew(local.dir(), newDirs);
       new DiskChange(pool, local.dir(), progress)
-          .apply(node, resolve(local, added), resolve(local, removed), diskBytes);
+          .apply(node, newDirs, resolve(local, removed), diskBytes);
       progress.print(
           "%s may store %s in all. --disk changes that.".formatted(name, Units.bytes(diskBytes)));
     }
