@@ -4,8 +4,9 @@ import carpool.link.Threads;
 import carpool.metadata.common.UserError;
 import carpool.metadata.spec.NodeFolder;
 import carpool.metadata.spec.NodeSpec;
-import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 
@@ -13,29 +14,45 @@ import java.util.function.Supplier;
 public final class HungFolders {
   private static final long TIMEOUT_SECONDS = 30;
 
-  private HungFolders() {}
+  private final Set<Integer> hungNodes = ConcurrentHashMap.newKeySet();
+
+  HungFolders() {}
 
   /**
-   * @throws UserError if the own folder of one of these nodes does not answer, even with an error
+   * Whether the node's own folder answers, if only with an error. One that hung is not asked again.
    */
-  public static void requireNone(List<NodeSpec> nodes) {
-    nodes.forEach(
-        node -> read(node.dir() + " of node " + node.name(), new NodeFolder(node)::label));
+  boolean answers(NodeSpec node) {
+    if (!hungNodes.contains(node.id()) && !endsInTime(begin(new NodeFolder(node)::label))) {
+      hungNodes.add(node.id());
+    }
+    return !hungNodes.contains(node.id());
   }
 
   /**
    * @throws UserError if reading the folder takes too long
    */
   public static <T> T read(String folder, Supplier<T> reading) {
-    var answer = CompletableFuture.supplyAsync(reading, read -> Threads.start("read-folder", read));
-    if (!answer
-        .thenApply(it -> true)
-        .completeOnTimeout(false, TIMEOUT_SECONDS, TimeUnit.SECONDS)
-        .join()) {
-      throw new UserError(
-          "the folder %s has not answered for %d s, so nothing was changed. Repair or unmount its disk, and run this again."
-              .formatted(folder, TIMEOUT_SECONDS));
+    CompletableFuture<T> answer = begin(reading);
+    if (!endsInTime(answer)) {
+      throw refusal(folder);
     }
     return answer.join();
+  }
+
+  static UserError refusal(String folder) {
+    return new UserError(
+        "the folder %s has not answered for %d s. Repair or unmount its disk, and run this again."
+            .formatted(folder, TIMEOUT_SECONDS));
+  }
+
+  private static <T> CompletableFuture<T> begin(Supplier<T> reading) {
+    return CompletableFuture.supplyAsync(reading, read -> Threads.start("read-folder", read));
+  }
+
+  private static boolean endsInTime(CompletableFuture<?> reading) {
+    return reading
+        .handle((result, failure) -> true)
+        .completeOnTimeout(false, TIMEOUT_SECONDS, TimeUnit.SECONDS)
+        .join();
   }
 }

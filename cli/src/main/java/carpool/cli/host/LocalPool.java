@@ -35,6 +35,7 @@ public final class LocalPool {
   private final Path dir;
   private final RunningDaemons daemons;
   private final List<Path> created = new ArrayList<>();
+  private final HungFolders folders = new HungFolders();
 
   /** Nodes that must not start, because they would join any catalog or quorum. The others may. */
   private final Map<Integer, IOException> unrevoked = new HashMap<>();
@@ -190,8 +191,22 @@ public final class LocalPool {
   public void requireOriginal() throws IOException {
     requireOwnProcesses();
     if (exists()) {
-      HungFolders.requireNone(nodesHere(spec()));
-      new PoolHome(dir).requireHere(spec(), nodesHere(spec()));
+      List<NodeSpec> nodes = answeringNodesHere(spec());
+      if (nodes.isEmpty()) {
+        requireFoldersAnswer(spec().nodes());
+      }
+      new PoolHome(dir).requireHere(spec(), nodes);
+    }
+  }
+
+  /**
+   * @throws UserError if one of these nodes is on this host, and its own folder hangs
+   */
+  public void requireFoldersAnswer(List<NodeSpec> nodes) {
+    for (NodeSpec node : nodes) {
+      if (isHere(node) && !folders.answers(node)) {
+        throw HungFolders.refusal(node.dir());
+      }
     }
   }
 
@@ -202,7 +217,7 @@ public final class LocalPool {
    */
   public Closeable acceptCatalog(Consumer<String> warn) throws IOException {
     PoolSpec spec = spec();
-    List<NodeSpec> nodes = nodesHere(spec);
+    List<NodeSpec> nodes = answeringNodesHere(spec);
     nodes.forEach(node -> new NodeFolder(node).requireOwn(spec));
     for (NodeSpec node : nodes) {
       try {
@@ -226,7 +241,12 @@ public final class LocalPool {
    */
   public Closeable forceQuorum(Consumer<String> warn) {
     PoolSpec spec = spec();
-    for (NodeSpec keeper : spec.keepers().stream().map(spec::node).filter(this::isHere).toList()) {
+    for (NodeSpec keeper :
+        spec.keepers().stream()
+            .map(spec::node)
+            .filter(this::isHere)
+            .filter(folders::answers)
+            .toList()) {
       try {
         EmbeddedZooKeeper.allowColdStart(spec, keeper.id());
       } catch (UncheckedIOException e) {
@@ -240,6 +260,11 @@ public final class LocalPool {
 
   private List<NodeSpec> nodesHere(PoolSpec spec) {
     return spec.nodes().stream().filter(this::isHere).toList();
+  }
+
+  /** The others' folders must not be touched, and {@link #start} refuses those nodes. */
+  private List<NodeSpec> answeringNodesHere(PoolSpec spec) {
+    return nodesHere(spec).stream().filter(folders::answers).toList();
   }
 
   private void requireOwnProcesses() throws IOException {
@@ -269,10 +294,10 @@ public final class LocalPool {
 
   /** A command gives these under the lock, and leaves them behind only if it is killed. */
   private void revokePermissions() {
-    for (NodeSpec node : exists() ? spec().nodes() : List.<NodeSpec>of()) {
+    for (NodeSpec node : exists() ? answeringNodesHere(spec()) : List.<NodeSpec>of()) {
       NodeFolder folder = new NodeFolder(node);
       for (Path permission : List.of(folder.acceptCatalogFile(), folder.coldStartFile())) {
-        if (Files.exists(permission) && isHere(node)) {
+        if (Files.exists(permission)) {
           try {
             Files.deleteIfExists(permission);
           } catch (IOException e) {
@@ -292,6 +317,7 @@ public final class LocalPool {
   /** The same, through a wrapper such as {@code nsenter} that becomes the command after it. */
   public Process start(NodeSpec node, List<String> wrapper, ProcessBuilder.Redirect output)
       throws IOException, InterruptedException {
+    requireFoldersAnswer(List.of(node));
     if (unrevoked.containsKey(node.id())) {
       throw new IOException("cannot delete " + unrevoked.get(node.id()).getMessage());
     }

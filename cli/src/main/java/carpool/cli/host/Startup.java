@@ -182,6 +182,7 @@ public final class Startup {
     while (!waiting.isEmpty() && starting.size() < STARTS_AT_ONCE) {
       NodeSpec node = waiting.remove();
       try {
+        local.requireFoldersAnswer(List.of(node));
         new NodeFolder(node).requireOwn(spec);
         DurableFiles.createFolder(node.logs());
         started.put(node, local.start(node, Redirect.to(output(node).toFile())));

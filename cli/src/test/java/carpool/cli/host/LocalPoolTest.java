@@ -197,7 +197,13 @@ class LocalPoolTest {
     // Opening a pipe that has no writer blocks, as a hung disk does.
     new ProcessBuilder("mkfifo", "" + new NodeFolder(spec.node(1)).labelFile()).start().waitFor();
 
-    assertThatThrownBy(pool("pool")::requireOriginal)
+    LocalPool local = pool("pool");
+    local.requireOriginal();
+    local.lock().close();
+    local.requireFoldersAnswer(List.of(spec.node(0)));
+    assertThatThrownBy(() -> local.start(spec.node(1), ProcessBuilder.Redirect.DISCARD))
+        .hasMessageContainingAll(spec.node(1).dir(), "has not answered");
+    assertThatThrownBy(Startup.ofNewNodes(local, List.of(spec.node(1)), new Progress())::run)
         .hasMessageContainingAll(spec.node(1).dir(), "has not answered");
   }
 

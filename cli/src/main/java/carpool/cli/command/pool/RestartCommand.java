@@ -59,6 +59,7 @@ public final class RestartCommand extends PoolCommand {
               "say how to restart a node on its machine, as in --command 'ssh $ADDRESS systemctl restart carpool@$NODE'.");
         }
         local.requireOriginal();
+        local.requireFoldersAnswer(nodes);
       }
       RollingRestart.Restarter restarter =
           command == null ? node -> restartHere(local, node, progress) : this::runCommand;

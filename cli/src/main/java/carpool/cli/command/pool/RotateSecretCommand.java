@@ -33,6 +33,7 @@ public final class RotateSecretCommand implements Callable<Integer> {
     local.requireOriginal();
     var rotation = new SecretRotation(local.dir());
     PoolSpec spec = local.spec();
+    local.requireFoldersAnswer(spec.nodes());
     boolean isLocal = spec.nodes().stream().allMatch(NodeSpec::isOnLoopback);
     boolean wasRunning;
     try (var lock = local.lock()) {
