@@ -10,6 +10,7 @@ import carpool.shuffle.tasks.{SamplingRun, Work}
 import carpool.spark.columnar.codebook.Codebook
 import carpool.spark.plan.Stage
 import carpool.spark.task.{Sample, SampleWriter}
+import org.apache.spark.sql.execution.GenerateExec
 
 /**
  * Starts the sampling runs of a stage, and stops them if the stage fails or is cancelled.
@@ -39,24 +40,38 @@ private[stage] object RoomCheck {
   /** A stage is sampled only if the room is under so many times the chunks that it reads. */
   private val AmpleRoom = 8
 
+  /** The same for a stage with a generator, such as `explode`. */
+  private val AmpleRoomToGenerate = 256
+
   /** False if the stage would pass without being sampled. */
   def mayRefuse(stage: Stage, options: StageOptions): Boolean =
     isSampled(stage, stage.scans.map(_.snapshot.bytes).sum, options)
 
-  private def isSampled(stage: Stage, readBytes: Long, options: StageOptions) =
-    stage.inputs.isEmpty && readBytes > options.roomBytes / AmpleRoom && stage.mayBeSampled
+  private def isSampled(stage: Stage, readBytes: Long, options: StageOptions) = {
+    val ample =
+      if (stage.plan.exists(_.isInstanceOf[GenerateExec])) AmpleRoomToGenerate else AmpleRoom
+    readBytes > options.roomBytes / ample && canBeSampled(stage)
+  }
 
+  private def canBeSampled(stage: Stage) = stage.inputs.isEmpty && stage.mayBeSampled
+
+  /** @param isLate whether the stage has met a full disk. It is then sampled, unless it was before. */
   def apply(
       podContext: StageContext,
       inputs: StageInputs,
       codebook: Option[Codebook],
       options: StageOptions,
-      sampling: Sampling
+      sampling: Sampling,
+      isLate: Boolean = false
   ): Future[Unit] = {
     import podContext.onLoop
     val stage = inputs.stage
     val readBytes = (0 until inputs.count).iterator.map(inputs.bytes).sum
-    if (!isSampled(stage, readBytes, options)) Future.unit
+    val isSampledAtFirst = isSampled(stage, readBytes, options)
+    val isDue =
+      if (isLate) !isSampledAtFirst && canBeSampled(stage) && options.roomBytes < Long.MaxValue
+      else isSampledAtFirst
+    if (!isDue) Future.unit
     else {
       val title = s"size of ${StageLabel(options.jobs, stage.id, stage)}"
       val writer = SampleWriter(stage.schema, inputs.bound.router, inputs.shares, codebook)

@@ -3,7 +3,7 @@ package carpool.spark.stage
 import java.util.concurrent.CompletableFuture
 
 import scala.collection.mutable
-import scala.concurrent.Future
+import scala.concurrent.{Future, Promise}
 import scala.jdk.CollectionConverters._
 import scala.jdk.FutureConverters._
 import scala.jdk.OptionConverters._
@@ -43,6 +43,7 @@ private[spark] final class SparkWork[W, R](
   import SparkWork.log
   import podContext.onLoop
 
+  private val fullDisk = Promise[Unit]()
   private var cpuNanos = 0L
   private var inputsTimed = 0
   private val secondsByInput = mutable.Map.empty[Int, Double]
@@ -146,6 +147,9 @@ private[spark] final class SparkWork[W, R](
   private def anyGivenUp(tasks: Seq[Task[R]]): Future[Throwable] =
     CompletableFuture.allOf(tasks.map(_.outcome): _*).asScala.failed
 
+  /** Completes when a task first fails for want of room on a disk. */
+  def metAFullDisk: Future[Unit] = fullDisk.future
+
   private def follow(task: Task[R]): Unit = {
     inputsLaunched += task.inputs.size
     task.outcome.asScala.onComplete { outcome =>
@@ -153,6 +157,7 @@ private[spark] final class SparkWork[W, R](
       outcome match {
         case Failure(failure: StageFailure) =>
           log.warn(s"${where(task)} failed: ${failure.getMessage}")
+          if (failure.blame == FailureKind.DISK) fullDisk.trySuccess(())
         case _ =>
           if (log.isDebugEnabled)
             log.debug(s"${where(task)} ${outcome.fold(_ => "was withdrawn", _ => "is done")}")

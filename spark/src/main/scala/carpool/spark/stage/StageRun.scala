@@ -208,6 +208,11 @@ private[spark] final class StageRun(
     val startMillis = podContext.loop.nowMillis
     shuffle = Some(started)
     mapping = Some(work)
+    work.metAFullDisk
+      .flatMap(_ => RoomCheck(podContext, inputs, codebook, stageOptions, sampling, isLate = true))
+      .recover { case refusal: RoomCheck.Refusal =>
+        if (result.tryFailure(refusal)) started.cancel()
+      }
     log.info(s"$label starts at r=${coding.r} for ${stageOptions.jobs.mkString(", ")}")
     if (shares.isMerged)
       log.info(s"$label has ${shares.partitions} partitions in ${shares.count} shares")

@@ -32,12 +32,7 @@ class JobAdmissionTest {
 
   @Test def aShuffleThatCannotFitIsRefusedBeforeItMapsAndASmallOneRuns(@TempDir root: Path): Unit =
     Using.resource(new InProcessPool(root, diskBytes = 12L << 20)) { local =>
-      val file = root.resolve("large.parquet")
-      val rows = "SELECT (hash(range) >> 1)::BIGINT AS id FROM range(1000000)"
-      Using.resource(DriverManager.getConnection("jdbc:duckdb:")) {
-        _.createStatement.execute(s"COPY ($rows) TO '$file'")
-      }
-      local.load("large", file, "--chunk-bytes", "200000")
+      local.load("large", randomIds(root, 1000000), "--chunk-bytes", "200000")
       local.withDriver() { driver =>
         driver.serve()
         val all = "SELECT /*+ REPARTITION(id) */ id FROM large"
@@ -49,6 +44,29 @@ class JobAdmissionTest {
         assertEquals(JobRecord.State.COMPLETE, local.awaitEnd("few").state)
       }
       isRefusedWhileOthersHoldEveryPlace(local)
+      local.load("small", randomIds(root, 50000), "--chunk-bytes", "200000")
+      isRefusedThoughItsTableIsSmall(local)
+    }
+
+  private def randomIds(root: Path, count: Int): Path = {
+    val file = root.resolve(s"$count.parquet")
+    val rows = s"SELECT (hash(range) >> 1)::BIGINT AS id FROM range($count)"
+    Using.resource(DriverManager.getConnection("jdbc:duckdb:")) {
+      _.createStatement.execute(s"COPY ($rows) TO '$file'")
+    }
+    file
+  }
+
+  private def isRefusedThoughItsTableIsSmall(local: InProcessPool): Unit =
+    local.withDriver() { driver =>
+      driver.serve()
+      val hashes = "transform(sequence(1, 100), n -> xxhash64(id, n))"
+      for ((job, column) <- Seq("longer" -> s"explode($hashes)", "wider" -> hashes)) {
+        local.submit(job -> s"SELECT /*+ REPARTITION(id) */ id, $column AS hashes FROM small")
+        val error = local.awaitEnd(job).error
+        assertTrue(s"$error".contains("would shuffle at least"), error)
+      }
+      assertEquals(0L, local.record("longer").figures.mapsRun)
     }
 
   /** Tasks find their nodes through a static field, so it shares the other test's pool. */
