@@ -107,6 +107,18 @@ class LinkBytesTest {
     assertThat((double) predicted / reported).isBetween(0.9, 1.1);
   }
 
+  /** The table is in order of id, and its chunks differ much in size. */
+  @Test
+  void theKernelAgreesWithTheReportAndThePredictionOfABroadcastRange() {
+    assumeTrue(Host.SHAPES_LINKS);
+    Path job = pool.job("range_broadcast", Parcels.broadcastJoin("even", "id < 3600000"));
+
+    long sent = pool.linkBytesOf(() -> pool.carpool("run", job).succeeds());
+
+    assertThat((double) sent / pool.report().figure("shuffle_bytes")).isBetween(0.9, 1.25);
+    assertThat((double) predictedBytes(job) / sent).isBetween(0.6, 1.4);
+  }
+
   private long predictedBytes(Path job) {
     return pool.carpool("explain", "--json", job).json().findValues("predicted_bytes").stream()
         .mapToLong(JsonNode::asLong)

@@ -28,8 +28,8 @@ private final class Estimator(process: OneProcess, sharesOf: Stage => Shares) {
     val cpuSeconds = sample.cpuNanosPerByte(stage) * tables.map(_.bytes).sum / 1e9
     val earlier = stage.inputs ++ stage.fetched.diff(stage.sample.toSeq)
     val isRough = tablesOf(earlier).exists(table => sample.scale(Seq(table)) > 1)
-    val scale = if (isRough) growth(stage) else sample.scale(tables)
-    Estimate(sample.bytes(stage) * scale, cpuSeconds, isRough)
+    val bytes = if (isRough) sample.bytes(stage) * growth(stage) else sample.bytesOfAllChunks(stage)
+    Estimate(bytes, cpuSeconds, isRough)
   }
 
   /** The last stage as a driver would probably plan it, once it has seen the hot keys. */
@@ -49,10 +49,12 @@ private final class Estimator(process: OneProcess, sharesOf: Stage => Shares) {
 
 private object Estimator {
   private val BytesOfATable = 16e6
-  private val MinChunks = 3.0
 
   private def shareOf(table: Snapshot): Double =
-    math.min(1, math.max(BytesOfATable / table.bytes, MinChunks / table.chunks.size))
+    math.min(
+      1,
+      math.max(BytesOfATable / table.bytes, ChunkSample.MinChunks.toDouble / table.chunks.size)
+    )
 
   private def tablesOf(stages: Seq[Stage]) =
     stages.flatMap(_.lineage).flatMap(_.scans).map(_.snapshot)

@@ -28,6 +28,20 @@ private final class Sampling(
 
   def bytes(stage: Stage): Long = run(stage).map(_._2.outputBytes).sum
 
+  /** What the stage would give from all the chunks that it maps. */
+  def bytesOfAllChunks(stage: Stage): Double = {
+    val weights: Map[RowSource, Double] = stage.scans
+      .map(_.snapshot)
+      .flatMap { table =>
+        val byDigest = weightsOf(table)
+        chunksOf(table).map(file => super.chunk(file) -> byDigest(file.digest))
+      }
+      .toMap
+    run(stage).map { case (sources, sample) =>
+      sample.outputBytes * sources.collectFirst(weights).getOrElse(1.0)
+    }.sum
+  }
+
   /** Of a stage that has one partition. */
   def blocks(stage: Stage): Array[Byte] = {
     run(stage)
@@ -61,11 +75,11 @@ private final class Sampling(
     runs(last.id.hex)
   }
 
-  /** Evenly spread, since a table's rows are often in order of time. */
+  private def weightsOf(table: Snapshot) = ChunkSample.weights(table.chunks, shareOf(table))
+
   private def chunksOf(table: Snapshot): Seq[StoredFile] = {
-    val all = table.chunks
-    val count = (all.size * shareOf(table)).round.max(1).min(all.size)
-    (0L until count).map(i => all(((2 * i + 1) * all.size / (2 * count)).toInt))
+    val weights = weightsOf(table)
+    table.chunks.filter(chunk => weights.contains(chunk.digest))
   }
 }
 
