@@ -44,6 +44,15 @@ public final class Peer extends QuorumPeer {
   private static final long REFUSAL_PAUSE_MILLIS = 200;
   private static final long SHUTDOWN_WAIT_MILLIS = 10_000;
 
+  /** Long enough for the others to hold an election without this member. */
+  private static final long FIRST_SIT_OUT_MILLIS = 2_000;
+
+  /**
+   * Longer than they wait for a leader whose port takes their connection, and then says nothing.
+   */
+  private static final long MAX_SIT_OUT_MILLIS =
+      CATCH_UP_TICKS * TICK_MILLIS + 2 * FIRST_SIT_OUT_MILLIS;
+
   private static final Map<String, String> SETTINGS =
       Map.ofEntries(
           // ZooKeeper's HTTP server would show its state, on a port that does not ask for the
@@ -81,6 +90,11 @@ public final class Peer extends QuorumPeer {
   private volatile IntPredicate hasOtherCatalog;
   private final int fatalErrorsAtBirth = FATAL_ERRORS.get();
 
+  /** Whether it has won an election, and no quorum has connected to it since. */
+  private volatile boolean lacksFollowers;
+
+  private volatile long sitOutMillis = FIRST_SIT_OUT_MILLIS;
+
   private Peer(PoolSpec spec, NodeSpec node, ZooKeeperFolder folder, ZooKeeperLog log)
       throws IOException {
     this.node = node;
@@ -103,6 +117,8 @@ public final class Peer extends QuorumPeer {
     setTickTime(TICK_MILLIS);
     setSyncLimit(SYNC_TICKS);
     setInitLimit(CATCH_UP_TICKS);
+    // Despite its name, this also bounds the wait for a connection to the leader.
+    setConnectToLearnerMasterLimit(SYNC_TICKS);
     setMinSessionTimeout(Ensemble.SESSION_TIMEOUT_MILLIS);
     setMaxSessionTimeout(Ensemble.SESSION_TIMEOUT_MILLIS);
     setSslQuorum(true);
@@ -193,6 +209,8 @@ public final class Peer extends QuorumPeer {
   /** An epoch is a promise to a leader. ZooKeeper renames it into place, and syncs no folder. */
   @Override
   public void setAcceptedEpoch(long epoch) throws IOException {
+    lacksFollowers = false;
+    sitOutMillis = FIRST_SIT_OUT_MILLIS;
     super.setAcceptedEpoch(epoch);
     folder.sync();
   }
@@ -213,6 +231,7 @@ public final class Peer extends QuorumPeer {
 
   @Override
   protected Leader makeLeader(FileTxnSnapLog logs) throws IOException, X509Exception {
+    lacksFollowers = true;
     Leader made = super.makeLeader(logs);
     GuardedPorts.guardQuorumPort(made);
     return made;
@@ -224,6 +243,7 @@ public final class Peer extends QuorumPeer {
     return new Election() {
       @Override
       public Vote lookForLeader() throws InterruptedException {
+        sitOutIfNobodyFollowed();
         Vote before = getCurrentVote();
         while (true) {
           Vote vote = election.lookForLeader();
@@ -241,6 +261,16 @@ public final class Peer extends QuorumPeer {
         election.shutdown();
       }
     };
+  }
+
+  /** A member that can make connections but gets none would otherwise win every election. */
+  private void sitOutIfNobodyFollowed() throws InterruptedException {
+    if (lacksFollowers) {
+      lacksFollowers = false;
+      LOG.warn("keeper {} was elected, but no quorum connected to it", node.id());
+      Thread.sleep(sitOutMillis);
+      sitOutMillis = Math.min(MAX_SIT_OUT_MILLIS, 2 * sitOutMillis);
+    }
   }
 
   private boolean admits(Vote vote) {
