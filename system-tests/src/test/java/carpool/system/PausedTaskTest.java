@@ -14,10 +14,11 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A node is paused in a task that writes a file by itself, and the task runs again elsewhere. */
+/** A node fails in a task that has side effects, and the task runs again elsewhere. */
 class PausedTaskTest {
   private static final String PROGRAM =
       """
@@ -69,11 +70,52 @@ class PausedTaskTest {
     }
   }
 
+  @Test
+  void aTasksCommandEndsWithItsExecutor() throws IOException {
+    String script =
+        """
+        import os, pathlib, subprocess, sys
+        from pyspark import SparkContext
+        folder = pathlib.Path(sys.argv[1])
+        def save(_):
+            if not (folder / "command").exists():
+                command = subprocess.Popen(["sleep", "1000"], start_new_session=True)
+                (folder / "draft").write_text(str(command.pid))
+                (folder / "draft").rename(folder / "command")
+                command.wait()
+        SparkContext.getOrCreate().parallelize([0], 1).foreach(save)
+        """;
+    try (var pool = new TestPool("orphaned-command")) {
+      pool.carpool("up", "--nodes", "0,3,0").succeeds();
+      Path folder = pool.folder().root();
+      Path program = pool.folder().write("save.py", script);
+      var run =
+          CompletableFuture.supplyAsync(
+              () -> pool.carpool("run", "--restartable", program, "--", folder));
+      Meanwhile.await("the task", () -> Files.exists(folder.resolve("command")) || run.isDone());
+      long pid = Long.parseLong(Files.readString(folder.resolve("command")));
+      ProcessHandle command = ProcessHandle.of(pid).orElseThrow();
+      try {
+        withAncestors(command)
+            .filter(it -> it.info().command().orElse("").endsWith("/java"))
+            .findFirst()
+            .orElseThrow()
+            .destroyForcibly();
+
+        run.join().succeeds();
+        Meanwhile.await("the command to be killed", () -> command.info().commandLine().isEmpty());
+      } finally {
+        command.destroyForcibly();
+      }
+    }
+  }
+
+  private static Stream<ProcessHandle> withAncestors(ProcessHandle process) {
+    return Stream.iterate(process, Objects::nonNull, it -> it.parent().orElse(null));
+  }
+
   private static TestNode nodeOf(ProcessHandle process, TestPool pool) {
-    List<Long> ancestors =
-        Stream.iterate(process, Objects::nonNull, it -> it.parent().orElse(null))
-            .map(ProcessHandle::pid)
-            .toList();
+    List<Long> ancestors = withAncestors(process).map(ProcessHandle::pid).toList();
     return pool.nodes().stream()
         .filter(it -> ancestors.contains(it.pgid()))
         .findAny()

@@ -2,7 +2,7 @@ package carpool.spark.driver
 
 import scala.collection.mutable
 
-import org.apache.spark.scheduler.carpool.NodeExecutor
+import org.apache.spark.scheduler.carpool.{LeaseGrants, NodeExecutor}
 import org.slf4j.LoggerFactory
 
 import carpool.metadata.membership.HealthReport.Ailment
@@ -13,6 +13,7 @@ import carpool.metadata.membership.HealthReport.Ailment
  *
  * After a partition, TCP waits about as long again before it resends, whereas daemons reconnect at
  * once. Spark cannot reconnect, so an executor that stays silent when its node is back is replaced.
+ * That waits for the end of its lease, since its tasks are then run again at once.
  */
 private final class ExecutorMonitor(podContext: PodContext) {
   import ExecutorMonitor._
@@ -30,6 +31,7 @@ private final class ExecutorMonitor(podContext: PodContext) {
     def isSilent: Boolean = silentTicks >= SilentTicks
   }
 
+  private val leases = LeaseGrants.ofThisDriver
   private val watched = mutable.Map.empty[String, Watched]
 
   /** The nodes whose executors were dropped, until they have new ones. */
@@ -41,6 +43,7 @@ private final class ExecutorMonitor(podContext: PodContext) {
   /** Call every [[HealthMonitor.TickMillis]], with the executors that are registered. */
   def tick(registered: Seq[NodeExecutor]): Unit = {
     val nodes = podContext.nodes.map(_.id).toSet
+    nodes.foreach(node => leases.setReachable(node, pod.isReachable(node)))
     val ours = registered.filter(executor => nodes(executor.node))
     val ids = ours.map(_.id).toSet
     watched.filterInPlace((id, _) => ids(id))
@@ -72,7 +75,7 @@ private final class ExecutorMonitor(podContext: PodContext) {
       if (its.silentTicks == SilentTicks) log.warn(s"The executor of ${name(node)} does not answer")
       val hasReturned = pod.isReachable(node) && pod.network.outages(node) != its.outages
       its.ticksSinceReturn = if (hasReturned) its.ticksSinceReturn + 1 else 0
-      if (its.isSilent && its.ticksSinceReturn >= ReturnTicks) {
+      if (its.isSilent && its.ticksSinceReturn >= ReturnTicks && !leases.isGranted(node)) {
         drop(its, "it stayed silent when its node was back")
         replacing += node
       }

@@ -15,7 +15,15 @@ import carpool.spark.program.compat.{
   SyncOnClose
 }
 import carpool.spark.scratch.DamagedFileException
-import carpool.spark.task.{OutOfHeap, ReadsBlocks, Router, RowSource, RowsWithMemo, TaskNotes}
+import carpool.spark.task.{
+  LocalNode,
+  OutOfHeap,
+  ReadsBlocks,
+  Router,
+  RowSource,
+  RowsWithMemo,
+  TaskNotes
+}
 import org.apache.spark.{Partition, SparkContext, TaskContext, TaskKilledException}
 import org.apache.spark.broadcast.Broadcast
 import org.apache.spark.carpool.{
@@ -81,7 +89,7 @@ private final class ShippedRDD(
 
   override def compute(split: Partition, task: TaskContext): Iterator[InternalRow] = {
     val input = split.asInstanceOf[ShippedInput]
-    if (mayHaveSideEffects) ExecutorLease.holdFor(task)
+    if (mayHaveSideEffects) ExecutorLease.holdFor(task, LocalNode.current.spec.id)
     CheckedRowQueues.install()
     SyncOnClose.inTasks
     val hasReadTheDate = datedRun.fold(() => false)(DateReads.watchFor)

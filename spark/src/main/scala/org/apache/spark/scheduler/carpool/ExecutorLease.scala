@@ -1,13 +1,16 @@
 package org.apache.spark.scheduler.carpool
 
+import java.io.IOException
 import java.lang.ProcessBuilder.Redirect
-import java.nio.file.{Files, Path}
+import java.nio.charset.StandardCharsets.US_ASCII
+import java.util.Locale
 
+import scala.collection.mutable
 import scala.concurrent.duration._
 import scala.util.Try
 
 import carpool.link.Threads
-import carpool.shuffle.tasks.Reruns
+import carpool.node.process.Child
 import org.apache.spark.TaskContext
 import org.apache.spark.executor.CoarseGrainedExecutorBackend
 import org.apache.spark.rpc.RpcTimeout
@@ -18,110 +21,105 @@ import org.apache.spark.scheduler.cluster.CoarseGrainedClusterMessages.{
 
 /**
  * Keeps a task that may have side effects from running beside the one that replaces it. While it has
- * such tasks, the executor calls its driver every second. If no answer comes for
- * [[ExecutorLease.Length]], because the node is paused or cut off, a watchdog kills the executor and
- * the processes that it has started. Thread-safe.
+ * such tasks, the executor asks its driver every second for how long they may go on: see
+ * [[LeaseGrants]]. If that time runs out, or the executor dies, a watchdog kills the executor and the
+ * processes that it has started. Thread-safe.
  */
 private final class ExecutorLease(backend: CoarseGrainedExecutorBackend, executorId: String) {
   import ExecutorLease._
 
-  private var holders = 0
+  /** The node of each task that holds the lease. An executor may serve several nodes. */
+  private val holders = mutable.Buffer.empty[Int]
   private var isWatched = false
 
-  /** When the latest call that the driver answered was made. */
-  @volatile private var renewedAtNanos = System.nanoTime() - Length.toNanos
+  @volatile private var endNanos = System.nanoTime()
+
+  private lazy val grants =
+    backend.rpcEnv.setupEndpointRef(backend.driver.get.address, LeaseGrants.EndpointName)
 
   /** It has a session of its own, so that it is not paused with the node's process group. */
   private lazy val watchdog: Process = {
-    val executor = s"${ProcessHandle.current.pid}"
-    val started =
-      new ProcessBuilder("setsid", "/bin/sh", "-c", Watch, executor, s"${Length.toSeconds}")
-        .redirectOutput(Redirect.DISCARD)
-        .redirectError(Redirect.INHERIT)
-        .start()
+    val (executor, mark) = (ProcessHandle.current.pid, s"${Child.MARK}=${sys.env(Child.MARK)}")
+    val builder = new ProcessBuilder("setsid", "/bin/sh", "-c", Watch, s"$executor", mark)
+      .redirectOutput(Redirect.DISCARD)
+      .redirectError(Redirect.INHERIT)
+    builder.environment.remove(Child.MARK)
+    val started = builder.start()
     Threads.start("executor-lease", () => keepRenewing())
     started
   }
 
-  def holdFor(task: TaskContext): Unit = {
+  def holdFor(task: TaskContext, node: Int): Unit = {
     // The task may have reached this executor during a pause, and have been replaced since.
-    if (System.nanoTime() - renewedAtNanos > Freshness.toNanos) catchUp()
+    if (left < LeaseGrants.Length - Freshness) catchUp(node)
     synchronized {
-      if (!isWatched) tellWatchdog(isNeeded = true)
-      holders += 1
+      if (left <= Duration.Zero) throw new IOException("the executor's lease has ended")
+      if (!isWatched) tellWatchdog(Some(left))
+      holders += node
     }
-    task.addTaskCompletionListener[Unit](_ => synchronized(holders -= 1))
+    task.addTaskCompletionListener[Unit](_ => synchronized[Unit](holders -= node))
     task.killTaskIfInterrupted()
   }
+
+  private def left: FiniteDuration = (endNanos - System.nanoTime()).nanos
 
   private def keepRenewing(): Unit = while (true) {
     Thread.sleep(RenewalInterval.toMillis)
     Try {
-      if (synchronized(holders > 0)) renew()
-      val isLost = isDaemonPaused
-      synchronized(if (isWatched && !(isLost && holders > 0)) tellWatchdog(isNeeded = holders > 0))
+      val nodes = synchronized(holders.toSet)
+      if (nodes.nonEmpty) renew(nodes)
+      synchronized(if (isWatched) tellWatchdog(Option.when(holders.nonEmpty)(left)))
     }
   }
 
-  /** The driver gives up a node whose daemon is silent, even if its executor answers. */
-  private def isDaemonPaused: Boolean = Try {
-    val daemon = ProcessHandle.current.parent.get.pid
-    Files
-      .readAllLines(Path.of(s"/proc/$daemon/status"))
-      .stream
-      .anyMatch(_.matches("State:.*stop.*"))
-  }.getOrElse(false)
-
-  /** It does not ask the driver's scheduler, which may be far behind in a wide pod. */
-  private def renew(): Unit = {
-    val (askedAtNanos, driver) = (System.nanoTime(), backend.driver.get)
-    backend.rpcEnv.setupEndpointRef(driver.address, driver.name)
-    renewedAtNanos = askedAtNanos
+  private def renew(nodes: Set[Int]): Unit = {
+    val askedAtNanos = System.nanoTime()
+    endNanos = askedAtNanos + grants.askSync[Long](LeaseGrants.Renew(nodes), Timeout)
   }
 
-  private def catchUp(): Unit = {
-    val askedAtNanos = System.nanoTime()
+  private def catchUp(node: Int): Unit = {
     if (!backend.driver.get.askSync[Boolean](IsExecutorAlive(executorId), Timeout))
       throw new IllegalStateException("the driver has given up this executor")
+    renew(synchronized(holders.toSet) + node)
     // Its own answer comes after it has obeyed the driver's earlier orders to kill tasks.
     backend.self.askSync[Any](TaskThreadDump(-1), Timeout)
-    renewedAtNanos = askedAtNanos
   }
 
-  private def tellWatchdog(isNeeded: Boolean): Unit = {
-    watchdog.getOutputStream.write(if (isNeeded) '+' else '-')
+  private def tellWatchdog(limit: Option[FiniteDuration]): Unit = {
+    val seconds = limit.fold(0.0)(_.toUnit(SECONDS).max(0.1))
+    watchdog.getOutputStream.write("%04.1f".formatLocal(Locale.ROOT, seconds).getBytes(US_ASCII))
     watchdog.getOutputStream.flush()
-    isWatched = isNeeded
+    isWatched = limit.nonEmpty
   }
 }
 
 object ExecutorLease {
-
-  /** It ends before the driver gives the executor's tasks to another. */
-  private val Length = Reruns.LOST_AFTER_MILLIS.millis - 1.second
-
   private val RenewalInterval = 1.second
   private val Freshness = 3.seconds
   private val Timeout = new RpcTimeout(10.minutes, "an executor's lease")
 
   /**
-   * After a `+` the next byte must come in time. `timeout` exits with 124 when the time is up, and
-   * takes 0 for no limit. The input ends with the executor. The whole tree is listed before any of it
-   * is killed, since an orphan gets another parent.
+   * Each four bytes give the seconds in which the next must come. `timeout` takes 0 for no limit. The
+   * input ends with the executor, whose orphans are then known only by the variable in `$1`. The
+   * whole tree is listed before any of it is killed, since an orphan gets another parent.
    */
   private val Watch =
-    """limit=0
-      |while beat=$(timeout "$limit" head -c 1); status=$?; [ -n "$beat" ]; do
-      |  if [ "$beat" = + ]; then limit=$1; else limit=0; fi
-      |done
-      |[ "$status" = 124 ] || exit 0
+    """limit=00.0
+      |while beat=$(timeout "$limit" head -c 4); status=$?; [ -n "$beat" ]; do limit=$beat; done
+      |[ "$limit" != 00.0 ] || exit 0
       |tree() {
       |  [ "$1" != $$ ] || return
       |  echo "$1"
       |  for child in $(grep -ls "^PPid:[[:space:]]*$1\$" /proc/[0-9]*/status | cut -d/ -f3); do tree "$child"; done
       |}
-      |kill -s KILL $(tree "$0") 2>/dev/null
-      |echo "The executor was killed: it had tasks that may write, and no word from its driver for $1 s." >&2
+      |marked() { grep -lsxzF "$1" /proc/[0-9]*/environ | cut -d/ -f3; }
+      |case $status in
+      |  0) ;;
+      |  124) kill -s KILL $(tree "$0") 2>/dev/null ;;
+      |  *) exit 0 ;;
+      |esac
+      |for _ in 1 2 3; do kill -s KILL $(marked "$1") 2>/dev/null; done
+      |[ "$status" = 0 ] || echo "The executor was killed: it had tasks that may write, and its node had lost touch with the driver." >&2
       |""".stripMargin
 
   /** The reference has none, since it replaces no task. */
@@ -131,5 +129,5 @@ object ExecutorLease {
     ofThisProcess = Some(new ExecutorLease(backend, executorId))
 
   /** Call it before any of the task's own code runs. It throws if the task has been given up. */
-  def holdFor(task: TaskContext): Unit = ofThisProcess.foreach(_.holdFor(task))
+  def holdFor(task: TaskContext, node: => Int): Unit = ofThisProcess.foreach(_.holdFor(task, node))
 }
