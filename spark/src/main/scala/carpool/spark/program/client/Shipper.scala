@@ -227,7 +227,9 @@ private final class Shipper(host: HostLine, job: Job, standIns: () => RDD[_] => 
       added.toMap,
       nodeJars,
       contextSettings,
-      bound.rows.context.applicationId,
+      bound.rows.context.applicationId + AddedFiles
+        .sessionWithOwnFiles(bound.rows.context)
+        .mkString,
       properties.labels,
       isSpreadOnPurpose,
       keepsPartitions = bound.router == Router.ByExpression(inputs.size, SparkPartitionID()),

@@ -4,6 +4,8 @@ import java.lang.reflect.{Executable, Method, Modifier}
 
 import scala.collection.mutable
 
+import javassist.expr.{ExprEditor, FieldAccess}
+import javassist.{CtBehavior, CtClass}
 import org.apache.spark.sql.catalyst.catalog.ExternalCatalog
 
 /**
@@ -12,6 +14,7 @@ import org.apache.spark.sql.catalyst.catalog.ExternalCatalog
  * @param reason what would go wrong without the patch
  * @param isStatic whether it changes static methods, and not those of instances
  * @param loaded the class, if it is not on Spark's own class path
+ * @param fields if there are any, it changes all that use them in the class, and has no `members`
  */
 final class BytecodePatch private (
     val className: String,
@@ -19,7 +22,8 @@ final class BytecodePatch private (
     isPatched: Method => Boolean,
     withConstructors: Boolean,
     isStatic: Boolean,
-    loaded: Option[Class[_]] = None
+    loaded: Option[Class[_]] = None,
+    val fields: Seq[String] = Nil
 ) {
   def owner: Class[_] = loaded.getOrElse(Class.forName(className, false, getClass.getClassLoader))
 
@@ -30,6 +34,19 @@ final class BytecodePatch private (
         Modifier.isStatic(it.getModifiers) == isStatic && isPatched(it)
       )
     methods.toSeq ++ (if (withConstructors) owner.getDeclaredConstructors.toSeq else Nil)
+  }
+
+  /** The code that is changed. */
+  def codeIn(code: CtClass): Seq[CtBehavior] =
+    if (fields.isEmpty) members.map(Interception.codeOf(_, code))
+    else (code.getDeclaredMethods.toSeq ++ code.getDeclaredConstructors).filter(usesAField)
+
+  private def usesAField(member: CtBehavior): Boolean = {
+    var isUsed = false
+    member.instrument(new ExprEditor {
+      override def edit(use: FieldAccess): Unit = isUsed |= fields.contains(use.getFieldName)
+    })
+    isUsed
   }
 
   /** The same patch for a class that a program has loaded. */
@@ -47,6 +64,7 @@ final class BytecodePatch private (
 object BytecodePatch {
   private val listed = mutable.Buffer.empty[BytecodePatch]
   private val Sql = "org.apache.spark.sql"
+  private val Security = "org.apache.hadoop.security"
   private val Constructor = "<init>"
 
   def all: Seq[BytecodePatch] = listed.toSeq
@@ -294,8 +312,90 @@ object BytecodePatch {
     "A task and its TRANSFORM would look for the program's files in the folder of the shared executor."
   )
 
-  val PipeFolder: BytecodePatch = patch("org.apache.spark.rdd.PipedRDD", "compute")(
-    "The command of pipe would not start among the program's files."
+  val CommandFolder: BytecodePatch = patch("java.lang.ProcessBuilder", "start")(
+    "A task's command, such as that of pipe, would not start among the program's files."
+  )
+
+  val RelativeFiles: BytecodePatch = patchWhere("java.io.File")(!_.isSynthetic)(
+    "A relative path in a task would miss the program's files, and find those that other jobs wrote."
+  )
+
+  val RelativePaths: BytecodePatch = patchWhere("sun.nio.fs.UnixPath") { method =>
+    Set("getByteArrayForSysCalls", "toAbsolutePath")(method.getName) && !method.isBridge
+  }(RelativeFiles.reason)
+
+  val FileStreams: Seq[BytecodePatch] =
+    Seq("FileInputStream", "FileOutputStream", "RandomAccessFile")
+      .map(name => patch(s"java.io.$name", "open")(RelativeFiles.reason))
+
+  val UserTypes: BytecodePatch = patchUsers(s"$Sql.types.UDTRegistration$$", "udtMap")(
+    "A task would find the class that another program has registered under the same name."
+  )
+
+  val NamedClasses: Seq[BytecodePatch] = Seq(
+    patchUsers("org.apache.hadoop.io.WritableName", "NAME_TO_CLASS", "CLASS_TO_NAME") _,
+    patchUsers("net.razorvine.pickle.Pickler", "customPicklers", "customDeconstructors") _,
+    patchUsers("net.razorvine.pickle.Unpickler", "objectConstructors") _
+  ).map(_(UserTypes.reason))
+
+  val HadoopSerializations: BytecodePatch =
+    patchUsers("org.apache.hadoop.util.ReflectionUtils", "serialFactory")(
+      "A record would be copied with an earlier program's io.serializations."
+    )
+
+  val HiveInputContexts: BytecodePatch =
+    patchUsers("org.apache.hadoop.hive.ql.io.IOContextMap", "globalMap", "attemptMap")(
+      "A Hive function would be told of the file that another program was reading."
+    )
+
+  val CurrentUser: BytecodePatch = patchStatic("javax.security.auth.Subject", "getSubject")(
+    "The tokens and keys that a task adds to Hadoop's current user would reach other jobs."
+  )
+
+  val SecurityState: Seq[BytecodePatch] = Seq(
+    patchUsers(s"$Security.UserGroupInformation", "loginUserRef", "conf", "authenticationMethod") _,
+    patchUsers(
+      s"$Security.authentication.util.KerberosName",
+      "rules",
+      "ruleMechanism",
+      "defaultRealm"
+    ) _,
+    patchUsers(
+      s"$Security.SecurityUtil",
+      "useIpForTokenService",
+      "hostResolver",
+      "domainNameResolver",
+      "securityInfoProviders"
+    ) _,
+    patchUsers(s"$Security.token.Token", "tokenKindMap", "renewers") _,
+    patchUsers(s"$Security.ssl.DelegatingSSLSocketFactory", "instance") _,
+    patchUsers("javax.security.auth.login.Configuration", "configuration") _,
+    patchUsers("sun.security.krb5.Config", "singleton") _,
+    patchUsers("java.security.Security", "props") _,
+    patchUsers("sun.security.jca.Providers", "providerList") _,
+    patchUsers("javax.net.ssl.SSLContext", "defaultContext") _,
+    patchUsers(
+      "sun.security.ssl.SSLContextImpl$DefaultSSLContext",
+      "reservedException",
+      "keyManagers",
+      "trustManagers"
+    ) _,
+    patchUsers("sun.security.ssl.TrustStoreManager", "tam") _,
+    patchUsers(
+      "javax.net.ssl.HttpsURLConnection",
+      "defaultSSLSocketFactory",
+      "defaultHostnameVerifier"
+    ) _,
+    patchUsers("java.net.HttpURLConnection", "followRedirects") _,
+    patchUsers("java.net.Authenticator", "theAuthenticator") _,
+    patchUsers("java.net.ProxySelector", "theProxySelector") _,
+    patchUsers("java.net.CookieHandler", "cookieHandler") _,
+    patchUsers("java.net.ResponseCache", "theResponseCache") _,
+    patchUsers("java.net.URL", "factory", "handlers") _
+  ).map(
+    _(
+      "A task would log in or connect with another program's credentials, certificates or handlers."
+    )
   )
 
   val TimeOfDay: BytecodePatch =
@@ -320,6 +420,9 @@ object BytecodePatch {
 
   private def patchStatic(className: String, names: String*)(reason: String) =
     patchWhere(className, isStatic = true)(it => names.contains(it.getName))(reason)
+
+  private def patchUsers(className: String, fields: String*)(reason: String) =
+    listed.addOne(new BytecodePatch(className, reason, _ => false, false, false, None, fields)).last
 
   private def patchWhere(
       className: String,

@@ -59,15 +59,19 @@ object Interception {
 
   /** Edits the code of each of the patch's methods and constructors. */
   def change(patch: BytecodePatch)(edit: CtBehavior => Unit): Unit =
-    changeEach(patch)((_, code) => edit(code))
+    retransform(patch.owner)(code => requireSome(patch, patch.codeIn(code)).foreach(edit))
 
   private def changeEach(patch: BytecodePatch)(edit: (Executable, CtBehavior) => Unit): Unit = {
-    val members = patch.members
+    val members = requireSome(patch, patch.members)
+    retransform(patch.owner)(code => members.foreach(member => edit(member, codeOf(member, code))))
+  }
+
+  private def requireSome[T](patch: BytecodePatch, members: Seq[T]): Seq[T] = {
     require(
       members.nonEmpty,
       s"this version of ${patch.className} lacks a method that Carpool patches"
     )
-    retransform(patch.owner)(code => members.foreach(member => edit(member, codeOf(member, code))))
+    members
   }
 
   private[compat] def codeOf(member: Executable, owner: CtClass): CtBehavior = {

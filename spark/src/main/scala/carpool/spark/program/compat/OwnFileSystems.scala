@@ -35,7 +35,7 @@ final class OwnFileSystems(loader: ClassLoader) {
 /**
  * Hadoop keeps one file system for each scheme and authority in a JVM, with the address and the
  * credentials of whoever asked first. This adds the program to that key. A program is known by the
- * class loader of its Hadoop settings, which holds on any thread.
+ * class loader of its Hadoop settings, which holds on any thread, or else by its task.
  */
 object OwnFileSystems {
   private val Self = getClass.getName.stripSuffix("$")
@@ -60,7 +60,7 @@ object OwnFileSystems {
     }
   }
 
-  /** For the intercepted method. It is 0 for the pool's own settings. */
+  /** For the intercepted method. It is 0 for the pool's own work. */
   def numberOf(settings: Configuration): Long = of(settings).fold(0L)(_.number)
 
   /** For the intercepted method. */
@@ -70,7 +70,7 @@ object OwnFileSystems {
   }
 
   private def of(settings: Configuration): Option[OwnFileSystems] =
-    Option(settings.getClassLoader).collect { case loader: ProgramClassLoader =>
-      loader.fileSystems
+    (Iterator(settings.getClassLoader) ++ ProgramClassLoader.current).collectFirst {
+      case loader: ProgramClassLoader => loader.fileSystems
     }
 }

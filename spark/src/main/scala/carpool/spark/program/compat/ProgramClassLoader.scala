@@ -28,6 +28,8 @@ final class ProgramClassLoader(
 
   private[compat] val constants = new Constants
 
+  def add(jar: Path): Unit = addURL(jar.toUri.toURL)
+
   override protected def findClass(name: String): Class[_] = {
     // A class file names its own methods, and every class whose methods it calls.
     val classFile = Option(getResourceAsStream(name.replace('.', '/') + ".class")).fold("") {
@@ -40,4 +42,10 @@ final class ProgramClassLoader(
     if (classFile.contains("<clinit>")) constants.watch(found)
     found
   }
+}
+
+object ProgramClassLoader {
+
+  /** That of the program for which this thread is working. */
+  def current: Option[ClassLoader] = ProgramEnvironment.current.map(_.loader)
 }

@@ -8,6 +8,7 @@ import scala.collection.immutable.BitSet
 import scala.collection.mutable
 import scala.concurrent.Future
 import scala.jdk.CollectionConverters._
+import scala.reflect.ClassTag
 import scala.util.Try
 
 import carpool.link.Digest
@@ -60,6 +61,12 @@ final class ProgramService(
   private val shared = CacheBuilder.newBuilder.weakValues.build[Digest, AnyRef]()
 
   private val redactor = Redactor.of(job)
+
+  private val workspaces = new SentWorkspaces(
+    job.files.asScala.map(_.name).toSet,
+    spec => send(newWorkspace(spec)),
+    files => send(sourcesOf(files))
+  )
 
   val transcript = new Transcript(host.log, redactor, keepsOutput = !ApplicationSpec.isServer(job))
 
@@ -149,6 +156,7 @@ final class ProgramService(
       case sent: Broadcast[_] => sent.unpersist(false)
       case _ =>
     }
+    workspaces.clear()
   }
 
   private def demote(number: Long): Unit =
@@ -207,31 +215,7 @@ final class ProgramService(
       }
       once(s"cost ${broadcast.id}")(new BroadcastCost(Internals.sentBytes(broadcast) + stowedBytes))
     }
-    val listing = spec.addedFiles.toSeq.sortBy(_._1).flatMap { case (name, value) =>
-      (name +: value.digests.map(_.hex)).map(_.getBytes)
-    }
-    val settings = spec.settings.flatMap { case (key, value) => Seq(key, value).map(_.getBytes) }
-    val workspace = once(spec.context, listing ++ settings: _*) {
-      val added = spec.addedFiles.transform {
-        case (_, Value.Enclosed(bytes)) => Seq(ProgramService.sourceOf(bytes))
-        case (_, Value.Stowed(all)) => all.map(stowed)
-      }
-      val files = ShippedFiles(
-        job.files.asScala.toSeq,
-        file =>
-          if (isForReference) host.source(file) else ProgramService.cached(file, host.source(file))
-      )
-      sc.broadcast(
-        new Workspace(
-          files,
-          spec.nodeJars,
-          added,
-          spec.settings,
-          ApplicationSpec.of(job).python,
-          redactor
-        )
-      )
-    }
+    val sent = workspaces.of(spec)
     val earlier = spec.earlier.map(number => number -> stages.get(number)).toMap
     val keys = spec.broadcasts.map(value => AttachedBroadcast.keyOf(value.digests))
     val inherited =
@@ -256,7 +240,7 @@ final class ProgramService(
         packed,
         tables,
         earlier,
-        Cargo(workspace, inherited ++ keys.zip(values)),
+        Cargo(sent.workspace, sent.additions, inherited ++ keys.zip(values)),
         costs,
         saltOf(spec),
         Option.when(spec.mayReadTheDate)(Digest.of(launch.functionSalt.getBytes).low),
@@ -265,6 +249,29 @@ final class ProgramService(
         )
       )
     )
+  }
+
+  private def newWorkspace(spec: StageSpec): Workspace = new Workspace(
+    ShippedFiles(
+      job.files.asScala.toSeq,
+      file =>
+        if (isForReference) host.source(file) else ProgramService.cached(file, host.source(file))
+    ),
+    spec.nodeJars,
+    sourcesOf(spec.addedFiles),
+    spec.settings,
+    ApplicationSpec.of(job).python,
+    redactor
+  )
+
+  private def sourcesOf(files: Map[String, Value]): Workspace.Added = files.transform {
+    case (_, Value.Enclosed(bytes)) => Seq(ProgramService.sourceOf(bytes))
+    case (_, Value.Stowed(all)) => all.map(stowed)
+  }
+
+  private def send[T: ClassTag](value: T): Broadcast[T] = {
+    val sent = sc.broadcast(value)
+    once(s"files ${sent.id}")(sent)
   }
 
   private def noteRead(table: String, segmentIds: Seq[String]): Unit = synchronized {

@@ -55,15 +55,18 @@ final case class SplitWithFiles(partition: Partition, files: LocalInputs.Own)
 /**
  * What a stage's packed objects need beside them. Each part reaches an executor once.
  *
+ * @param additions the files that the program added after its workspace was sent
  * @param values by their keys, its own broadcasts and any that the records of earlier stages may hold
  */
 final case class Cargo(
     workspace: Broadcast[Workspace],
+    additions: Seq[Broadcast[Workspace.Added]],
     values: Map[String, Broadcast[PackedValue]]
 ) {
 
   /** A task keeps to one copy of the program's files, even if another task finds it damaged. */
-  @transient lazy val current: Workspace = workspace.value.intact()
+  @transient lazy val current: Workspace =
+    workspace.value.intact().including(additions.map(_.value))
 
   def unpacker(sources: Map[String, RowSource]): Unpacker =
     new Unpacker(current, values, sources)

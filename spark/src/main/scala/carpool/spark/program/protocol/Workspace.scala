@@ -5,6 +5,7 @@ import java.lang.ref.Cleaner
 import java.nio.file.{Files, Path}
 import java.util.concurrent.atomic.AtomicLong
 
+import scala.collection.mutable
 import scala.util.Using
 
 import carpool.metadata.jobs.Redactor
@@ -20,7 +21,7 @@ import org.apache.spark.carpool.CodegenCache
  * process lets go of this object.
  *
  * @param nodeJars those that each node has already. They come after the shipped ones.
- * @param added by name, those that the program added while it ran. A folder's ends in a slash.
+ * @param added those that the program had added by then. For later ones, see [[including]].
  * @param settings those that its tasks see in place of the pool's
  * @param python the interpreter for its Python functions
  * @param redactor knows the job's passwords
@@ -28,13 +29,14 @@ import org.apache.spark.carpool.CodegenCache
 final class Workspace(
     files: ShippedFiles,
     val nodeJars: NodeJars,
-    added: Map[String, Seq[BlockSource]],
+    added: Workspace.Added,
     settings: Seq[(String, String)],
     val python: String,
     val redactor: Redactor
 ) extends Serializable {
   @transient private var unpacked: UnpackedFiles = _
   @transient private var damage: DamagedFileException = _
+  @transient private lazy val addedLater = mutable.Buffer.empty[Workspace.Added]
   @transient private lazy val replacement =
     new Workspace(files, nodeJars, added, settings, python, redactor)
 
@@ -42,19 +44,37 @@ final class Workspace(
     val made = Files.createTempDirectory("application")
     Workspace.deleteAfter(this, made)
     unpacked = files.unpackInto(made)
-    def write(name: String, read: () => Array[Byte]): Unit = {
-      val (file, bytes) = (made.resolve(name), read())
-      Files.createDirectories(file.getParent)
-      Files.write(file, bytes).toFile.setExecutable(true)
-      unpacked.add(file.normalize, bytes, read)
-    }
-    added.foreach {
-      case (name, _) if name.endsWith("/") => Files.createDirectories(made.resolve(name))
-      case (name, stretches) => write(name, Workspace.joined(stretches))
-    }
-    Workspace.Modules.foreach { case (name, bytes) => write(name, () => bytes) }
+    writeAll(made, added)
+    Workspace.Modules.foreach { case (name, bytes) => write(made.resolve(name), () => bytes) }
     Workspace.collectNowAndThen(files.bytes)
     made
+  }
+
+  /**
+   * Unpacks those of the program's later additions that are new here. As in Spark they join the same
+   * folder and class loader, so its classes keep their static fields.
+   *
+   * @param additions oldest first. Of any two such lists, one begins with the other.
+   */
+  def including(additions: Seq[Workspace.Added]): Workspace = synchronized {
+    for (more <- additions.drop(addedLater.size)) {
+      writeAll(folder, more -- Workspace.Modules.map(_._1))
+      archivesAmong(more.keys.toSeq.sorted, Seq(".jar")).foreach(classLoader.add)
+      addedLater += more
+    }
+    this
+  }
+
+  private def writeAll(into: Path, more: Workspace.Added): Unit = more.foreach {
+    case (name, _) if name.endsWith("/") => Files.createDirectories(into.resolve(name))
+    case (name, stretches) => write(into.resolve(name), Workspace.joined(stretches))
+  }
+
+  private def write(file: Path, read: () => Array[Byte]): Unit = {
+    val bytes = read()
+    Files.createDirectories(file.getParent)
+    Files.write(file, bytes).toFile.setExecutable(true)
+    unpacked.add(file.normalize, bytes, read)
   }
 
   /**
@@ -81,7 +101,7 @@ final class Workspace(
 
   @transient lazy val classLoader: ProgramClassLoader = {
     val loader = new ProgramClassLoader(
-      (searchPath(".jar") ++ nodeJars.locate()).map(_.toUri.toURL),
+      ((folder +: archivesAmong(firstNames, Seq(".jar"))) ++ nodeJars.locate()).map(_.toUri.toURL),
       getClass.getClassLoader,
       settings,
       folder
@@ -91,17 +111,25 @@ final class Workspace(
     loader
   }
 
-  def pythonPath: String =
-    (searchPath(".zip", ".egg", ".whl") ++ sys.env.get("PYTHONPATH")).mkString(File.pathSeparator)
+  def pythonPath: String = {
+    val names = firstNames ++ synchronized(addedLater.toSeq).flatMap(_.keys.toSeq.sorted)
+    val path = folder +: archivesAmong(names, Seq(".zip", ".egg", ".whl"))
+    (path ++ sys.env.get("PYTHONPATH")).mkString(File.pathSeparator)
+  }
 
   /** The program's own file is the first that was shipped, and so prevails over its libraries. */
-  private def searchPath(archives: String*): Seq[Path] =
-    folder +: (files.names ++ added.keys.toSeq.sorted).distinct
+  private def firstNames: Seq[String] = files.names ++ added.keys.toSeq.sorted
+
+  private def archivesAmong(names: Seq[String], archives: Seq[String]): Seq[Path] =
+    names.distinct
       .filter(name => !name.contains('/') && archives.exists(name.endsWith))
       .map(folder.resolve)
 }
 
 object Workspace {
+
+  /** Files that a program added while it ran, by name. A folder's name ends in a slash. */
+  type Added = Map[String, Seq[BlockSource]]
 
   /** Spark starts the first in place of PySpark's own daemon: see `Settings.Applications`. */
   private val Modules =

@@ -5,7 +5,7 @@ import java.util.concurrent.atomic.AtomicReference
 import java.util.concurrent.{ConcurrentHashMap, CopyOnWriteArrayList}
 import java.util.{ServiceConfigurationError, ServiceLoader}
 
-import scala.collection.parallel
+import scala.collection.{mutable, parallel}
 import scala.concurrent.ExecutionContext
 import scala.jdk.CollectionConverters._
 import scala.util.Try
@@ -14,7 +14,9 @@ import carpool.spark.program.compat.{BytecodePatch, Interception, ProgramClassLo
 import org.apache.commons.lang3.reflect.{FieldUtils, MethodUtils}
 import org.apache.hadoop.fs.FileSystem
 import org.apache.hadoop.io.compress.CompressionCodec
+import org.apache.spark.sql.execution.python.EvaluatePython
 import org.apache.spark.sql.jdbc.{JdbcDialect, JdbcDialects}
+import org.apache.spark.sql.types.UDTRegistration
 import org.apache.spark.util.Utils
 import org.sparkproject.guava.cache.{CacheBuilder, CacheLoader}
 
@@ -24,7 +26,7 @@ import org.sparkproject.guava.cache.{CacheBuilder, CacheLoader}
  * state.
  */
 private object OwnRegistries {
-  import OwnStatics.separate
+  import OwnStatics.{ownCopy, separate, Copy}
 
   /** Call it with the pool's class loader, from which the shared registries are filled. */
   def install(): Unit = {
@@ -33,6 +35,8 @@ private object OwnRegistries {
     Class.forName(BytecodePatch.ParallelCollections.className) // It makes the global threads too.
     FileSystem.getFileSystemClass("file", null)
     Class.forName(BytecodePatch.CodecServices.className)
+    UDTRegistration.exists("")
+    EvaluatePython.registerPicklers()
 
     ownCopy(BytecodePatch.JdbcDialects, "dialects") { (loader, shared) =>
       offeredBy(loader, classOf[JdbcDialect]).reverse ++ shared.asInstanceOf[List[JdbcDialect]]
@@ -70,6 +74,14 @@ private object OwnRegistries {
     ownCopy(BytecodePatch.Json4sTypes, "stringTypes") { (_, shared) =>
       shared.getClass.getConstructor().newInstance()
     }
+    for (patch <- BytecodePatch.NamedClasses) ownCopies(patch) { (_, shared) =>
+      new java.util.HashMap(shared.asInstanceOf[java.util.Map[AnyRef, AnyRef]])
+    }
+    ownCopies(BytecodePatch.UserTypes)((_, shared) =>
+      shared.asInstanceOf[mutable.Map[_, _]].clone()
+    )
+    ownCopies(BytecodePatch.HadoopSerializations)((_, _) => null)
+    ownCopies(BytecodePatch.HiveInputContexts)((_, _) => new ConcurrentHashMap[AnyRef, AnyRef])
     Interception.around(BytecodePatch.Json4sClasses) { call =>
       val others = call.arguments.last.asInstanceOf[Iterable[ClassLoader]]
       val loaders = ProgramEnvironment.current.map(_.loader).toVector ++
@@ -85,21 +97,27 @@ private object OwnRegistries {
   def ownToken(token: String): String =
     ProgramEnvironment.current.fold(token)(program => s"$token ${program.folder}")
 
-  /** Hive keeps the default time zone in each thread that has used it, whose next task is another's. */
-  def forgetZonesOfThread(): Unit = ZonesOfThreads.foreach(_.remove())
+  /** Hive keeps the time zone and a session in each thread, whose next task is another program's. */
+  def forgetStateOfThread(): Unit = StateOfThreads.foreach(_.remove())
 
-  private lazy val ZonesOfThreads: Seq[ThreadLocal[_]] = Seq(
+  private lazy val StateOfThreads: Seq[ThreadLocal[_]] = Seq(
     "org.apache.hadoop.hive.serde2.io.DateWritable" -> "LOCAL_TIMEZONE",
     "org.apache.hadoop.hive.serde2.io.DateWritable" -> "LOCAL_CALENDAR",
     "org.apache.hadoop.hive.serde2.io.TimestampWritable" -> "threadLocalDateFormat",
     "org.apache.hadoop.hive.ql.io.parquet.timestamp.NanoTimeUtils" -> "parquetLocalCalendar",
-    "org.apache.hive.common.util.DateUtils" -> "dateFormatLocal"
+    "org.apache.hive.common.util.DateUtils" -> "dateFormatLocal",
+    "org.apache.hadoop.hive.ql.session.SessionState" -> "tss",
+    "org.apache.hadoop.hive.ql.exec.MapredContext" -> "contexts",
+    "org.apache.hadoop.hive.ql.io.IOContextMap" -> "sparkThreadLocal",
+    "org.apache.hadoop.hive.ql.io.IOContextMap" -> "threadAttemptId"
   ).map { case (owner, field) =>
     FieldUtils.readStaticField(Class.forName(owner), field, true).asInstanceOf[ThreadLocal[_]]
   }
 
-  private def ownCopy(patch: BytecodePatch, field: String)(copy: OwnStatics.Copy): Unit =
-    separate(patch, Seq(field), Some(copy))
+  private def ownCopies(patch: BytecodePatch)(copy: Copy): Unit = {
+    Class.forName(patch.className)
+    separate(patch, patch.fields, patch.fields.map(_ -> copy).toMap)
+  }
 
   /** The services in a program's own jars. As in Hadoop, one that cannot be loaded is left out. */
   def offeredBy[T](loader: ClassLoader, kind: Class[T]): List[T] = {

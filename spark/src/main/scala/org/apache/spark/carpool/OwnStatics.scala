@@ -1,14 +1,11 @@
 package org.apache.spark.carpool
 
-import java.io.ByteArrayInputStream
-import java.lang.invoke.MethodHandles
 import java.util.concurrent.ConcurrentHashMap
 import java.util.function.{Predicate, UnaryOperator}
 import java.util.Properties
 
-import carpool.spark.program.compat.{BytecodePatch, Interception}
+import carpool.spark.program.compat.BytecodePatch
 import javassist.expr.{ExprEditor, FieldAccess}
-import javassist.{ClassPool, CtField}
 
 /** One program's values of the static fields that it does not share, by their names. Thread-safe. */
 final class OwnStatics {
@@ -28,22 +25,22 @@ object OwnStatics {
   /** Finding the program may itself read a system property or the locale. */
   private val isSearching = new ThreadLocal[Boolean]
 
-  /** For a process that runs tasks. The JVM must have the agent of [[Interception]]. */
+  /** For a process that runs tasks. The JVM must have the agent of `Interception`. */
   def install(): Unit = {
     separate(BytecodePatch.DefaultTimeZone, Seq("defaultTimeZone"))
     separate(
       BytecodePatch.DefaultLocale,
       Seq("defaultLocale", "defaultDisplayLocale", "defaultFormatLocale")
     )
-    separate(
-      BytecodePatch.SystemProperties,
-      Seq("props"),
-      Some((_, shared) => shared.asInstanceOf[Properties].clone())
-    )
+    ownCopy(BytecodePatch.SystemProperties, "props") { (_, shared) =>
+      val own = shared.asInstanceOf[Properties].clone().asInstanceOf[Properties]
+      own.setProperty("user.dir", OwnFolder.orNull().getPath)
+      own
+    }
   }
 
   /** `apply` stands in for a read of the field. `test` takes a write, unless it is the pool's own. */
-  private final class Field(name: String, copy: Option[Copy])
+  private[carpool] final class Field(name: String, copy: Option[Copy])
       extends UnaryOperator[AnyRef]
       with Predicate[AnyRef] {
     @volatile private var mayDiffer = copy.nonEmpty
@@ -76,38 +73,27 @@ object OwnStatics {
       finally isSearching.set(false)
     }
 
+  private[carpool] def ownCopy(patch: BytecodePatch, name: String)(copy: Copy): Unit =
+    separate(patch, Seq(name), Map(name -> copy))
+
+  /** @param copies by name. Any other field starts with the executor's value. */
   private[carpool] def separate(
       patch: BytecodePatch,
       names: Seq[String],
-      copy: Option[Copy] = None
+      copies: Map[String, Copy] = Map.empty
   ): Unit = {
-    val holder = s"java.lang.Carpool${patch.owner.getSimpleName.stripSuffix("$")}"
-    val classFile = defineHolder(holder, names.map(name => name -> new Field(name, copy)))
-    Interception.change(patch) { method =>
-      method.getDeclaringClass.getClassPool.makeClassIfNew(new ByteArrayInputStream(classFile))
-      method.instrument(new ExprEditor {
-        override def edit(use: FieldAccess): Unit = if (names.contains(use.getFieldName)) {
-          def as(kind: String) = s"((java.util.function.$kind) $holder.${use.getFieldName})"
-          use.replace(
-            if (use.isReader) s"$$_ = ($$r) ${as("Function")}.apply($$proceed());"
-            else s"if (!${as("Predicate")}.test($$1)) $$proceed($$$$);"
-          )
-        }
-      })
-    }
-  }
-
-  /**
-   * The JDK's classes cannot name ours, so this adds a class to the JDK whose static fields hold our
-   * objects. Returns its class file.
-   */
-  private def defineHolder(className: String, fields: Seq[(String, Field)]): Array[Byte] = {
-    val code = new ClassPool(true).makeClass(className)
-    for ((name, _) <- fields) code.addField(CtField.make(s"public static Object $name;", code))
-    val classFile = code.toBytecode
-    val holder =
-      MethodHandles.privateLookupIn(classOf[System], MethodHandles.lookup).defineClass(classFile)
-    for ((name, field) <- fields) holder.getField(name).set(null, field)
-    classFile
+    val bridge = new JdkBridge(
+      patch.owner.getSimpleName.stripSuffix("$"),
+      names.map(name => name -> new Field(s"${patch.className}.$name", copies.get(name)))
+    )
+    bridge.change(patch)(_.instrument(new ExprEditor {
+      override def edit(use: FieldAccess): Unit = if (names.contains(use.getFieldName)) {
+        def as(interface: String) = bridge.as(interface, use.getFieldName)
+        use.replace(
+          if (use.isReader) s"$$_ = ($$r) ${as("Function")}.apply(($$w) $$proceed());"
+          else s"if (!${as("Predicate")}.test(($$w) $$1)) $$proceed($$$$);"
+        )
+      }
+    }))
   }
 }

@@ -47,7 +47,7 @@ final class ProgramEnvironment(
     val before = chosen.get
     task.addTaskCompletionListener[Unit](_ => chosen.set(before))
     chosen.set(Some(this))
-    OwnRegistries.forgetZonesOfThread()
+    OwnRegistries.forgetStateOfThread()
     val id = task.taskAttemptId()
     if (ofTask.putIfAbsent(id, this).isEmpty)
       task.addTaskCompletionListener[Unit](_ => ofTask -= id)
@@ -90,6 +90,7 @@ object ProgramEnvironment {
     hasHadProgram = true
     OwnStatics.install()
     OwnRegistries.install()
+    OwnSecurity.install()
     OwnFolder.install()
   }
 
@@ -112,7 +113,7 @@ object ProgramEnvironment {
       .map(_.asInstanceOf[ProgramClassLoader].environment)
   }
 
-  private def choosing[T](environment: Option[ProgramEnvironment])(body: => T): T = {
+  private[carpool] def choosing[T](environment: Option[ProgramEnvironment])(body: => T): T = {
     val before = chosen.get
     chosen.set(environment)
     try body

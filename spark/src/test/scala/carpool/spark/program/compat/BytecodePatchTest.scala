@@ -19,13 +19,13 @@ class BytecodePatchTest {
   private val onClassPath = BytecodePatch.all.filter(_ != BytecodePatch.DeltaOptimizedWrite)
 
   @Test def everyPatchFindsItsMethods(): Unit =
-    assertEquals(Nil, onClassPath.filter(_.members.isEmpty).map(_.className))
+    assertEquals(Nil, onClassPath.filter(codeOf(_).isEmpty).map(_.className))
 
   /** The JDK is left out, because Carpool runs on several. */
   @Test def thePatchedMethodsAreThoseThatThePatchesWereWrittenFor(): Unit = {
     val found = for {
-      patch <- onClassPath if !patch.className.startsWith("java.")
-      code <- patch.members.map(Interception.codeOf(_, classes.get(patch.className)))
+      patch <- onClassPath if !patch.className.matches("(javax?|sun)[.].*")
+      code <- codeOf(patch)
     } yield s"${code.getLongName.replaceAll("""(?<=[(,])[\w.]+\.""", "")} ${digestOf(code)}"
     val now = Files.write(Path.of("target/patched-methods.txt"), found.sorted.asJava)
     val reviewed = Path.of("src/test/resources/patched-methods.txt")
@@ -54,6 +54,8 @@ class BytecodePatchTest {
       for (user <- onDataPath; used <- uses(user) & patching) yield user -> used
     )
   }
+
+  private def codeOf(patch: BytecodePatch) = patch.codeIn(classes.get(patch.className))
 
   private def outermost(className: String) = className.takeWhile(_ != '$')
 
