@@ -125,8 +125,8 @@ may if the program is not deterministic, reads changed files in another way, or 
 
 ## Where a program can tell the pool from a cluster
 
-- `--files`, `--py-files` and `--jars` are one option. What it ships can be imported, and is in the working folder of Python functions,
-  where `SparkFiles.get` finds it. A jar's functions find it on their class path, and by `SparkFiles.get` too. The same goes for what
+- `--files`, `--py-files` and `--jars` are one option. What it ships can be imported, and is in the working folder of functions,
+  where `SparkFiles.get` finds it. A jar's functions also find it on their class path, but their native code needs its absolute path. The same goes for what
   the program adds with `addFile`, `addArchive`, `addPyFile` or `ADD JAR`, and a notebook's session with `addArtifacts`.
 - Results, broadcasts and shuffles use your `spark.serializer`, and a jar's tasks find your settings in `SparkEnv.get.conf`.
 - Python's time zone is the session's, in the script and in its functions, whatever the machines' own is. That is UTC unless you set

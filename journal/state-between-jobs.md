@@ -7,7 +7,7 @@ On a Spark cluster each application has its own JVMs. In a pool, all jobs share 
 A scan of the bytecode listed each static field that is assigned outside its class's initialiser, each static collection in a class that adds to one, and each static thread-local, cache, pool, registry, service loader, calendar or configuration.
 It covered Spark 4.1's core, common-utils, unsafe, catalyst, sql-api, sql and hive; Hadoop 3.4.2's client API; Hive 2.3.10's common, exec, metastore, serde, shims and storage API; and Parquet's and ORC's Hadoop layers.
 It left out the packages that no task or script runs: servers, web pages, YARN, streaming, and Hive's own planner and engines. The tables group its results, and add the fields of `SparkEnv`.
-Most entries were judged from their keys and their use, without an experiment. `TenantsTest` tries those marked with a dagger (†).
+Most entries were judged from their keys and their use, without an experiment. `TenantsTest` and `OneExecutorTest` try those marked with a dagger (†).
 
 To check a class after an upgrade, run `javap -p -cp 'build/lib/spark/*' CLASS | grep static`.
 
@@ -21,7 +21,7 @@ To check a class after an upgrade, run `javap -p -cp 'build/lib/spark/*' CLASS |
 | The block manager's broadcasts | The broadcast's id | They travel by digest (`AttachedBroadcast`) |
 | The block manager's cached blocks, and map outputs | The RDD's or shuffle's id | A program's caches and shuffles are stages, and never blocks |
 | `AccumulatorContext` | The accumulator's id | `Unpacker` makes new accumulators for each input |
-| Added files, and the folder of a `TRANSFORM` or `pipe` † | The file's name | `OwnFolder` |
+| Added files, and the working folder of a task and its commands † | The file's name | `OwnFolder` |
 | `CodeGenerator.cache` | Class loader and text | Each program has its own loader |
 | `SQLConf.sqlConfEntries`, `ConfigEntry.knownConfigs` | The setting's name | `SettingsTurns` |
 | `InputFileBlockHolder` | The thread | `EnterFile.reset` before each input |
@@ -36,13 +36,18 @@ To check a class after an upgrade, run `javap -p -cp 'build/lib/spark/*' CLASS |
 | Hive's `RCFileRecordReader.syncCache` | Path and offset | `hive.exec.rcfile.use.sync.cache` is off |
 | The JDK's default time zone †, locale and system properties | The JVM | `OwnStatics` |
 | Joda's default zone †, Scala's global threads †, the classes that Avro † and json4s † have found | The JVM; the class's name | `OwnRegistries` |
+| Hadoop's current user † and login user †, `KerberosName` †, `SecurityUtil` †, the kinds of token, the JDK's JAAS † and Kerberos † settings | The JVM | `OwnSecurity` |
+| `DelegatingSSLSocketFactory` †, and the JDK's trust store †, key store, security providers † and security properties † | The JVM | `OwnSecurity` |
+| The JDK's default authenticator †, proxies †, cookies †, response cache, URL handlers † and settings of HTTP connections † | The JVM | `OwnSecurity` |
+| `ReflectionUtils.serialFactory` †, `UDTRegistration` †, `WritableName` †, and the registries of `Pickler` † and `Unpickler` † | The JVM; a name | `OwnRegistries` |
+| Hive's `SessionState`, `MapredContext` † and `IOContextMap` † | The thread; the input's name | `OwnRegistries` |
 
 ## In an executor: state that holds nothing of a job
 
 | State | Why it may be shared |
 |---|---|
 | Hive's object inspectors † and `TypeInfo`s, Avro's `SchemaToTypeInfo`, `InternalRowComparableWrapper`, `CollationFactory`, `StorageLevel`, the parsers' caches | The key is all that the value is made from, including a SerDe's separators and its text for null |
-| `Configuration.CACHE_CLASSES`, the caches of constructors, `WritableComparator`, `WritableFactories`, `SizeEstimator`, `RPC.PROTOCOL_ENGINES` | The key is a class or a class loader |
+| `Configuration.CACHE_CLASSES`, the caches of constructors, `WritableComparator`, `WritableFactories`, `SizeEstimator`, `OuterScopes`, `RPC.PROTOCOL_ENGINES` | The key is a class or a class loader |
 | `Configuration.defaultResources` and its deprecated keys | They are names, which each program looks up with its own loader |
 | Hadoop's, Hive's and ORC's pools of codecs, and all buffers, digests and text encoders of threads | They are reset for each use |
 | Hadoop's RPC clients, HDFS's `ClientContext` and `LeaseRenewer`, `NetUtils`, `DNS`, `NativeIO`, `Groups` | They hold connections and names of the one user and machine |
@@ -50,15 +55,17 @@ To check a class after an upgrade, run `javap -p -cp 'build/lib/spark/*' CLASS |
 | `SparkHadoopUtil`, `HiveConf`'s site file, `ShimLoader`, `Utils`, `ResourceProfile`, logging, shutdown hooks, `SerDeUtil`, `EvaluatePython` | They describe the executor. A task's Hadoop settings come with its stage |
 | Parquet's and ORC's memory managers, and `CodecFactory.CODEC_BY_NAME` | They can change a file's row groups or its compression, but no row |
 
-## In an executor: state that is still shared
+## What it costs
 
-| State | When it matters |
-|---|---|
-| `UserGroupInformation`, `KerberosName`, `SecurityUtil`, the kinds of token, the JDK's JAAS settings | A task logs in by itself. All jobs of a pool are one user |
-| `DelegatingSSLSocketFactory`, the JDK's trust store, and any other default that a shared class reads once | Jobs need different values. The first one's stays |
-| `ReflectionUtils.serialFactory` | Jobs call `WritableUtils.clone` with different `io.serializations` |
-| `UDTRegistration`, `OuterScopes`, `WritableName`, and the registries of `Pickler` and `Unpickler` | A task's own code registers a name there, and another job's task looks it up |
-| Hive's `SessionState`, `MapredContext` and `IOContextMap` | A function sets them. Spark does not |
+An executor changes these classes when it meets its first program, so a pool that runs only SQL jobs pays nothing.
+That takes 1.26 s of one thread's CPU (1.20 to 1.35 s in three new JVMs, on a busy host). Half of it is for the logins, the registered names and the working folder.
+
+## Why a program has no executor of its own
+
+Only a JVM of its own keeps every static field from other jobs, but a node has the memory for one executor. Two rules were considered, and neither was built:
+
+- Replacing an executor after a job with its own JVM code does nothing for jobs that run at once.
+- Letting such a job have the executors alone would run one program at a time, since the jars of S3, JDBC and Iceberg are such code too. Taking turns by stage would restart the executors at each turn, and lose the program's own static fields.
 
 ## In a script's reused process
 

@@ -11,8 +11,9 @@
 After 19 s without one, the watchdog kills the executor and its Python workers. That also stops a task on a node that is cut off. Before such a task starts, an executor that has had no answer lately asks first, since the task may have been replaced during a pause.
 `PausedTaskTest` shows that the task's process is gone before its node wakes. No test cuts such a node off. The cost is that call each second, and an executor's restart if its driver or its link stalls for 19 s.
 
-**What is left.** A task is only asked to stop if its executor stays in touch while its node's daemon hangs or is cut off. [A paused daemon](task-outlives-its-paused-daemon.md) is noticed.
-And no watchdog helps where a whole machine is paused, since it wakes together with the writer. A check before each write only moves the gap to between the check and the write. Only the store that is written to can refuse a stale writer,
+The lease also ends if [only the node's daemon is silent](task-outlives-its-paused-daemon.md).
+
+**What is left.** No watchdog helps where a whole machine is paused, since it wakes together with the writer. A check before each write only moves the gap to between the check and the write. Only the store that is written to can refuse a stale writer,
 as Carpool's tables and its saves to paths do. Stock Spark has the same limit.
 
 **Why no fix is complete.** Take a task whose next instruction writes to a store that Carpool does not control, such as a share or a database. In one run its machine loses power at that instant.

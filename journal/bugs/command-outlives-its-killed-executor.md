@@ -1,0 +1,16 @@
+# A task's command went on after its executor had died
+
+**Found by** a script that was written for [a silent daemon](task-outlives-its-paused-daemon.md), when it killed the daemon instead.
+
+**How it showed.** A `foreach` ran a command in a session of its own. The node's daemon was killed, its executor ended, and the task ran again elsewhere after 0.8 s. The first command wrote on beside the second.
+
+**Cause.** The watchdog of `ExecutorLease` simply ended with its executor. Nothing knew the executor's orphans.
+
+**Fix.** Each executor has a variable with an id of its own, which its descendants inherit. If the executor dies while it holds a lease, the watchdog kills every process that has that variable.
+In the same script the first command's last write came at 0.4 s, and the second's first at 0.7 s.
+
+**Test.** `PausedTaskTest.aTasksCommandEndsWithItsExecutor`.
+
+**Cost.** None while the executor lives.
+
+**What it does not cover.** A command that was given an environment without that variable. The driver does not wait for the kill, so on a very busy machine the two attempts can overlap for a moment.
