@@ -137,7 +137,8 @@ class NightRunnerTest {
       "companion" -> "SELECT lag(id) OVER (PARTITION BY k ORDER BY id) FROM t WHERE id > 9"
     val failed = underANewDriver(1, other)
     assertThat(failed.error).contains("DIVIDE_BY_ZERO")
-    assertThat(underANewDriver(2).error).contains("DIVIDE_BY_ZERO")
+    val failedAgain = underANewDriver(2)
+    assertEquals((State.FAILED, 0L), (failedAgain.state, failedAgain.figures.mapsRun))
 
     val mended = underANewDriver(0)
     assertEquals(Seq("3", "3", "6", "6", "6"), local.rowsOf(mended.output))
