@@ -10,6 +10,6 @@
 
 **For users.** Compute the field in the constructor, or use a Scala `lazy val`.
 
-**For 0.5.0.** There was no time for another attempt, because losses and wrong answers came first.
+**An attempt for 0.5.0.** A copy of the constant in the cache let such a program complete. It also [gave a wrong sum](cache-that-refers-to-a-lazy-table-or-a-singleton-is-refused.md) for a singleton that tasks changed later, and was not kept.
 
 **Test.** `known-bugs/run cache-of-a-constant-with-a-lazy-field-is-refused` is expected to fail.

@@ -12,6 +12,6 @@
 
 **For users.** Make the singleton's fields final, or let the objects hold the values that they need of it.
 
-**For 0.5.0.** There was no time for another attempt, because losses and wrong answers came first.
+**An attempt for 0.5.0.** The cache carried a copy of each singleton whose fields are all numbers or strings. That gave the right sum, 1,770, for a singleton with its time of loading. But once a task on each node had doubled its rate, the sum was 2,160 instead of 3,540, with no error. That task used reflection, so even a search of the jar for code that sets the field would not have found it. The change was not kept.
 
 **Test.** `known-bugs/run cache-that-refers-to-a-lazy-table-or-a-singleton-is-refused` is expected to fail.

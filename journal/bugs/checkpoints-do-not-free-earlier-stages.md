@@ -15,6 +15,6 @@
 
 The rows are not deleted at once, because a restart reuses them (P5). So the bug's script, which measured the bytes on roomy disks, gave way to a test on small ones.
 
-**Test.** `UnusedStagesTest.aLoopThatCheckpointsCanWriteMoreThanTheDisksHold`. By hand, loops over an RDD and a DataFrame had their earlier stages evicted and then lost a node, and both gave the right rows.
+**Test.** `UnusedStagesTest.aLoopThatCheckpointsCanWriteMoreThanTheDisksHold`, which fails if no stage is evictable. By hand, loops over an RDD and a DataFrame had their earlier stages evicted and then lost a node, and both gave the right rows.
 
 **Cost.** After an eviction, the loss of a node repeats the whole loop, where it repeated only that node's part. A loop that is not deterministic then fails, as it does when it loses any rows. As in Spark, a shuffle is freed only once it is garbage, and PySpark keeps the shuffles and the reliable checkpoints of a chain of RDDs alive.

@@ -8,6 +8,6 @@
 
 **Fix.** If the bound and most values begin with a year, it reads the other digits in every way that gives a month, a week, a day or an hour. The drop is refused if any reading has another order than the numbers. Values of one even length count as padded. That also refuses a bound that is a day among values that are months.
 
-**Test.** `PartitionDropTest.datesWithoutLeadingZerosAreNotTakenForNumbers`.
+**Test.** `PartitionDropTest.datesWithoutLeadingZerosAreNotTakenForNumbers`, which fails without the fix.
 
 **Cost.** Such tables need `drop --partition`. Values that all have the form of a year and its day, such as `2026101`, are still compared as numbers, since a refusal would stop every table that is partitioned in that way.

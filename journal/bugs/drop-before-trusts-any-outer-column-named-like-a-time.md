@@ -8,6 +8,6 @@
 
 **Fix.** Where an outer column would drop a partition whose inner value is not lower, it must be known to enclose that column (`PartitionTimes.encloses`). It never encloses an inner date. Otherwise it must have the year, or a longer unit. An inner column that is no time, such as a depot, needs a year somewhere outside it.
 
-**Test.** `PartitionDropTest.anOuterColumnOverrulesOnlyTheShorterPartsOfItsTime`.
+**Test.** `PartitionDropTest.anOuterColumnOverrulesOnlyTheShorterPartsOfItsTime`, which fails without the fix.
 
 **Cost.** A bound with no year and an inner column that is no time, such as `day=5/depot=7`, is now refused if it would drop a higher depot. `--before day=5` still works.

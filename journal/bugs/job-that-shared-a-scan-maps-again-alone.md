@@ -12,6 +12,6 @@
 
 **What was rejected.** Searching the history for the job's last shared run needs no new field. But nothing would show whether the scan comes out as it ran. After an append, a job would have given up its own finished maps for a wider scan that no node has.
 
-**Tests.** `aFailedJobFindsTheScanThatItSharedWhenItRunsAlone` and `aFailedJobFindsTheScanThatItSharedUnderEachLaterDriver` in `NightRunnerTest`. The script that showed the bug on a real pool, across `down` and `up`, now runs no map.
+**Tests.** `aFailedJobFindsTheScanThatItSharedWhenItRunsAlone` and `aFailedJobFindsTheScanThatItSharedUnderEachLaterDriver` in `NightRunnerTest`. The second fails without the second fix. The script that showed the bug on a real pool, across `down` and `up`, now runs no map.
 
 **Cost.** A job's record has one more field, which older records lack. The rerun waits while its former companions are planned. It maps their columns for nothing if the nodes have evicted the stage early. If a companion can no longer be planned as it was, as after its table was dropped, the job still maps again.

@@ -10,6 +10,7 @@
 
 **For users.** Work on a copy of the file.
 
-**For 0.5.0.** Trusting a change that comes with a new modification time was considered, and not built. That time shows that some process wrote to the file, but not that the program did.
+**An attempt for 0.5.0.** Carpool trusted any change that came with a new modification time. When another process then flipped a bit of the copy, the program read a rate of 6 instead of 7, and completed. The change was not kept.
+Python's audit hook could show that a script has itself opened the file for writing. That was not built, because it sees no jar and no child process, and the tests of damaged files strike from within the program.
 
 **Test.** `known-bugs/run one-changed-byte-of-an-added-file-passes-for-damage` is expected to fail.

@@ -10,10 +10,10 @@
 (`OutputCommitterTest.writersWhoseBytesDifferAreNoticed`). And a job whose output stood, because nothing had changed, lost the note of the run that had made that output.
 The manifest now keeps it, in the new field `varies` (`StreamTest.aMapperOfRandomKeysLosesAndDuplicatesNothing`).
 
-**What is left.** An input that runs once gives no evidence. Running one input twice was considered and not built: it repeats side effects, and misses a script that reads the date or is random only for some rows.
+**What is left.** An input that runs once gives no evidence.
 
 **For users.** `carpool reference` shows whether a job repeats its bytes. Mark a random Python function with `asNondeterministic`.
 
-**For 0.5.0.** There was no time for another attempt, because losses and wrong answers came first.
+**An attempt for 0.5.0.** Every part of a streaming job got a replica writer. A random reducer then had its note. But a reducer that appended a line to a file appended it twice, with no fault. A random mapper at `--coding 1` and a reducer that printed the date still had no note. The change was not kept. No fix can be complete, since a script may repeat its bytes during the job and give others tomorrow.
 
 **Test.** `known-bugs/run random-script-that-runs-once-gets-no-note` is expected to fail. [Its folder](../../known-bugs/random-script-that-runs-once-gets-no-note/README.md) has the full description.

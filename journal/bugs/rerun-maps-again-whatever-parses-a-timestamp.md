@@ -14,6 +14,6 @@
 - A copy of CSV or JSON files is committed under a name without a date only if its load did not read one. Otherwise it is loaded again, for this run alone.
 - A stage that writes the job's files has no memos, and is still named after the run. So are a notebook's stages.
 
-**Test.** `UnusedStagesTest.aRerunAfterTheProgramsOwnFailureMapsAgainOnlyWhatGotTodaysDate`. Its second file has every offset, so any two runs must give other dates.
+**Test.** `UnusedStagesTest.aRerunAfterTheProgramsOwnFailureMapsAgainOnlyWhatGotTodaysDate`. Its second file has every offset, so any two runs must give other dates. It fails if `DateReads` counts nothing. The script that showed the bug now runs no map.
 
 **Cost.** One more patch of Spark, and 8 bytes in each memo. Files that do have such a text are loaded twice in each run. The count is for a whole executor, so another job's texts can cost a rerun its reuse. A stage's name still has the day, so it is mapped again after midnight.

@@ -10,6 +10,6 @@ For `rand()` we had each try draw the same seeds. That [gave wrong answers](rest
 
 **For users.** Give `rand()` and samples a seed.
 
-**For 0.5.0.** There was no time for another attempt, because losses and wrong answers came first.
+**For 0.5.0.** We looked again, and built nothing. A try that repeats Monday's step and one that goes on with Tuesday's make the same requests, but the first needs the old seed and the second a new one. Only a seed whose numbers have never left the pool could be drawn again. That would take a write to the journal before each action's result, and would not help a step that has finished.
 
 **Test.** `known-bugs/run restarted-program-maps-again-with-bad-lines-or-rand` is expected to fail.

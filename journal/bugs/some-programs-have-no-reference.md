@@ -10,6 +10,7 @@ The limit was once about a hundred changes, since each recorded version of a tab
 
 **For users.** The job's own result is not affected. To check such a program, have it save under another name.
 
-**For 0.5.0.** There was no time for another attempt, because losses and wrong answers came first.
+**An attempt for 0.5.0.** `TableSnapshots.releaseUnused` kept a night's snapshot of a table while the program that had changed it was complete, and `Replay` looked there for segments. The reference of a program that rewrote its table then exited with 0. But the pool's files grew from 6 MB to 16 MB, with the job's output, and the replaced rows stayed.
+A node can evict a stage, but not a chunk. So the pool could refuse the next load for the sake of a check, and rows that a program was written to erase would remain. The change was not kept. It would need a time limit, and a release when the table is dropped or a disk needs the room.
 
 **Test.** `known-bugs/run some-programs-have-no-reference` is expected to fail. [Its folder](../../known-bugs/some-programs-have-no-reference/README.md) has the full description.
