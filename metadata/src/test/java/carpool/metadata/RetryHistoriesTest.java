@@ -46,13 +46,23 @@ class RetryHistoriesTest extends OneKeeper {
     var nights = new SimulatedNights(pool);
     int writes = 0;
     for (int seed = FIRST_SEED; seed < FIRST_SEED + HISTORIES; seed++) {
-      writes += new Play(seed, nights).run();
+      writes += new Play(seed, nights, 8).run();
     }
     assertThat(writes).isGreaterThan(HISTORIES);
     assertThat(remakes).isPositive();
   }
 
+  /** Few of those histories come to an edited retry of a complete, restartable program. */
+  @Test
+  void norDoesARestartableProgramThatIsOftenEdited() {
+    var nights = new SimulatedNights(pool);
+    for (int seed : List.of(1001, 1003, 1007, 1009, 1013, 1015)) {
+      assertThat(new Play(seed, nights, 2).run()).isPositive();
+    }
+  }
+
   private final class Play {
+    private final int submissionsPerEdit;
     private final int seed;
     private final Random random;
     private final Random person;
@@ -74,7 +84,8 @@ class RetryHistoriesTest extends OneKeeper {
     private int runs;
     private int currentRun;
 
-    Play(int seed, SimulatedNights nights) {
+    Play(int seed, SimulatedNights nights, int submissionsPerEdit) {
+      this.submissionsPerEdit = submissionsPerEdit;
       this.seed = seed;
       this.nights = nights;
       random = new Random(seed * 7919L);
@@ -140,7 +151,7 @@ class RetryHistoriesTest extends OneKeeper {
       int count = hasIds && random.nextInt(5) == 0 ? 2 : 3;
       List<Job> next =
           List.of(query, p, q).subList(0, count).stream()
-              .map(job -> random.nextInt(8) == 0 ? edited(job) : job)
+              .map(job -> random.nextInt(submissionsPerEdit) == 0 ? edited(job) : job)
               .toList();
       story.add("seed %d: submit run %d with %d jobs".formatted(seed, run, count));
       var command =

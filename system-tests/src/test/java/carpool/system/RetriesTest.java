@@ -84,6 +84,23 @@ class RetriesTest {
   }
 
   @Test
+  void aNightThatWaitedPastMidnightIsRetriedForItsOwnDate() {
+    String slow = "jobs.dated = { input = 'grams', mapper = 'sleep 10' }";
+    pool.carpool("run", "--detach", pool.folder().write("slow.toml", slow)).succeeds();
+    Path night = pool.folder().write("dated.toml", "jobs.dated.sql = \"SELECT '${today}' AS day\"");
+    var lateEvening =
+        List.of("faketime", "-m", "--exclude-monotonic", "-f", "@2020-01-04 23:59:50");
+    pool.carpoolUnder(lateEvening, "run", night).succeeds();
+    String id = pool.carpool("history", "--json").json().at("/nights/0/run_id").asText();
+    FileTree first = pool.folder().resolve("first date");
+    pool.carpool("get", "dated", first.root()).succeeds();
+
+    pool.carpool("run", "--run-id", id, night).succeeds();
+
+    pool.get("dated").assertIdenticalTo(first);
+  }
+
+  @Test
   void theRunAfterALateNightIsNewWorkUnlessItHasTheSameId() {
     Path night =
         pool.folder()

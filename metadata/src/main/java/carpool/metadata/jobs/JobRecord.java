@@ -134,7 +134,8 @@ public record JobRecord(
       identity = RunIdentity.ofNights(firstNight, night).ofAnEarlierRelease();
     }
     if (program == null) {
-      boolean mayHaveWritten = job.isProgram() && state == State.RUNNING;
+      boolean mayHaveWritten =
+          job.isProgram() && (state == State.RUNNING || state.endedShort() && startedAtMillis > 0);
       program = mayHaveWritten ? ProgramState.UNKNOWN : ProgramState.NONE;
     }
   }
@@ -188,7 +189,9 @@ public record JobRecord(
 
   /** The ids of a program's latest tries that may have written, and ended without completing. */
   public List<String> failedTries() {
-    List<String> own = program.writes().isEmpty() ? List.of() : program.tries();
+    // A notebooks' server keeps no log of its writes.
+    boolean mayHaveWritten = !program.writes().isEmpty() || ApplicationSpec.isServer(job);
+    List<String> own = mayHaveWritten ? program.tries() : List.of();
     boolean lastIsSound = hasCompleted() || !state.finished() && program.tryId() != null;
     int count = Math.max(0, own.size() - (lastIsSound ? 1 : 0));
     return Stream.concat(program.failedTries().stream(), own.stream().limit(count))

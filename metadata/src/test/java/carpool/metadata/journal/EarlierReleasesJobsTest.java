@@ -64,6 +64,18 @@ class EarlierReleasesJobsTest extends OneKeeper {
   }
 
   @Test
+  void aProgramThatFailedInTheFirstReleaseMayHaveWritten() {
+    var nights = new SimulatedNights(pool);
+    pool.journal().submit(Samples.night("old", billing));
+    String fields = FIELDS_OF_0_1.formatted("old").replace("COMPLETE", "FAILED");
+    JobRecord old = Json.fromBytes(("{" + fields + "}").getBytes(UTF_8), JobRecord.class);
+    nights.update(billing, now -> old.withJob(billing));
+
+    assertThat(nights.run("old").submit(billing)).containsExactly(FAILED);
+    assertThat(nights.record(billing).error()).contains("before the pool was upgraded");
+  }
+
+  @Test
   void theSecondReleasesFailedRunsAreStillRemembered() {
     assertRemembersMonday(retryNightWith(FIELDS_OF_0_2));
   }

@@ -13,6 +13,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import carpool.metadata.OneKeeper;
 import carpool.metadata.Samples;
+import carpool.metadata.jobs.ApplicationSpec;
 import carpool.metadata.jobs.Decisions;
 import carpool.metadata.jobs.Job;
 import carpool.metadata.jobs.JobRecord;
@@ -676,6 +677,19 @@ class RunIdTest extends OneKeeper {
       nights.complete(query, "more rows");
       assertThat(nights.resolve(writer)).isEqualTo(expected);
     }
+  }
+
+  @Test
+  void aKilledServerOfNotebooksMayHaveLeftFiles() {
+    Job server =
+        new ApplicationSpec(ApplicationSpec.Form.CONNECT, "", List.of(), "python3", "/")
+            .toJob("connect", Map.of());
+    nights.run().submit(server);
+    for (String id : List.of("killed", "live")) {
+      nights.update(server, now -> now.withProgram(now.program().beginTry(id, null)));
+    }
+
+    assertThat(nights.record(server).failedTries()).containsExactly("killed");
   }
 
   @Test

@@ -9,7 +9,6 @@ import carpool.metadata.common.UserError;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.LocalDate;
-import java.time.ZonedDateTime;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -140,7 +139,7 @@ public final class RunCommand extends PoolCommand {
     }
     settings.cache(cache);
     var programs = options.programs(mainClass, arguments);
-    var now = ZonedDateTime.now();
+    var now = submitting.began();
     NightOrder order = read(local, paths, programs, now.toLocalDate());
     String runId = submitting.runId();
     if (runId == null || !NightFile.isOne(paths.get(0))) {

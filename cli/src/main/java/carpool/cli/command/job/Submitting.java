@@ -21,6 +21,8 @@ import carpool.metadata.jobs.Job;
 import carpool.metadata.jobs.Night;
 import carpool.metadata.jobs.Preparation;
 import java.io.IOException;
+import java.time.LocalDate;
+import java.time.ZonedDateTime;
 import java.util.List;
 import java.util.UUID;
 import java.util.stream.Collectors;
@@ -39,6 +41,8 @@ final class Submitting {
           "Names this run. The same id is a retry, which keeps the complete jobs. Another id is new"
               + " work. A scheduler should always give one.")
   private String runId;
+
+  private final ZonedDateTime began = ZonedDateTime.now();
 
   @Option(
       names = "--coding",
@@ -88,6 +92,11 @@ final class Submitting {
   /** Null if none was given. */
   String runId() {
     return runId;
+  }
+
+  /** When the command was given. */
+  ZonedDateTime began() {
+    return began;
   }
 
   /** Returns the exit status. */
@@ -230,6 +239,11 @@ final class Submitting {
                 runId,
                 Variable.CARPOOL_USER.value().orElse(System.getProperty("user.name")));
         night = pool.journal().withOriginalFolders(night);
+        if (runId == null && !began.toLocalDate().equals(LocalDate.now())) {
+          // It has waited past midnight, so the time of its submission would mislead its retry.
+          List<String> jobs = night.jobs().stream().map(Job::name).toList();
+          pool.journal().runDates().settle(night.id(), jobs, began);
+        }
         Subscription claim = pool.journal().claim(night.id());
         List<String> joined = unfinishedWithOtherOptions(pool, night);
         if (shipping.submit(night, replace, order.restarts())) {
