@@ -8,6 +8,6 @@
 
 **Fix.** If any complete program is edited or refused, the option holds only for those and for the programs that need them. Another is refused first. The refusal of an edited program names the other edited ones.
 
-**Test.** `RunIdTest.forgettingTheWritesOfAnEditedProgramRepeatsNoOtherBeforeItsOwnRefusal`.
+**Test.** `RunIdTest.forgettingTheWritesOfAnEditedProgramRepeatsNoOtherBeforeItsOwnRefusal`. It was seen to fail without the fix.
 
 **Cost.** To repeat both programs takes the command twice.

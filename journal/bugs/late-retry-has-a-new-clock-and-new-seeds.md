@@ -8,6 +8,6 @@
 
 **Fix.** The history keeps each job's clock, and a retry takes it from there.
 
-**Test.** `RunIdTest.aRetryAfterAnotherRunHasTheClockAndTheSeedsOfItsFirstAttempt`.
+**Test.** `RunIdTest.aRetryAfterAnotherRunHasTheClockAndTheSeedsOfItsFirstAttempt`. It was seen to fail without the fix.
 
 **Cost.** A submission with a new run id reads the history, which has the last 100 nights. [Older runs](retry-of-a-forgotten-night-computes-another-day.md) needed a fix of their own.

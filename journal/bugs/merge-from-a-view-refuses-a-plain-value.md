@@ -8,6 +8,6 @@
 
 **Fix.** A name there is no command.
 
-**Test.** `GivenValuesTest.aStringThatStaysDataMayBeAnything`.
+**Test.** `GivenValuesTest.aStringThatStaysDataMayBeAnything`. It was seen to fail without the fix.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** It is known by its id and a job in common, as in the other rules for retries.
 
-**Test.** `RunIdTest.aRetryOnALaterDayHasTheDateOfItsFirstAttempt`.
+**Test.** `RunIdTest.aRetryOnALaterDayHasTheDateOfItsFirstAttempt`. It was seen to fail without the fix.
 
 **Cost.** The journal keeps the names of each run's jobs with its date.

@@ -8,6 +8,6 @@
 
 **Fix.** On a pod, a replay reads the files that it finds. Other rows then fail its write. It gets the complete run's copy only if it finds no file.
 
-**Test.** `LostOutputTest.norIsItToldThatItHasSavedAFileWhichArrivedSince`.
+**Test.** `LostOutputTest.norIsItToldThatItHasSavedAFileWhichArrivedSince`. It was seen to fail without the fix.
 
 **Cost.** The output of a program that has rewritten its own input files is no longer made again.

@@ -8,6 +8,6 @@
 
 **Fix.** The complete run records a digest of each change: its kind, and the partitions or the new name that it gives. A replay is refused any change that the run did not make as often.
 
-**Test.** `LostOutputTest.norMayItMakeAnotherChangeInPlaceOfOneThatItHadMade`.
+**Test.** `LostOutputTest.norMayItMakeAnotherChangeInPlaceOfOneThatItHadMade`. It was seen to fail without the fix.
 
 **Cost.** About 20 bytes in the job's record for each change. The lost output of a program that changed tables under an earlier release is not made again.

@@ -8,6 +8,6 @@
 
 **Fix.** A retry takes the latest clock of any night of its run, and that night's seeds. It is the same change as for [a forgotten night](retry-of-a-forgotten-night-computes-another-day.md).
 
-**Test.** `RunIdTest.aRetryAfterAgainHasTheClockOfThatAttempt`.
+**Test.** `RunIdTest.aRetryAfterAgainHasTheClockOfThatAttempt`. It was seen to fail without the fix.
 
 **Cost.** None beyond that change's.

@@ -8,6 +8,6 @@
 
 **Fix.** It runs anew only if it is restartable, is an SQL script, or is given `--forget-writes`. Otherwise it is refused, as it is after a recorded write.
 
-**Test.** `RunIdTest.anUnchangedRetryRepeatsNoUnseenWriteWhenAnInputHasGrown`.
+**Test.** `RunIdTest.anUnchangedRetryRepeatsNoUnseenWriteWhenAnInputHasGrown`. It was seen to fail without the fix.
 
 **Cost.** A program that only reads must be restartable to follow a changed input in a retry.

@@ -8,6 +8,6 @@
 
 **Fix.** Such a job gets the time at which the first attempt was submitted.
 
-**Test.** `RetriesTest.aJobThatTheFirstAttemptNeverCameToHasThatAttemptsTime`.
+**Test.** `RetriesTest.aJobThatTheFirstAttemptNeverCameToHasThatAttemptsTime`. It was seen to fail without the fix.
 
 **Cost.** One more read of the journal for such a job. The time comes from the client's clock, as `${today}` does.

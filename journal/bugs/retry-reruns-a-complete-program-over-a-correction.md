@@ -12,6 +12,7 @@ And no program outside the submission has written after needing it. A command wi
 
 **Tests.** In `RunIdTest`: `aProgramIsNotKeptForAJobThatWouldReadOtherRowsThanItSaved`, which used to assert the bug, `aChangedRestartableProgramRunsAgainOverItsOwnWritesOnly`,
 `aRestartableProgramWhoseInputHasChangedDoesNotRunOverACorrection` and `aRetryOfAnOlderRunDoesNotRepeatARestartableProgramOverALaterRun`. `RetryHistoriesTest` again forbids a program to wipe its dependent's rows, and its histories now have a person who adds rows.
+Four cases of `RunIdTest` were seen to fail without the check for later writes. The twelve histories of `RetryHistoriesTest` passed without it, so six with more edits were added, which fail without it.
 
 **Not chosen.** Refusing every changed restartable program is simpler, but stops the ordinary retry in which a needed query has seen late rows.
 

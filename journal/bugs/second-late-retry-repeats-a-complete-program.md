@@ -8,6 +8,6 @@
 
 **Fix.** A record that only holds a refusal does not count as that run.
 
-**Test.** `RunIdTest.aLateRetryThatWasRefusedIsRefusedAgain`.
+**Test.** `RunIdTest.aLateRetryThatWasRefusedIsRefusedAgain`. It was seen to fail without the fix.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** In a script that has an `EXECUTE IMMEDIATE`, it follows the name into strings too. It also follows cached tables.
 
-**Test.** `GivenValuesTest.aStringIsRefusedWhereItWouldNotStayData`.
+**Test.** `GivenValuesTest.aStringIsRefusedWhereItWouldNotStayData`. It was seen to fail without the fix.
 
 **Cost.** In such scripts, some more harmless values are refused.

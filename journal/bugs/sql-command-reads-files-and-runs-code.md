@@ -9,6 +9,6 @@
 **Fix.** `ScriptSandbox` checks each statement against a list before the first one runs, and restricts the functions as for an SQL job. It applies without a metastore, and on a lake
 with `allowCode=false`. Restricting only the session's functions is not enough, because Spark evaluates a column's default with those of the process.
 
-**Test.** `ScriptSandboxTest` has the routes, and `SqlGuardsTest` tries SECURITY.md's table through each command.
+**Test.** `ScriptSandboxTest` has the routes, and `SqlGuardsTest` tries SECURITY.md's table through each command. Its `codeThatAnotherScriptLeftInTheLakeIsRefusedToo` was seen to fail with the sandbox turned off.
 
 **Cost.** `carpool sql` needs `--conf spark.carpool.sql.allowCode=true` for such statements.

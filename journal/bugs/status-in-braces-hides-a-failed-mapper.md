@@ -8,6 +8,6 @@
 
 **Fix.** `${?}` and `PIPESTATUS` count too.
 
-**Test.** `WatchedCommandTest`.
+**Test.** `WatchedCommandTest`. It was seen to fail without the fix.
 
 **Cost.** None beyond that fix's.
