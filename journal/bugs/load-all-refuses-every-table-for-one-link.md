@@ -9,6 +9,6 @@
 **Fix.** It looks only in that table's folder. A folder that is itself a link out of the source is still refused, and links between the tables' folders are still followed.
 A folder whose name no table can have, such as `old-vans`, stopped all tables too, and is now refused by itself.
 
-**Test.** `TablesTest.allFoldersAreLoadedAppendedAndSyncedEachByItself`.
+**Test.** `TablesTest.allFoldersAreLoadedAppendedAndSyncedEachByItself`. It was seen to fail without either fix.
 
 **Cost.** None.

@@ -119,7 +119,7 @@ public final class DropCommand extends PoolCommand {
       } else if (loadedBefore != null) {
         drop(pool, stored, older(stored, parseTime(loadedBefore)));
       } else if (segments != null) {
-        drop(pool, stored, named(stored));
+        drop(pool, stored, named(stored, segments));
       } else {
         pool.catalog().drop(table);
       }
@@ -184,14 +184,18 @@ public final class DropCommand extends PoolCommand {
         .toList();
   }
 
-  private List<Segment> named(Table stored) {
+  static List<Segment> named(Table stored, List<String> ids) {
+    if (ids.isEmpty()) {
+      throw new UserError(
+          "--segment names no segment. `carpool tables %s` lists them.".formatted(stored.name()));
+    }
     List<Segment> named = new ArrayList<>();
-    for (String id : Set.copyOf(segments)) {
+    for (String id : Set.copyOf(ids)) {
       List<Segment> matches = stored.segments().stream().filter(s -> s.id().endsWith(id)).toList();
       if (id.isEmpty() || matches.size() != 1) {
         throw new UserError(
             "'%s' names %d segments, not one. `carpool tables %s` lists them."
-                .formatted(id, matches.size(), table));
+                .formatted(id, matches.size(), stored.name()));
       }
       named.addAll(matches);
     }

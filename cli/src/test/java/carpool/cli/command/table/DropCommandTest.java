@@ -29,6 +29,12 @@ class DropCommandTest {
     assertThatCode(() -> check("day=2025-03-01", "2025-03-02T04:00Z")).doesNotThrowAnyException();
   }
 
+  @Test
+  void anEmptyListOfSegmentsIsRefused() {
+    assertThatThrownBy(() -> DropCommand.named(new Table("t", "{}", List.of()), List.of()))
+        .hasMessageContaining("names no segment");
+  }
+
   private static void check(String folder, String time) {
     var folders = List.of(new PartitionFolder(folder, 1, List.of()));
     var segment = new Segment("a", List.of(), List.of(), 0, folders, 0);
