@@ -40,6 +40,7 @@ To check a class after an upgrade, run `javap -p -cp 'build/lib/spark/*' CLASS |
 | `DelegatingSSLSocketFactory` †, and the JDK's trust store †, key store, security providers † and security properties † | The JVM | `OwnSecurity` |
 | The JDK's default authenticator †, proxies †, cookies †, response cache, URL handlers † and settings of HTTP connections † | The JVM | `OwnSecurity` |
 | `ReflectionUtils.serialFactory` †, `UDTRegistration` †, `WritableName` †, and the registries of `Pickler` † and `Unpickler` † | The JVM; a name | `OwnRegistries` |
+| Joda's clock †, Jackson's limits for reading †, and the default style of Commons Lang 3's `ToStringBuilder` † | The JVM | `OwnRegistries` |
 | Hive's `SessionState`, `MapredContext` † and `IOContextMap` † | The thread; the input's name | `OwnRegistries` |
 
 ## In an executor: state that holds nothing of a job
@@ -54,6 +55,16 @@ To check a class after an upgrade, run `javap -p -cp 'build/lib/spark/*' CLASS |
 | `CredentialProviderFactory`, `KeyProviderFactory` | They load only Hadoop's own factories, and make a provider from the caller's settings |
 | `SparkHadoopUtil`, `HiveConf`'s site file, `ShimLoader`, `Utils`, `ResourceProfile`, logging, shutdown hooks, `SerDeUtil`, `EvaluatePython` | They describe the executor. A task's Hadoop settings come with its stage |
 | Parquet's and ORC's memory managers, and `CodecFactory.CODEC_BY_NAME` | They can change a file's row groups or its compression, but no row |
+
+## In an executor: state that is still shared
+
+A second scan listed the public static setters of most other libraries on Spark's class path. Nearly all that are not in the tables tune logging or buffers. These remain,
+and are [a known bug](../known-bugs/java-method-changes-the-executor-for-other-jobs/README.md):
+
+| State | When it matters |
+|---|---|
+| All of the first table that belongs to the JVM | An SQL job with `allowCode` calls a setter through `java_method`. Such a job is no program, so it changes the executor's own value |
+| Other defaults of those libraries, such as ICU's, and any private static field | A jar's task calls their setters, or uses reflection |
 
 ## What it costs
 

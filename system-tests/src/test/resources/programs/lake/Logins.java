@@ -1,3 +1,4 @@
+import com.fasterxml.jackson.core.StreamReadConstraints;
 import java.net.Authenticator;
 import java.net.CookieHandler;
 import java.net.CookieManager;
@@ -18,6 +19,8 @@ import javax.net.ssl.SSLContext;
 import javax.security.auth.kerberos.KerberosPrincipal;
 import net.razorvine.pickle.Pickler;
 import net.razorvine.pickle.Unpickler;
+import org.apache.commons.lang3.builder.ToStringBuilder;
+import org.apache.commons.lang3.builder.ToStringStyle;
 import org.apache.commons.lang3.reflect.FieldUtils;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.hive.ql.exec.MapredContext;
@@ -34,6 +37,7 @@ import org.apache.hadoop.security.ssl.DelegatingSSLSocketFactory;
 import org.apache.hadoop.security.token.Token;
 import org.apache.spark.api.java.JavaSparkContext;
 import org.apache.spark.sql.types.UDTRegistration;
+import org.joda.time.DateTimeUtils;
 
 /**
  * NAME: one task checks that each piece of a JVM's state is as in a new JVM, and then changes it.
@@ -131,6 +135,13 @@ public class Logins {
     all.put("unpicklers", fresh(
         () -> !"depot".equals(new Unpickler().loads("cdepots\nDepot\n)R.".getBytes())),
         () -> Unpickler.registerConstructor("depots", "Depot", values -> "depot")));
+    all.put("Joda's clock", fresh(() -> DateTimeUtils.currentTimeMillis() > 0, () -> DateTimeUtils.setCurrentMillisFixed(0)));
+    all.put("style of text", fresh(
+        () -> ToStringBuilder.getDefaultStyle() == ToStringStyle.DEFAULT_STYLE,
+        () -> ToStringBuilder.setDefaultStyle(ToStringStyle.JSON_STYLE)));
+    all.put("Jackson's limits", fresh(
+        () -> StreamReadConstraints.defaults().getMaxNestingDepth() != 77,
+        () -> StreamReadConstraints.overrideDefaultStreamReadConstraints(StreamReadConstraints.builder().maxNestingDepth(77).build())));
     all.put("Hive's input", fresh(() -> IOContextMap.get(hadoop).isBlockPointer(), () -> IOContextMap.get(hadoop).setBlockPointer(false)));
     all.put("Hive's context", fresh(() -> MapredContext.get() == null, () -> MapredContext.init(true, new JobConf())));
     return all;

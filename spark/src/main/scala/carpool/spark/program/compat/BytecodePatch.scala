@@ -338,6 +338,14 @@ object BytecodePatch {
     patchUsers("net.razorvine.pickle.Unpickler", "objectConstructors") _
   ).map(_(UserTypes.reason))
 
+  val LibraryDefaults: Seq[BytecodePatch] = Seq(
+    patchUsers("org.joda.time.DateTimeUtils", "cMillisProvider") _,
+    patchUsers("org.apache.commons.lang3.builder.ToStringBuilder", "defaultStyle") _,
+    patchUsers("com.fasterxml.jackson.core.StreamReadConstraints", "DEFAULT") _
+  ).map(
+    _("A task would get the clock, the style of text or the limits that another program has set.")
+  )
+
   val HadoopSerializations: BytecodePatch =
     patchUsers("org.apache.hadoop.util.ReflectionUtils", "serialFactory")(
       "A record would be copied with an earlier program's io.serializations."

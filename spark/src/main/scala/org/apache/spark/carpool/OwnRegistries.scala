@@ -26,7 +26,7 @@ import org.sparkproject.guava.cache.{CacheBuilder, CacheLoader}
  * state.
  */
 private object OwnRegistries {
-  import OwnStatics.{ownCopy, separate, Copy}
+  import OwnStatics.{ownCopy, separateAll, Copy}
 
   /** Call it with the pool's class loader, from which the shared registries are filled. */
   def install(): Unit = {
@@ -80,6 +80,7 @@ private object OwnRegistries {
     ownCopies(BytecodePatch.UserTypes)((_, shared) =>
       shared.asInstanceOf[mutable.Map[_, _]].clone()
     )
+    BytecodePatch.LibraryDefaults.foreach(separateAll(_, Map.empty))
     ownCopies(BytecodePatch.HadoopSerializations)((_, _) => null)
     ownCopies(BytecodePatch.HiveInputContexts)((_, _) => new ConcurrentHashMap[AnyRef, AnyRef])
     Interception.around(BytecodePatch.Json4sClasses) { call =>
@@ -114,10 +115,8 @@ private object OwnRegistries {
     FieldUtils.readStaticField(Class.forName(owner), field, true).asInstanceOf[ThreadLocal[_]]
   }
 
-  private def ownCopies(patch: BytecodePatch)(copy: Copy): Unit = {
-    Class.forName(patch.className)
-    separate(patch, patch.fields, patch.fields.map(_ -> copy).toMap)
-  }
+  private def ownCopies(patch: BytecodePatch)(copy: Copy): Unit =
+    separateAll(patch, patch.fields.map(_ -> copy).toMap)
 
   /** The services in a program's own jars. As in Hadoop, one that cannot be loaded is left out. */
   def offeredBy[T](loader: ClassLoader, kind: Class[T]): List[T] = {

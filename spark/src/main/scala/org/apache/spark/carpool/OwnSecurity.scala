@@ -53,10 +53,7 @@ private object OwnSecurity {
   /** Call it with the pool's class loader, and outside any program. */
   def install(): Unit = {
     separateCurrentUser()
-    for (patch <- BytecodePatch.SecurityState) {
-      Class.forName(patch.className)
-      OwnStatics.separate(patch, patch.fields, FirstValues)
-    }
+    BytecodePatch.SecurityState.foreach(OwnStatics.separateAll(_, FirstValues))
   }
 
   /** Spark runs all tasks as one subject, which holds the tokens that any of them adds to its user. */

@@ -76,6 +76,12 @@ object OwnStatics {
   private[carpool] def ownCopy(patch: BytecodePatch, name: String)(copy: Copy): Unit =
     separate(patch, Seq(name), Map(name -> copy))
 
+  /** For all the patch's fields. The class is initialised first, so that no program does that. */
+  private[carpool] def separateAll(patch: BytecodePatch, copies: Map[String, Copy]): Unit = {
+    Class.forName(patch.className)
+    separate(patch, patch.fields, copies)
+  }
+
   /** @param copies by name. Any other field starts with the executor's value. */
   private[carpool] def separate(
       patch: BytecodePatch,
