@@ -9,6 +9,10 @@ import carpool.metadata.spec.PoolSpec;
 import carpool.metadata.spec.ZooKeeperPort;
 import carpool.metadata.zookeeper.EmbeddedZooKeeper;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.BindException;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -29,11 +33,11 @@ public final class LocalKeepers implements AutoCloseable {
   public final PoolSecret secret;
   private final Map<Integer, EmbeddedZooKeeper> running = new HashMap<>();
   private final List<Pool> clients = new ArrayList<>();
+  private final ServerSocket reservation = new ServerSocket();
 
   public LocalKeepers(Path dir, int count) throws IOException {
     this.dir = dir;
-    Random random = new Random();
-    String subnet = "127." + (1 + random.nextInt(250)) + "." + random.nextInt(250) + ".";
+    String subnet = reserveSubnet();
     List<NodeSpec> nodes =
         IntStream.range(0, count)
             .mapToObj(
@@ -55,6 +59,22 @@ public final class LocalKeepers implements AutoCloseable {
         new PoolSpec("test", nodes, PoolSpec.chooseKeepers(nodes), null, "239.1.1.1", 9299, true);
     spec.write(dir);
     secret = PoolSecret.create(PoolSpec.secretDir(dir));
+  }
+
+  /** Tests run side by side, and two may draw the same. */
+  private String reserveSubnet() throws IOException {
+    Random random = new Random();
+    for (int triesLeft = 10; ; triesLeft--) {
+      String subnet = "127." + (1 + random.nextInt(250)) + "." + random.nextInt(250) + ".";
+      try {
+        reservation.bind(new InetSocketAddress(subnet + 254, 9300));
+        return subnet;
+      } catch (BindException taken) {
+        if (triesLeft == 0) {
+          throw taken;
+        }
+      }
+    }
   }
 
   public static void await(String what, BooleanSupplier condition) {
@@ -173,8 +193,12 @@ public final class LocalKeepers implements AutoCloseable {
 
   @Override
   public void close() {
-    closeClients();
-    stopAll();
+    try (reservation) {
+      closeClients();
+      stopAll();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   private Pool track(Pool pool) {
