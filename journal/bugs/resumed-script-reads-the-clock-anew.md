@@ -14,4 +14,4 @@
 
 **Cost.** On a later date, each statement of a retry is analysed twice.
 
-**What it does not cover.** A retry on the same date sees the present hour. A date that comes from a stamp's column, from `'today'` or from the clock within `IDENTIFIER` is not noticed. A program's own code reads the real clock.
+**What it does not cover.** A retry on the same date sees the present hour. [A later fix](late-retry-of-a-script-still-computes-another-day.md) covers more ways to read the date. A program's own code reads the real clock.

@@ -5,8 +5,6 @@ import java.time.{Instant, LocalDate}
 import scala.util.Try
 
 import carpool.metadata.common.UserError
-import org.apache.spark.sql.catalyst.expressions._
-import org.apache.spark.sql.catalyst.plans.QueryPlan
 import org.apache.spark.sql.catalyst.plans.logical.{CompoundBody, CreateView}
 import org.apache.spark.sql.catalyst.util.DateTimeUtils
 import org.apache.spark.sql.classic.SparkSession
@@ -19,7 +17,10 @@ import org.apache.spark.sql.execution.command.CreateViewCommand
  */
 private object RunDate {
   private val ClockFunction =
-    """(?i)\b(current_date|curdate|current_timestamp|localtimestamp|now\s*\()""".r
+    ("""(?i)\b(current_date|curdate|current_timestamp|localtimestamp|now\s*\(|unix_timestamp\s*\(\s*\))""" +
+      s"|['\"]${ClockUses.NamedTime}['\"]").r
+  private val Identifier = """(?i)\bidentifier\s*\(""".r
+  private val TimeTravel = """(?i)\b(timestamp|system_time)\s+as\s+of\s.*""".r
 
   /** @param began when the first attempt at the run did */
   def requireSameFor(session: SparkSession, sql: String, began: Instant): Unit = {
@@ -27,13 +28,16 @@ private object RunDate {
     val day = LocalDate.ofInstant(began, zone)
     lazy val parsed = session.sessionState.sqlParser.parsePlan(sql)
     def computesWithClock = StatementKinds.revealed(parsed) match {
+      case _ if earlyParts(sql).exists(ClockFunction.findFirstIn(_).nonEmpty) => true
       case _: CreateView | _: CreateViewCommand => false
       // To analyse these is to run them.
       case kind if kind.isInstanceOf[CompoundBody] || StatementKinds.writesUnseen(parsed) =>
         ClockFunction.findFirstIn(sql).nonEmpty
+      // A partition's value is no expression.
+      case _ if ClockUses.TypedLiteral.findFirstIn(sql).nonEmpty => true
       case _ =>
         Try(session.sessionState.executePlan(parsed, CommandExecutionMode.SKIP).analyzed).toOption
-          .exists(computes)
+          .exists(new ClockUses(_).areMoreThanStamps)
     }
     if (day != LocalDate.now(zone) && session.withActive(computesWithClock))
       throw new UserError(
@@ -43,20 +47,12 @@ private object RunDate {
       )
   }
 
-  private def computes(plan: QueryPlan[_]): Boolean =
-    plan.expressions.exists(it => !isStamp(it) && it.exists(readsClock)) ||
-      (plan.children ++ plan.innerChildren).exists {
-        case below: QueryPlan[_] => computes(below)
-        case _ => false
-      }
-
-  private def isStamp(column: Expression): Boolean = column match {
-    case Alias(child, _) => isStamp(child)
-    case other => readsClock(other) && !other.isInstanceOf[CurrentDate]
-  }
-
-  private def readsClock(expression: Expression): Boolean = expression match {
-    case _: CurrentDate | _: CurrentTimestamp | _: Now | _: LocalTimestamp => true
-    case _ => false
-  }
+  /** The parts of a statement that Spark makes constants of while it analyses it. */
+  private def earlyParts(sql: String): Iterator[String] =
+    TimeTravel.findAllIn(sql) ++ Identifier.findAllMatchIn(sql).map { found =>
+      val rest = sql.drop(found.end)
+      val depths =
+        rest.iterator.map(Map('(' -> 1, ')' -> -1).withDefaultValue(0)).scanLeft(1)(_ + _)
+      rest.take(depths.takeWhile(_ > 0).size)
+    }
 }

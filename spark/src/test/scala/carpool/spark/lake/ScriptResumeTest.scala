@@ -77,17 +77,29 @@ class ScriptResumeTest {
 
   @Test def aRetryOnALaterDateStampsRowsButComputesNoOtherDay(): Unit = {
     val begun =
-      s"DECLARE d = current_date(); CREATE TEMP VIEW v AS SELECT current_date AS day; $Ledger"
-    kill(begun, 3, isConfirmed = true)
+      "DECLARE t TIMESTAMP; CREATE TEMP VIEW stamped AS SELECT now() AS ts;" +
+        "CREATE TEMP VIEW before AS SELECT DATE 'yesterday' AS day;" +
+        s"DECLARE d = current_date(); CREATE TEMP VIEW v AS SELECT current_date AS day; $Ledger"
+    kill(begun, 6, isConfirmed = true)
     firstAttempt = Some(java.time.Instant.parse("2020-01-04T12:00:00Z"))
 
     Seq(
       "INSERT INTO dw.ledger SELECT day(date_sub(current_date(), 1))",
       "CREATE TABLE dw.days USING parquet AS SELECT * FROM v",
       "SELECT (SELECT max(n) FROM dw.ledger WHERE n < day(now()))",
-      "SET VAR d = current_date()"
+      "SET VAR d = current_date()",
+      "WITH p AS (SELECT now() AS ts) SELECT date(b.ts) FROM p a, p b",
+      "SELECT date(ts) FROM stamped",
+      "SELECT date((SELECT now()))",
+      "SELECT date(ts) FROM (SELECT timestamp(d) AS ts UNION ALL SELECT now())",
+      "SET VAR t = now()",
+      "SELECT DATE 'yesterday'",
+      "SELECT date('today')",
+      "SELECT * FROM before",
+      "CREATE TABLE IDENTIFIER('dw.t' || date_format(now(), 'yyyy')) USING parquet AS SELECT 1"
     ).foreach(rest => assertRefused(begun + rest, "reads the clock", "DATE '2020-01-0"))
-    val stamps = "CREATE TABLE dw.stamps USING parquet AS SELECT d, now() AS at; SELECT 7"
+    val stamps = "CREATE TABLE dw.stamps USING parquet AS SELECT d, now() AS at;" +
+      "INSERT INTO IDENTIFIER('dw.stamps') SELECT d, now() UNION ALL SELECT d, ts FROM stamped; SELECT 7"
     assertEquals(Seq("7"), run(begun + stamps)())
   }
 
