@@ -79,6 +79,38 @@ class LocalMetastoreTest {
   }
 
   @Test
+  void aQueryFindsTheRowsOfRenamesThatWereKilled() throws IOException {
+    try (var pool = new TestPool("metastore-renames")) {
+      pool.up("--nodes", "0,2,0", "--metastore", "local");
+      String renames =
+          """
+          CREATE TABLE scans USING parquet PARTITIONED BY (Day) AS SELECT id, 1 AS Day FROM range(4);
+          ALTER TABLE scans PARTITION (Day = 1) RENAME TO PARTITION (Day = 2);
+          CREATE TABLE fees STORED AS TEXTFILE AS SELECT id FROM range(3);
+          ALTER TABLE fees RENAME TO ledger""";
+      pool.carpool("sql", "-e", renames).succeeds();
+
+      // As a kill leaves them: the table's folder has moved too early, and the partition's not yet.
+      Path lake = pool.folder().root().resolve("pool/metastore/warehouse");
+      for (String name : List.of("ledger", "archive")) {
+        Files.writeString(lake.resolve(".carpool-renaming-" + name), "[\"ledger\", \"archive\"]");
+      }
+      Files.move(lake.resolve("ledger"), lake.resolve("archive"));
+      Files.writeString(
+          lake.resolve("scans/.carpool-renaming-a-partition"),
+          "[\"file:%s/scans/Day=1\", \"2\"]".formatted(lake));
+      Files.move(lake.resolve("scans/Day=2"), lake.resolve("scans/Day=1"));
+
+      String uses =
+          """
+          SELECT count(*) FROM scans WHERE Day = 2; SELECT count(*) FROM ledger;
+          ALTER TABLE ledger RENAME TO archive; SELECT count(*) FROM archive""";
+      assertThat(pool.carpool("sql", "-e", uses).succeeds().out()).isEqualTo("4\n3\n3\n");
+      assertThat(lake.toFile().list()).containsExactlyInAnyOrder("scans", "archive");
+    }
+  }
+
+  @Test
   void itsTableIsNeverReadInPlaceOfANeededOutput() {
     try (var pool = new TestPool("metastore-needs")) {
       pool.up("--nodes", "0,3,0", "--metastore", "local");

@@ -9,6 +9,7 @@ import carpool.spark.program.compat.{BytecodePatch, Interception, WriteRecorder}
 import carpool.spark.program.compat.Interception.Call
 import org.apache.commons.lang3.exception.ExceptionUtils
 import org.apache.spark.sql.catalyst.catalog._
+import org.apache.spark.sql.classic.SparkSession
 import org.apache.thrift.transport.TTransportException
 
 /**
@@ -32,9 +33,45 @@ object MetastoreCalls {
     )
       throw new IllegalStateException(s"a preview must not call ${call.method.getName}")
     try
-      if (!Changes.matches(call.method.getName)) checked(call.proceed())
-      else WriteRecorder.current.get.record(writeOf(call))(call.proceed())
+      mindingRenames(call, metastore) {
+        if (!Changes.matches(call.method.getName)) checked(call.proceed())
+        else WriteRecorder.current.get.record(writeOf(call))(call.proceed())
+      }
     catch { case e: Exception if isLostConnection(e) => throw metastore.unreachable(e) }
+  }
+
+  /** Tells [[Renames]] of each rename, and of each question whose answer leads to a table's files. */
+  private def mindingRenames(call: Call, metastore: Metastore)(proceed: => AnyRef): AnyRef = {
+    def catalog = call.receiver.asInstanceOf[ExternalCatalogWithListener].unwrapped
+    def renames = new Renames(
+      catalog,
+      SparkSession.active.sessionState.newHadoopConf(),
+      metastore.isInstanceOf[Metastore.Service]
+    )
+    (call.method.getName, call.arguments) match {
+      case ("renameTable", Seq(database: String, from: String, to: String)) =>
+        renames.ofTable(database, from, to)(proceed)
+      // A statement renames one partition.
+      case ("renamePartitions", Seq(database: String, table: String, Seq(from), Seq(to))) =>
+        def spec(values: Any) = values.asInstanceOf[CatalogTypes.TablePartitionSpec]
+        renames.ofPartition(database, table, spec(from), spec(to))(proceed)
+      // A DataFrame lists its partitions for each action, and does not look its table up again.
+      case (
+            "listPartitions" | "listPartitionsByFilter",
+            Seq(database: String, table: String, _*)
+          ) =>
+        renames.settle(catalog.getTable(database, table))
+        proceed
+      case ("tableExists", Seq(database: String, table: String)) =>
+        val exists = proceed
+        if (exists == java.lang.Boolean.FALSE && renames.settleUnused(database, table)) proceed
+        else exists
+      case _ =>
+        proceed match {
+          case table: CatalogTable if renames.settle(table) => proceed
+          case answer => answer
+        }
+    }
   }
 
   private def checked(found: AnyRef): AnyRef = found match {
