@@ -6,7 +6,8 @@ import carpool.spark.common.Settings
 import carpool.spark.lake.{Metastore, NeededOutputs, TableWrites}
 import carpool.spark.plan.{JobPlan, StoredTable}
 import carpool.spark.plan.rules.{DistinctsInQueryOrder, StableSortExec}
-import carpool.spark.program.compat.{ProgramSettings, RecordedCommandExec}
+import carpool.spark.program.compat.ProgramSettings
+import carpool.spark.program.sinks.RecordedCommandExec
 import carpool.spark.tables.ShowTablesAndViewsExec
 import org.apache.spark.carpool.AddedFiles
 import org.apache.spark.sql.carpool.StaticSettings

@@ -39,18 +39,33 @@ final class LocalSaves(
    * that is not shared, each task's files would stay on that task's machine.
    */
   def checkCommitFile(file: Path, stagingPrefix: String): Unit =
-    if (!file.startsWith(temp) && !sharedFolders.contains(file.getParent)) {
-      val probe = file.resolveSibling(stagingPrefix + CommitLock.randomId())
+    requireShared(file.getParent, stagingPrefix, s"commit $file")
+
+  /**
+   * For a path that a sink's tasks write to. It makes no folder, since a sink may refuse one that
+   * exists. A path such as /api/orders, of which no part is a folder here, may name no files at all.
+   */
+  def checkSinkPath(path: Path, stagingPrefix: String): Unit =
+    Iterator
+      .iterate(path)(_.getParent)
+      .takeWhile(_.getParent != null)
+      .find(Files.isDirectory(_))
+      .filter(Files.isWritable)
+      .foreach(requireShared(_, stagingPrefix, s"save to $path"))
+
+  private def requireShared(folder: Path, stagingPrefix: String, action: String): Unit =
+    if (!folder.startsWith(temp) && !sharedFolders.contains(folder)) {
+      val probe = folder.resolve(stagingPrefix + CommitLock.randomId())
       Files.createDirectories(probe)
       try
         if (!isShared(probe)) {
           throw new UserError(
-            s"cannot commit $file: that path is on one machine's disk, and the tasks that write " +
+            s"cannot $action: that path is on one machine's disk, and the tasks that write " +
               "the rows run on others too. Save to a file system that all nodes share, or use saveAsTable."
           )
         }
       finally Files.deleteIfExists(probe)
-      sharedFolders.add(file.getParent)
+      sharedFolders.add(folder)
     }
 }
 

@@ -1,8 +1,10 @@
-package carpool.spark.program.compat
+package carpool.spark.program.sinks
 
+import java.nio.file.Path
 import java.util.Locale
 
 import carpool.metadata.jobs.WriteLog.Write
+import carpool.spark.program.compat.{LocalSaves, WriteRecorder}
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.catalyst.analysis.{ResolvedIdentifier, ResolvedNamespace, ResolvedTable}
@@ -23,10 +25,22 @@ import org.apache.spark.sql.sources.DataSourceRegister
 /**
  * Records a command that writes outside the pool, such as a JDBC write or a statement on another
  * catalog, and then runs it. The reference leaves it out.
+ *
+ * @param localPaths see [[SinkPaths]]
  */
-final case class RecordedCommandExec(write: Write, child: SparkPlan) extends UnaryExecNode {
+final case class RecordedCommandExec(write: Write, localPaths: Seq[String], child: SparkPlan)
+    extends UnaryExecNode {
   @transient private lazy val result: Array[InternalRow] =
-    WriteRecorder.current.fold(Array.empty[InternalRow])(_.record(write)(child.executeCollect()))
+    WriteRecorder.current.fold(Array.empty[InternalRow]) { recorder =>
+      def checkPaths(): Unit = for (saves <- LocalSaves.current; path <- localPaths)
+        saves.checkSinkPath(Path.of(path), recorder.stagingPrefix)
+      checkPaths()
+      recorder.record(write) {
+        val rows = child.executeCollect()
+        checkPaths() // The tasks may have made the path's first folder.
+        rows
+      }
+    }
 
   override def output: Seq[Attribute] = child.output
   override def executeCollect(): Array[InternalRow] = result
@@ -50,7 +64,7 @@ object RecordedCommandExec {
 
   /** @param isOurs whether a catalog or a command is the pool's, which record their own writes */
   def around(plan: SparkPlan, isOurs: AnyRef => Boolean): SparkPlan =
-    writeOf(plan, isOurs).fold(plan)(RecordedCommandExec(_, plan))
+    writeOf(plan, isOurs).fold(plan)(RecordedCommandExec(_, SinkPaths.localOf(plan), plan))
 
   private def writeOf(plan: SparkPlan, isOurs: AnyRef => Boolean): Option[Write] = plan match {
     case ExecutedCommandExec(command) => Option.unless(isOurs(command))(command).flatMap(ofV1)
