@@ -89,6 +89,11 @@ public final class Journal {
     return claims.claimAlone(name);
   }
 
+  /** The names that are claimed now, in either way. */
+  public List<String> claimedNames() {
+    return claims.nights();
+  }
+
   /** See {@link NightConflicts#inTheWayOf}. */
   public Optional<Night> inTheWayOf(Night night) {
     return conflicts.inTheWayOf(night);

@@ -34,7 +34,7 @@ final class CachedPartitions(pool: Pool, poolDir: Path, hasExecutors: Boolean) {
    * @throws UserError if one cannot be stored
    */
   def snapshotOf(name: Name, wanted: Seq[Wanted], allFolders: () => Set[String]): Snapshot = {
-    lazy val tidied = { dropStale(name, wanted, allFolders()); makeRoom(name, wanted) }
+    lazy val tidied = dropStale(name, wanted, allFolders())
     @tailrec def complete(fillsLeft: Int): Snapshot = {
       val table = pool.catalog.table(name.text).toScala
       val found = wanted.map(finderIn(table))
@@ -43,8 +43,10 @@ final class CachedPartitions(pool: Pool, poolDir: Path, hasExecutors: Boolean) {
       else if (fillsLeft <= 0) throw new UserError("other jobs keep replacing its copies")
       else {
         tidied
-        val filled = missing.count(fillUnlessClaimed(name, _))
-        if (filled == 0) Thread.sleep(100 + Random.nextInt(200))
+        if (!makeRoom(name, wanted, missing, othersBytes = 0)) throw tooLarge
+        val filled = missing.count(fillUnlessClaimed(name, wanted, _))
+        // A copy may turn out larger than its estimate.
+        if (filled == 0) pause() else makeRoom(name, wanted, coming = Nil, othersBytes = 0)
         complete(fillsLeft - filled)
       }
     }
@@ -61,18 +63,36 @@ final class CachedPartitions(pool: Pool, poolDir: Path, hasExecutors: Boolean) {
     partition => byPrefix.get(partition.prefix)
   }
 
-  private def fillUnlessClaimed(name: Name, partition: Wanted): Boolean =
-    pool.journal.claimAlone(Script.digestOf(name.text + partition.prefix)).toScala.exists {
+  /** It gives up its claim while it waits for room, or two jobs could wait for each other. */
+  @tailrec private def fillUnlessClaimed(
+      name: Name,
+      wanted: Seq[Wanted],
+      partition: Wanted
+  ): Boolean = {
+    val ours = s"fill-${partition.roomBytes}-${Script.digestOf(name.text + partition.prefix)}"
+    val outcome = pool.journal.claimAlone(ours).toScala.fold[Fill](Fill.ByAnother) {
       Using.resource(_) { _ =>
-        val isMissing = finderIn(pool.catalog.table(name.text).toScala)(partition).isEmpty
-        if (isMissing) Using.resource(new Workers(LoadThreads)) { workers =>
-          val request =
-            LoadRequest(poolDir, name.text, "", append = true, segmentPrefix = partition.prefix)
-          new TableLoad(request, pool, pool.catalog, workers, new Progress(None), hasExecutors)
-            .run(partition.source())
-        }
-        isMissing
+        // A fill commits before its claim ends, so the claims are read before the catalog.
+        val othersBytes = pool.journal.claimedNames.asScala.distinct.collect {
+          case claim @ FillClaim(bytes) if claim != ours => bytes.toLong
+        }.sum
+        if (finderIn(pool.catalog.table(name.text).toScala)(partition).nonEmpty) Fill.ByAnother
+        else if (makeRoom(name, wanted, Seq(partition), othersBytes)) {
+          fill(name, partition); Fill.Done
+        } else if (othersBytes > 0) Fill.NoRoomYet
+        else throw tooLarge
       }
+    }
+    if (outcome != Fill.NoRoomYet) outcome == Fill.Done
+    else { pause(); fillUnlessClaimed(name, wanted, partition) }
+  }
+
+  private def fill(name: Name, partition: Wanted): Unit =
+    Using.resource(new Workers(LoadThreads)) { workers =>
+      val request =
+        LoadRequest(poolDir, name.text, "", append = true, segmentPrefix = partition.prefix)
+      new TableLoad(request, pool, pool.catalog, workers, new Progress(None), hasExecutors)
+        .run(partition.source())
     }
 
   /** Partitions that were restated or dropped, and tables that have other columns or are unused. */
@@ -90,23 +110,34 @@ final class CachedPartitions(pool: Pool, poolDir: Path, hasExecutors: Boolean) {
     dropSegments(name.text)(isStale)
   }
 
-  /** The cache may take half of the disks. The partitions that were stored longest ago make room. */
-  private def makeRoom(name: Name, wanted: Seq[Wanted]): Unit = {
+  /**
+   * The cache may take half of the disks. The partitions that were stored longest ago make room.
+   *
+   * @param othersBytes the room that the fills of other jobs have claimed
+   * @return false, with nothing dropped, if there cannot be enough
+   */
+  private def makeRoom(
+      name: Name,
+      wanted: Seq[Wanted],
+      coming: Seq[Wanted],
+      othersBytes: Long
+  ): Boolean = {
     val prefixes = wanted.map(_.prefix).toSet
     val (needed, others) = cachedTables
       .flatMap(table => table.segments.asScala.map(table.name -> _))
       .partition { case (table, it) => table == name.text && prefixes(it.id.take(PrefixChars)) }
     val present = needed.map(_._2.id.take(PrefixChars)).toSet
-    val comingBytes = wanted.filterNot(it => present(it.prefix)).map(_.fileBytes * MaxCopies).sum
+    val comingBytes = coming.filterNot(it => present(it.prefix)).map(_.roomBytes).sum
     var room = pool.spec.nodes.asScala.map(_.diskBytes / 2).sum -
-      needed.map(it => bytesOf(it._2)).sum - comingBytes
-    if (room < 0) throw new UserError("it would take over half of the pool's disks")
+      needed.map(it => bytesOf(it._2)).sum - comingBytes - othersBytes
+    val fits = room >= 0
     val evicted = others.sortBy(-_._2.loadedAtMillis).dropWhile { case (_, segment) =>
       room -= bytesOf(segment)
       room >= 0
     }
-    for ((table, ids) <- evicted.groupMap(_._1)(_._2.id))
+    for ((table, ids) <- evicted.groupMap(_._1)(_._2.id) if fits)
       dropSegments(table)(it => ids.contains(it.id))
+    fits
   }
 
   private def cachedTables: Seq[Table] =
@@ -127,6 +158,17 @@ object CachedPartitions {
   private val HashChars = 12
   private val KeyChars = 2 * HashChars
   private val PrefixChars = KeyChars + 32 + 1
+
+  /** The name that a job claims while it fills a partition. It tells other jobs the bytes to expect. */
+  private val FillClaim = "fill-([0-9]+)-[0-9a-f]+".r
+
+  private sealed trait Fill
+
+  private object Fill {
+    case object Done extends Fill
+    case object ByAnother extends Fill
+    case object NoRoomYet extends Fill
+  }
 
   /** @param reading all else that decides which rows are found in the files */
   final case class Name(location: String, schemaJson: String, reading: String) {
@@ -150,11 +192,18 @@ object CachedPartitions {
   ) {
     private val valuesText = values.map(value => s"${value.length}:$value").mkString
 
+    /** An estimate of what its copies will take on the disks. */
+    def roomBytes: Long = fileBytes * MaxCopies
+
     /** The same for every version of the partition. */
     val key: String = hashOf(folder) + hashOf(valuesText)
 
     val prefix: String = s"$key${Script.digestOf((valuesText +: versions).mkString("\n"))}-"
   }
+
+  private def tooLarge = new UserError("it would take over half of the pool's disks")
+
+  private def pause(): Unit = Thread.sleep(100 + Random.nextInt(200))
 
   private def hashOf(text: String): String = Script.digestOf(text).take(HashChars)
 
