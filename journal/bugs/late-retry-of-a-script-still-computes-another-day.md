@@ -8,7 +8,7 @@
 
 **Fix.** `ClockUses` follows each stamp through the statement, and any computation with one stops the retry. So does putting one in a variable. `'today'` and its like are found in casts, and in the text of the statement and its views. The clock within `IDENTIFIER` or after `TIMESTAMP AS OF` is found in the statement's text.
 
-**Test.** `ScriptResumeTest.aRetryOnALaterDateStampsRowsButComputesNoOtherDay` has the five forms and some of their siblings.
+**Test.** `ScriptResumeTest.aRetryOnALaterDateStampsRowsButComputesNoOtherDay` has the five forms and some of their siblings. On a real pool, the tester's script now has all five refused.
 
 **Cost.** More retries on a later date are refused, such as one that only sorts by a stamp or keeps it in a variable.
 

@@ -262,7 +262,7 @@ public final class RetryRules {
       return started(job, run, WriteLog.EMPTY);
     }
     if (isLatest) {
-      throw RetryMessages.changedAfterWriting(job, run, night, otherEditedWriters(job));
+      throw RetryMessages.changedAfterWriting(job, run, night, othersThatWouldRepeat(job));
     }
     remembered.put(job.name(), job.runs());
     JobRecord unstarted = queued(job, RunIdentity.of(night, options.parameters()), WriteLog.EMPTY);
@@ -280,13 +280,20 @@ public final class RetryRules {
         && (complete.restartable() || optionsApplyToCompleteRuns(job));
   }
 
-  private List<String> otherEditedWriters(SubmittedJob job) {
+  /** This job's refusal ends the submission, so theirs are never shown. */
+  private List<String> othersThatWouldRepeat(SubmittedJob job) {
     return jobs.stream()
-        .filter(it -> it != job && it.isRetry() && !options.keep().contains(it.name()))
-        .filter(it -> it.earlier().hasCompleted() && !it.earlier().program().writes().isEmpty())
-        .filter(it -> night.again() || !it.earlier().job().equals(it.job()))
+        .filter(it -> it != job && !options.keep().contains(it.name()) && repeatsIfForgotten(it))
         .map(SubmittedJob::name)
         .toList();
+  }
+
+  private boolean repeatsIfForgotten(SubmittedJob job) {
+    if (job.isRetry() && job.earlier().hasCompleted()) {
+      return !job.earlier().program().writes().isEmpty()
+          && (night.again() || !job.earlier().job().equals(job.job()));
+    }
+    return !job.joins() && job.repeatedRun(night).filter(EarlierRun::completed).isPresent();
   }
 
   private boolean forgetsCompleteRuns(SubmittedJob job) {

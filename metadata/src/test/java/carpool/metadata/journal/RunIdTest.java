@@ -693,6 +693,19 @@ class RunIdTest extends OneKeeper {
   }
 
   @Test
+  void aRefusalNamesTheProgramOfALaterRunThatItsAdviceWouldRepeat() {
+    Job report = program("report");
+    nights.run("monday").submit(report, billing);
+    nights.writeAndComplete(report);
+    nights.writeAndComplete(billing);
+    nights.run("tuesday").submit(billing);
+    nights.writeAndComplete(billing);
+
+    assertThatThrownBy(() -> nights.run("monday").submit(edited(report), billing))
+        .hasMessageEndingWith("would also repeat the writes of billing.");
+  }
+
+  @Test
   void aProgramOfAnotherIdCannotBeKept() {
     nights.run("monday").submit(billing);
     nights.writeAndComplete(billing);
