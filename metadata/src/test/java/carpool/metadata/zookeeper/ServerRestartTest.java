@@ -10,7 +10,9 @@ import carpool.metadata.Pool;
 import carpool.metadata.catalog.Table;
 import carpool.metadata.client.ServerCheck;
 import carpool.metadata.spec.PoolSpec;
+import carpool.metadata.spec.ZooKeeperPort;
 import java.io.IOException;
+import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -63,6 +65,30 @@ class ServerRestartTest {
 
     servers.startAll();
     assertTablesOn(2, "first", "a", "b");
+  }
+
+  /** Of servers with equal logs, the one with the highest id wins each election that it is in. */
+  @Test
+  void aServerThatNobodyCanFollowLetsAnotherLead() throws IOException {
+    servers = new LocalKeepers(dir, 3).startAll();
+    servers.stop(2);
+    int leader = servers.leader();
+    Peer unreachable = servers.startAll().keeper(2).peer();
+    long round = unreachable.getCurrentVote().getElectionEpoch();
+    try (Socket squatter = new Socket()) {
+      squatter.setReuseAddress(true);
+      squatter.bind(ZooKeeperPort.QUORUM.address(servers.spec.node(2)));
+      squatter.setReuseAddress(false); // Now the server cannot listen there.
+
+      servers.stop(leader);
+      LocalKeepers.sleep(Duration.ofSeconds(12));
+      assertThat(unreachable.getCurrentVote().getElectionEpoch() - round)
+          .as("elections that it has won")
+          .isLessThan(8);
+
+      servers.startAll();
+      assertThat(servers.leader()).isNotEqualTo(2);
+    }
   }
 
   @Test
