@@ -98,6 +98,7 @@ mostly taken once, on a busy machine; [BENCHMARKS.md](../BENCHMARKS.md) has the 
 - [Idle nodes take queued tasks](task-stealing.md)
 - [Nodes that only lag](lagging-nodes.md)
 - [Every job against its computed load](jobs-against-their-load.md)
+- [A program that took 447 s under faults](slow-program-under-faults.md)
 - [An executor that only collects garbage](out-of-memory.md)
 - [Files that are out of reach, and programs on a faulty node](out-of-reach.md)
 - [Jobs that kill drivers](deadly-jobs.md)

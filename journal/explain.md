@@ -31,7 +31,7 @@ Three jobs took 29 s on a busy machine, and all 43 took 140 s before the second 
 
 It fetches about 16 MB of each table and runs the job on that, on your machine. It runs a streaming job's commands, or SQL that calls code, only with `--run-code`. *Predicted* is the code's load without headers or skew:
 expect a little more. It does not foresee a [codebook](codebooks.md), so for a large mirrored table it can be half too high.
-A filter on the column that the table is in order of is predicted badly where the chunks differ much in size, as a small table's do on unequal nodes. Of 80 chunks, a filter that kept the first 45% of the rows was predicted to keep 25%.
+The sample is [spread over the table's bytes](bugs/explain-misjudges-a-range-filter.md), and may be twice that size. It has as few as three chunks of a large table, so a narrow range of the column that the table is in order of is predicted badly.
 A broadcast that is not multicast has two lines: its rows' way to the driver, and a copy for each executor. Chunks that tasks would fetch, as for a coalesce of a table, are not foreseen.
 A `~` marks a later stage, whose size is only a rough guess. With `auto`, a driver applies the same
 rules to a trial of its own, and may choose another r; in a night, jobs may also share a shuffle. Several jobs are added up at the end.

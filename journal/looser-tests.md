@@ -21,7 +21,7 @@ A review of every change to the tests between 0.3.0 (24d70f09) and 0.4.0 (b43e1c
 ### 1. Failing disks
 
 The first limit was 5/4 of the maps that the test's first job ran. It is now 5/4 of the chunks' copies. That is the same number if the first job is undisturbed, and does not grow if that job speculates.
-The first version was never committed, so its size of chunks is not known. A case on its 800,000 rows has the smallest size that `load` takes.
+The first version was never committed, so its size of chunks is not known. One case on its 800,000 rows has the smallest size that `--chunk-size` takes, as it did then. Another has the rows in folders, which makes smaller chunks still.
 
 The test still waits for a node's new executor before it asserts that an added folder gets files, because nothing promises that a job waits for one. Another job now runs before that wait, and its rows and maps are checked.
 The system needed no change: in four runs on a busy host, no checked job ran more maps than its table has copies.
@@ -37,8 +37,8 @@ The test instead has each of the reply's partitions delivered to a live holder o
 With the old 400,000 rows, the kernel counted 1.34 times the report's bytes, where 1.25 is allowed. The rows now cross the link once instead of once for each executor, so the 1 MB or so of tasks, heartbeats and ZooKeeper,
 which the report leaves out, had become over a quarter of them. The new case broadcasts 8 MB. Its slack is 2.0 MB, which is less than the old test had.
 
-A first version of it failed the bound on `explain`. Part of that was [a bug, which is fixed](bugs/explain-predicts-too-little-for-a-multicast-broadcast.md). The rest is [the error of sampling](explain.md) a range filter over unequal chunks.
-**That is not fixed,** and the case filters its rows evenly instead.
+A first version of it failed the bound on `explain`. Part of that was [a bug, which is fixed](bugs/explain-predicts-too-little-for-a-multicast-broadcast.md). The rest was [another, in sampling a range filter](bugs/explain-misjudges-a-range-filter.md), which is fixed too.
+That first version is back, beside a case that filters its rows evenly.
 
 ### 6. Many partitions
 

@@ -6,8 +6,8 @@
 
 **Cause.** Nothing bounded that read.
 
-**Fix.** A command that starts nodes first gives each of their folders 30 s to answer (`HungFolders`). Otherwise it names the folder, and changes nothing.
+**Fix.** A command that starts nodes first gives each of their folders 30 s to answer (`HungFolders`). Otherwise it names the folder, and does not start that node.
 
 **Test.** `LocalPoolTest.aFolderThatHangsIsNamedInsteadOfAwaitedForEver`. It was seen to fail without the fix.
 
-**Cost.** That machine's other nodes cannot be started with `up` until the disk is repaired or unmounted.
+**Cost.** At first that machine's other nodes [could not be started either](node-whose-folder-hangs-cannot-be-replaced.md).
