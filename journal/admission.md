@@ -19,8 +19,8 @@ The 80 MB is not a measurement. It gives the smallest driver the twelve jobs tha
 
 ## Refusal
 
-`RoomCheck` maps four chunks of a stage that reads over an eighth of the room, which is the pod's disks less its tables. It scales up the smallest sample, and counts one map output and one inbox. If even that does not fit, the stage is refused, with the sizes.
-A stage with a generator is sampled from a 256th of the room, and any other [once a map finds a disk full](bugs/expanding-shuffle-is-not-refused.md).
+`RoomCheck` maps four chunks, and the largest, of a stage that reads over an eighth of the room, which is the pod's disks less its tables. It scales up the smallest sample, and counts one map output and one inbox. If even that does not fit, the stage is refused, with the sizes.
+A stage with a generator is also refused if its sample alone does not fit, and a smaller stage is checked [once a map finds a disk full](bugs/expanding-shuffle-is-not-refused.md).
 Jobs that may be refused start first. That was not enough, since such a job could still wait for hours behind another night's jobs, a higher priority, or a shuffle that only just fits.
 So the same sample is taken at once for each job that must wait (`JobRun.lacksRoom`). If it predicts a refusal, the job starts without admission. Only the stage's own check ever refuses,
 so a wrong prediction, as when kept runs leave little to shuffle, merely starts a job early.

@@ -6,8 +6,11 @@
 
 **Cause.** `RoomCheck` sampled only a stage that reads over an eighth of the room, as if none could multiply its bytes by more than eight.
 
-**Fix.** A stage with a generator is sampled from a 256th of the room. No list of operators covers all that can widen a row, so any other shuffle of a table is sampled as soon as one of its maps finds a disk full.
+**Fix.** A stage with a generator is sampled from a 256th of the room, and is refused if the sample alone does not fit. No list of operators covers all that can widen a row, so any shuffle of a small table is also judged by a scaled sample as soon as one of its maps finds a disk full.
 
-**Cost.** Those stages map four more chunks.
+**What failed.** The first version scaled up a generator's sample at once. The testing of this release's fixes showed that it refused a shuffle of 256 kB, because an aggregate gave as many rows for four tiny chunks as for a large one.
+Every sample now also has the largest chunk.
 
-**Test.** `JobAdmissionTest` has a job with more rows and one with wider rows. It was not run without the fix. The script that showed the bug on a real pool now passes.
+**Cost.** Those stages map five more chunks.
+
+**Test.** `JobAdmissionTest` has a job with more rows, one with wider rows, and one that must not be refused. It was not run without the fix. The script that showed the bug on a real pool now passes.

@@ -40,7 +40,7 @@ private[stage] object RoomCheck {
   /** A stage is sampled only if the room is under so many times the chunks that it reads. */
   private val AmpleRoom = 8
 
-  /** The same for a stage with a generator, such as `explode`. */
+  /** The same for a stage with a generator. That is refused only by what its sample really gave. */
   private val AmpleRoomToGenerate = 256
 
   /** False if the stage would pass without being sampled. */
@@ -48,14 +48,17 @@ private[stage] object RoomCheck {
     isSampled(stage, stage.scans.map(_.snapshot.bytes).sum, options)
 
   private def isSampled(stage: Stage, readBytes: Long, options: StageOptions) = {
-    val ample =
-      if (stage.plan.exists(_.isInstanceOf[GenerateExec])) AmpleRoomToGenerate else AmpleRoom
-    readBytes > options.roomBytes / ample && canBeSampled(stage)
+    val mayOutgrowIt = readBytes > options.roomBytes / AmpleRoomToGenerate &&
+      stage.plan.exists(_.isInstanceOf[GenerateExec])
+    (isLarge(readBytes, options) || mayOutgrowIt) && canBeSampled(stage)
   }
+
+  private def isLarge(readBytes: Long, options: StageOptions) =
+    readBytes > options.roomBytes / AmpleRoom
 
   private def canBeSampled(stage: Stage) = stage.inputs.isEmpty && stage.mayBeSampled
 
-  /** @param isLate whether the stage has met a full disk. It is then sampled, unless it was before. */
+  /** @param isLate whether the stage has met a full disk. It is then judged as a large one is. */
   def apply(
       podContext: StageContext,
       inputs: StageInputs,
@@ -67,10 +70,10 @@ private[stage] object RoomCheck {
     import podContext.onLoop
     val stage = inputs.stage
     val readBytes = (0 until inputs.count).iterator.map(inputs.bytes).sum
-    val isSampledAtFirst = isSampled(stage, readBytes, options)
+    val large = isLarge(readBytes, options)
     val isDue =
-      if (isLate) !isSampledAtFirst && canBeSampled(stage) && options.roomBytes < Long.MaxValue
-      else isSampledAtFirst
+      if (isLate) !large && canBeSampled(stage) && options.roomBytes < Long.MaxValue
+      else isSampled(stage, readBytes, options)
     if (!isDue) Future.unit
     else {
       val title = s"size of ${StageLabel(options.jobs, stage.id, stage)}"
@@ -85,10 +88,15 @@ private[stage] object RoomCheck {
           identity,
           sampling.meter
         )
-      sampling.run(work, inputs.spread(Samples)).map { samples =>
-        val bytes = samples.asScala.map { case (input, sample) =>
+      // An aggregate may give as many rows for a tiny chunk as for the largest.
+      val largest = (0 until inputs.count).maxBy(inputs.bytes)
+      sampling.run(work, (inputs.spread(Samples) :+ largest).distinct).map { samples =>
+        val scaled = samples.asScala.map { case (input, sample) =>
           sample.outputBytes * readBytes.toDouble / inputs.bytes(input).max(1)
-        }.min
+        }
+        val bytes =
+          if (large || isLate) scaled.min
+          else samples.values.asScala.iterator.map(_.outputBytes).sum.toDouble
         // Each row is in a map output, and in an inbox too unless its mapper owns it.
         val needed = bytes * (2 - podContext.nodes.map(_.cores).max.toDouble / podContext.cores)
         if (needed > options.roomBytes)

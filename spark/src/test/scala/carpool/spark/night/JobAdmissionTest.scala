@@ -45,8 +45,25 @@ class JobAdmissionTest {
       }
       isRefusedWhileOthersHoldEveryPlace(local)
       local.load("small", randomIds(root, 50000), "--chunk-bytes", "200000")
+      isNotRefusedForItsTinyChunks(local, root.resolve("depots"))
       isRefusedThoughItsTableIsSmall(local)
     }
+
+  private def isNotRefusedForItsTinyChunks(local: InProcessPool, folder: Path): Unit = {
+    val rows =
+      "SELECT (hash(i) >> 1)::BIGINT id, if(i < 60, 101 + i, 100) depot FROM range(80000) t(i)"
+    Using.resource(DriverManager.getConnection("jdbc:duckdb:")) {
+      _.createStatement.execute(s"COPY ($rows) TO '$folder' (FORMAT parquet, PARTITION_BY depot)")
+    }
+    local.load("depots", folder)
+    local.withDriver() { driver =>
+      driver.serve()
+      val days = "depots LATERAL VIEW explode(sequence(1, 1000)) AS day"
+      local.submit("days" -> s"SELECT day, max(xxhash64(id, day)) AS top FROM $days GROUP BY day")
+      val ended = local.awaitEnd("days")
+      assertEquals(JobRecord.State.COMPLETE, ended.state, ended.error)
+    }
+  }
 
   private def randomIds(root: Path, count: Int): Path = {
     val file = root.resolve(s"$count.parquet")
