@@ -8,6 +8,6 @@
 
 **Fix.** That fix was replaced. The script and all its functions always have the same zone.
 
-**Test.** `StockProgramsTest`, with `one_python_world.py`, compares a cached RDD's time with the script's.
+**Test.** `StockProgramsTest`, with `one_python_world.py`, compares a cached RDD's time with the script's. It was seen to fail without the fix.
 
 **Cost.** See that page.

@@ -8,6 +8,6 @@
 
 **Fix.** Each program has its own global pool (`OwnRegistries`). [Parallel collections](parallel-collection-reads-an-earlier-jobs-resources.md) use it too.
 
-**Test.** `TenantsTest`.
+**Test.** `TenantsTest`. It was seen to fail without the fix.
 
 **Cost.** Programs that use it at the same time have more threads between them.

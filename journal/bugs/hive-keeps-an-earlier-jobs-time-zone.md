@@ -8,6 +8,6 @@
 
 **Fix.** `OwnRegistries` clears those thread-locals before each input, and gives each program its own default for Joda-Time.
 
-**Test.** `TenantsTest`.
+**Test.** `TenantsTest`. It was seen to fail without the fix.
 
 **Cost.** Hive makes its formats anew for each input.

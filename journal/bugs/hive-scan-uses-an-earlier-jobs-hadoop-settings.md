@@ -9,7 +9,7 @@
 
 **Fix.** Every program has Spark's own `spark.hadoop.cloneConf`, with which `HadoopRDD` keeps nothing.
 
-**Test.** `LocalMetastoreTest.aScanOfASerDeTableReadsItsOwnColumnsAndNotThoseOfAnEarlierJob`.
+**Test.** `LocalMetastoreTest.aScanOfASerDeTableReadsItsOwnColumnsAndNotThoseOfAnEarlierJob`. It was seen to fail without the fix.
 
 **Cost.** Each task of a `HadoopRDD` copies its settings.
 

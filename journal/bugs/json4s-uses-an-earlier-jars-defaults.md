@@ -10,6 +10,6 @@
 
 **Not chosen.** A program could load its own json4s, but Spark's API takes and returns that library's values.
 
-**Test.** `TenantsTest`.
+**Test.** `TenantsTest`. It was seen to fail without the fix.
 
 **Cost.** None was measured.

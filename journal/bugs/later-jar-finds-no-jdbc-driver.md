@@ -8,6 +8,6 @@
 
 **Fix.** A program's first task in an executor loads the drivers that its jars offer. Each program has its own list of drivers, which goes when the program does.
 
-**Test.** `TenantsTest`.
+**Test.** `TenantsTest`. It was seen to fail without the fix.
 
 **Cost.** A driver is loaded even if no task uses it.

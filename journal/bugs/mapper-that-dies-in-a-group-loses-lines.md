@@ -8,6 +8,6 @@
 
 **Fix.** Such an answer leaves a mark, which the group's next command removes. Status 1 is excused only while the mark is there.
 
-**Test.** `WatchedCommandTest.aFailureThatTheShellWouldHideIsFound`.
+**Test.** `WatchedCommandTest.aFailureThatTheShellWouldHideIsFound`. It was seen to fail without the fix.
 
 **Cost.** The shell looks at one file before each command of such a group.

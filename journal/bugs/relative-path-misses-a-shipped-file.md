@@ -10,6 +10,6 @@ On a Spark cluster the executor's working folder holds the job's files and no ot
 **Fix.** `OwnFolder` resolves relative paths against the program's folder wherever the JDK hands one to the system: in `File`, the file streams, `Path` and `ProcessBuilder`. The program's `user.dir` names that folder too.
 That replaces the patch of `pipe`. Native code that opens a relative path by itself still gets the executor's folder.
 
-**Test.** `OneExecutorTest.aRelativePathFindsTheJobsFilesAndNotThoseThatAnEarlierJobWrote`.
+**Test.** `OneExecutorTest.aRelativePathFindsTheJobsFilesAndNotThoseThatAnEarlierJobWrote`. It was seen to fail without the fix.
 
 **Cost.** Each use of a file first checks whether its path is absolute. [The list of shared state](../state-between-jobs.md#what-it-costs) has the cost of the patches.

@@ -9,6 +9,6 @@
 **Fix.** The driver tells which nodes have given a program a slot, and `restart` waits for those without a limit, as it does on the driver's node.
 A program that has just taken a slot looks again whether its node is cordoned, so that neither side can miss the other.
 
-**Test.** `ProgramOnAnotherMachineTest.aRestartOfThatMachineWaitsForItsProgram`.
+**Test.** `ProgramOnAnotherMachineTest.aRestartOfThatMachineWaitsForItsProgram`. It was seen to fail without the fix.
 
 **Cost.** A restart can take as long as the longest program. The driver's status has a new field.

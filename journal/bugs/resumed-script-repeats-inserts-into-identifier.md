@@ -12,6 +12,6 @@ after which writes are on record is not repeated. A record of 0.4.0 that may lag
 Two siblings were found by reading the code. An overwrite with `TABLESAMPLE` or `TRANSFORM` no longer counts as deterministic. Without a metastore service, an
 interrupted `DROP ... IF EXISTS` is no longer repeated, because the repeat would leave the files for the next table of that name.
 
-**Test.** `ScriptResumeTest.aStatementThatComputesItsNamesRunsOnce`. `StatementKindsTest` has an example of each kind in Spark's grammar, and fails if a kind has none.
+**Test.** `ScriptResumeTest.aStatementThatComputesItsNamesRunsOnce`. `StatementKindsTest` has an example of each kind in Spark's grammar, and fails if a kind has none. Both were seen to fail without the fix.
 
 **Cost.** Those interrupted statements now need `--skip` or `--repeat`.

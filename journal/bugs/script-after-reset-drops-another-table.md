@@ -8,6 +8,6 @@
 
 **Fix.** `Script` replays `RESET` too, and counts only settings that have been set. It checks each statement again just before it runs, since `EXECUTE IMMEDIATE` can reset a variable.
 
-**Test.** `ScriptRunnerTest.aVariableThatWasResetHasNoValue`.
+**Test.** `ScriptRunnerTest.aVariableThatWasResetHasNoValue`. It was seen to fail without the replay of `RESET`.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** The name is normalised as Spark does it, by `spark.sql.caseSensitive`.
 
-**Test.** `ScriptResumeTest.variablesComeBackWhateverTheirCase`.
+**Test.** `ScriptResumeTest.variablesComeBackWhateverTheirCase`. It was seen to fail without the fix.
 
 **Cost.** None.

@@ -9,6 +9,6 @@
 **Fix.** `SentWorkspaces` keeps a program's workspace until the program ends. Later files are written into its folder, and later jars join its class loader, in the order in which they were added.
 A new workspace is still made if a name gets other contents, and when a session first adds a file of its own, as with SQL's `ADD FILE`, since other sessions must not see that.
 
-**Test.** `OneExecutorTest.staticFieldsOutlastAnAddedFileOrJar`.
+**Test.** `OneExecutorTest.staticFieldsOutlastAnAddedFileOrJar`. It was seen to fail without the fix.
 
 **Cost.** A notebook server keeps the files of up to 16 sessions in the executors after those have ended.

@@ -9,6 +9,6 @@ Its call of `URL.setURLStreamHandlerFactory` failed with "factory already define
 
 **Fix.** `OwnSecurity` and `OwnRegistries` give each program its own values of those fields. The list says why executors are not replaced instead.
 
-**Test.** `OneExecutorTest.noLoginOrRegisteredNameReachesTheNextJob`. It uses no KDC and opens no connection.
+**Test.** `OneExecutorTest.noLoginOrRegisteredNameReachesTheNextJob`. It uses no KDC and opens no connection. It was seen to fail without the fix.
 
 **Cost.** See [the list](../state-between-jobs.md#what-it-costs).

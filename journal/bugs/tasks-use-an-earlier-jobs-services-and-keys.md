@@ -8,6 +8,6 @@
 
 **Fix.** `OwnRegistries` gives each program its own copy. Hive's cache of positions in an RCFile has the same flaw, from reading, and is turned off.
 
-**Test.** `TenantsTest`.
+**Test.** `TenantsTest`. It was seen to fail without the fix.
 
 **Cost.** With the fixes beside it, an executor changes thirteen more classes when it meets its first program. That is not measured.

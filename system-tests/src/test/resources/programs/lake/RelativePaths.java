@@ -31,6 +31,7 @@ public class RelativePaths {
         () -> FileSystem.getLocal(new Configuration()).getFileStatus(new org.apache.hadoop.fs.Path(NAME)).getLen(),
         () -> List.of(new File(".").list()).contains(NAME),
         () -> !new File("").exists() && !new File(NAME).isAbsolute(),
+        () -> File.createTempFile("rows", "", new File(".")).exists() && Files.createTempFile(Path.of("."), "rows", "").toFile().exists(),
         () -> new File("lock").createNewFile(),
         () -> {
           new FileOutputStream("draft").close();

@@ -43,7 +43,7 @@ class OneExecutorTest {
     for (String rate : List.of("7", "8")) {
       var run = pool.carpool("run", "--files", pool.folder().write("rates.txt", rate), jar);
 
-      assertThat(run.succeeds().out()).isEqualTo("1 ".repeat(11) + "true true true true\n");
+      assertThat(run.succeeds().out()).isEqualTo("1 ".repeat(11) + "true true true true true\n");
     }
   }
 

@@ -316,7 +316,8 @@ object BytecodePatch {
     "A task's command, such as that of pipe, would not start among the program's files."
   )
 
-  val RelativeFiles: BytecodePatch = patchWhere("java.io.File")(!_.isSynthetic)(
+  /** The field that holds the file system has another name in later JDKs. */
+  val RelativeFiles: BytecodePatch = patchUsers("java.io.File", "fs", "FS")(
     "A relative path in a task would miss the program's files, and find those that other jobs wrote."
   )
 
