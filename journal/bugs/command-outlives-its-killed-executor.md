@@ -9,7 +9,7 @@
 **Fix.** Each executor has a variable with an id of its own, which its descendants inherit. If the executor dies while it holds a lease, the watchdog kills every process that has that variable.
 In the same script the first command's last write came at 0.4 s, and the second's first at 0.7 s.
 
-**Test.** `PausedTaskTest.aTasksCommandEndsWithItsExecutor`.
+**Test.** `PausedTaskTest.aTasksCommandEndsWithItsExecutor`. It was seen to fail with the lease switched off.
 
 **Cost.** None while the executor lives.
 

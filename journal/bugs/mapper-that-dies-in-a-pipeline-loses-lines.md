@@ -10,7 +10,7 @@
 A command that feeds a pipe fails the try unless its status is 0, or 1 for a program such as `grep`, or its reader has gone. The wrapper learns the last by writing a byte. It holds the pipe open meanwhile, so the failure itself cannot have ended the reader.
 A command in a list fails the try only if a signal killed it, since lists are how people handle statuses.
 
-**Tests.** `WatchedCommandTest`, in dash and in Bash, and `StreamTest.aCommandThatFailsWithinAPipelineFailsItsJob`.
+**Tests.** `WatchedCommandTest`, in dash and in Bash, and `StreamTest.aCommandThatFailsWithinAPipelineFailsItsJob`. The second was seen to fail without the fix.
 
 **Not chosen.** `pipefail` fails `grep nothing | sort` and `yes | head`, and older versions of dash lack it. Excusing statuses 1 and 141 would pass a Python script that dies of an exception, and Python also exits with 1 before `head`.
 Running every command in Bash would change what `echo` prints.

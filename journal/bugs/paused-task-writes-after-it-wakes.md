@@ -9,7 +9,7 @@
 
 **Tasks have one too** (`ExecutorLease`). A task that may have side effects is run again only after 20 s of its node's silence. While an executor has such a task, it calls its driver every second, and tells a watchdog of each answer.
 After 19 s without one, the watchdog kills the executor and its Python workers. That also stops a task on a node that is cut off. Before such a task starts, an executor that has had no answer lately asks first, since the task may have been replaced during a pause.
-`PausedTaskTest` shows that the task's process is gone before its node wakes. No test cuts such a node off. The cost is that call each second, and an executor's restart if its driver or its link stalls for 19 s.
+`PausedTaskTest` shows that the task's process is gone before its node wakes, and was seen to fail with the lease switched off. No test cuts such a node off. The cost is that call each second, and an executor's restart if its driver or its link stalls for 19 s.
 
 The lease also ends if [only the node's daemon is silent](task-outlives-its-paused-daemon.md).
 
