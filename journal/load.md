@@ -112,4 +112,4 @@ Each table is committed by itself. If one is refused, the others are still loade
 ## Files as people save them
 
 A CSV, a JSON and a text file were written again in 142 ways, such as with other encodings, separators, titles and spellings, loaded into a pool, and read back.
-None crashed, and 18 were refused with the cause. The others loaded. A column whose dates or numbers have a local spelling, such as `14.03.2026` or `1,5`, is a `STRING`. A line of totals, of units or of separators alone is a row.
+None crashed, and 17 were refused with the cause. [One was misread](bugs/csv-thousands-point-becomes-a-decimal-point.md), which is fixed. The others loaded. A column whose dates or numbers have a local spelling, such as `14.03.2026` or `1,5`, is a `STRING`. A line of totals, of units or of separators alone is a row.
