@@ -236,20 +236,35 @@ class SeveralDisksTest {
   @Order(8)
   void aDiskThatFailsDuringAShortJobCostsFewMaps() {
     load(Parcels.table(pool.oracle(), "fine", 800_000, 10));
-    long copies =
-        pool.carpool("tables", "--json")
-            .json()
-            .required("tables")
-            .valueStream()
-            .filter(it -> it.required("name").asText().equals("fine"))
-            .mapToLong(it -> it.required("chunks").asLong() * it.required("copies").asLong())
-            .sum();
-    Meanwhile.await("the earlier jobs' map outputs to go", () -> !hasMapOutput("d1/big2"));
+    assertAFailedDiskCostsFewMaps("fine", "finer", "d1/big2");
+  }
+
+  /** Each folder is cut by itself, into smaller chunks than {@code --chunk-size} allows. */
+  @Test
+  @Order(9)
+  void soDoesOneThatFailsAmongSmallerChunks() {
+    pool.load(pool.oracle().addFolders("small", "day", "SELECT *, id % 12 AS day FROM fine"), 2);
+    assertThat(copiesOfChunks("small")).isGreaterThanOrEqualTo(24);
+    assertAFailedDiskCostsFewMaps("small", "smaller", "d1/big3");
+  }
+
+  private long copiesOfChunks(String table) {
+    return pool.carpool("tables", "--json")
+        .json()
+        .required("tables")
+        .valueStream()
+        .filter(it -> it.required("name").asText().equals(table))
+        .mapToLong(it -> it.required("chunks").asLong() * it.required("copies").asLong())
+        .sum();
+  }
+
+  private void assertAFailedDiskCostsFewMaps(String table, String name, String disk) {
+    long copies = copiesOfChunks(table);
+    Meanwhile.await("the earlier jobs' map outputs to go", () -> !hasMapOutput(disk));
     var job =
-        CompletableFuture.supplyAsync(
-            () -> runJob("finer", "fine"), SeveralDisksTest::inBackground);
-    Meanwhile.await("a map output on the disk", () -> hasMapOutput("d1/big2"));
-    amongNodes("umount --lazy d1/big2");
+        CompletableFuture.supplyAsync(() -> runJob(name, table), SeveralDisksTest::inBackground);
+    Meanwhile.await("a map output on the disk", () -> hasMapOutput(disk));
+    amongNodes("umount --lazy " + disk);
     assertThat(job).isNotDone();
 
     assertFewMapsWereRepeated(job.join(), copies);
