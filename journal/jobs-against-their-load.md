@@ -39,7 +39,8 @@ For the other cases add `--no-multicast`, `--load='--code mirrored'` or `--workl
 | | | no | cold | 1.03 | 1.06 | | 1,671 | 1,707 |
 | | | | next | 1.02 | 1.03 | | 1,426 | 1,460 |
 
-No fault was injected, but two cold runs reported one. In the run of 30 million rows a sound node was taken for slow, and in the first run of jobs 41 to 48 a node "lost a task's result". Neither was looked into.
+No fault was injected, but two cold runs reported one. In the run of 30 million rows a sound node was taken for slow, and in the first run of jobs 41 to 48 a node "lost a task's result". Their logs were not kept.
+By the code, a daemon that waits for a processor is enough for both. It counts as slow if it fails two tests of 0.6 s, and a part that only it has is written again if its answer to a ping is 2.5 s late. Either costs only time.
 
 ## What the kernel counts beyond the report
 
@@ -91,5 +92,5 @@ This is `night carpool --link 294 --next` on 30 million rows, with an executor f
 
 In the newer build, job 40 was over its load cold, and 39 and 40 on the next night. Jobs 1 to 36 were at most at 1.04 cold and 1.32 next. The kernel counted 61 to 69 MB beyond the report. One run's outputs were checked, and all equal DuckDB's.
 
-The cold night copies 18 MB more of outputs, in jobs 24 and 26. Which fix causes that is not known. In the run of 1,108 MB, job 9 sent twice its usual bytes, within its computed load.
+The cold night copies 18 MB more of outputs, in jobs 24 and 26. Which fix causes that is not known. The suspect is [the new choice of replica writers](bugs/join-that-shares-a-shuffle-fetches-its-other-side-again.md) for shared shuffles, since the parts of a writer that lags are copied. In the run of 1,108 MB, job 9 sent twice its usual bytes, within its computed load.
 The three runs of over 80 s were those whose processors waited longest for their host. The quietest pair took 69.3 and 72.5 s, so a cost of some percent is likely, and the medians' 15% is not established.

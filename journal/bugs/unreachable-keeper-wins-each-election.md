@@ -10,7 +10,7 @@ With only one server's quorum port blocked, two starts of a pool had no quorum f
 Whether it also wins the next election was a race.
 
 **Fix.** A server that was elected, and to which no quorum connected, sits out for 2 s. That doubles each time, up to 24 s, until it is in a quorum again. To the others this is the same as a pause, so it cannot lose a write.
-They also give up connecting to a leader after 4 s.
+They also give up connecting to a leader after 4 s. The same two starts then took 13 and 28 s, on a far busier host.
 
 **Cost.** If the others need that server for a majority, the quorum returns up to 24 s after the fault has ended.
 
