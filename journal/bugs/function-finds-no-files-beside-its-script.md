@@ -8,6 +8,6 @@
 
 **Fix.** It is pickled as a call that joins the base name to the folder of the process that unpickles it. The path is absolute, so it also holds after `os.chdir`.
 
-**Test.** `StockProgramsTest`, with `one_python_world.py`.
+**Test.** `StockProgramsTest`, with `one_python_world.py`. On 0.4.0 that script was seen to print the wrong line.
 
 **Cost.** A function that writes the whole of `__file__` into its rows now gives other bytes on each node, as `os.path.abspath(__file__)` already did. Its base name is the same everywhere.

@@ -8,7 +8,7 @@
 
 **Fix.** The script follows the default session, which is the one from `getOrCreate`. It always tells `PythonZone` which zone it has, and its functions get that one. Deleting `TZ` goes back to the session's zone.
 
-**Test.** `StockProgramsTest`, with `one_python_world.py`.
+**Test.** `StockProgramsTest`, with `one_python_world.py`. On 0.4.0 that script was seen to print the wrong line.
 
 **Cost.** Each `sql` and `conf.set` makes one more call to the JVM, which is not measured.
 

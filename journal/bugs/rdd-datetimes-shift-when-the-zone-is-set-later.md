@@ -12,7 +12,7 @@
 
 **Not chosen.** Python could stop following at its first conversion of any time. That would equal Spark in every case, but would change the results of many more scripts that rely on docs/python.md.
 
-**Test.** `StockProgramsTest`, with `one_python_world.py`.
+**Test.** `StockProgramsTest`, with `one_python_world.py`. On 0.4.0 that script was seen to print the wrong line.
 
 **Cost.** A script that caches an RDD, and sets the session's zone only afterwards, now collects times in the earlier zone. It should set the zone first.
 
