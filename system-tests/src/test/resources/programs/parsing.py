@@ -1,7 +1,8 @@
-"""FOLDER: parses times.csv in its reader and in a cast. The first run fails, and the second compares their sums."""
+"""FOLDER: parses times.csv in its reader and in a cast. The first run fails or awaits a cancel, and the second compares their sums."""
 
 import json
 import sys
+import time
 from pathlib import Path
 
 from pyspark.sql import SparkSession
@@ -12,5 +13,7 @@ sums = [frame.selectExpr("sum(unix_seconds(timestamp(seen)))").collect()[0][0] f
 earlier = folder / "sums.json"
 if not earlier.exists():
     earlier.write_text(json.dumps(sums))
+    if folder.name == "cancelled":
+        time.sleep(600)
     raise RuntimeError("the first run fails")
 print("later:", [now > then for now, then in zip(sums, json.loads(earlier.read_text()), strict=True)])

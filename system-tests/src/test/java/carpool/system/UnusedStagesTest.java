@@ -3,6 +3,7 @@ package carpool.system;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import carpool.system.harness.Host;
+import carpool.system.harness.Meanwhile;
 import carpool.system.harness.Outcome;
 import carpool.system.harness.Parcels;
 import carpool.system.harness.Python;
@@ -101,6 +102,7 @@ class UnusedStagesTest {
   void aRerunAfterTheProgramsOwnFailureMapsAgainOnlyWhatGotTodaysDate() {
     assertThat(rerunOn("dates", "2026-03-01 08:30:00\n")).isEqualTo("later: [False, False]\n");
     assertThat(pool.report().figure("maps_run")).isZero();
+    assertThat(pool.report().figure("maps_reused")).isPositive();
 
     // In every second it is midnight at one of these offsets.
     String times =
@@ -108,6 +110,20 @@ class UnusedStagesTest {
             .mapToObj(seconds -> "08:30:00" + ZoneOffset.ofTotalSeconds(seconds) + "\n")
             .collect(Collectors.joining());
     assertThat(rerunOn("times", times)).isEqualTo("later: [True, True]\n");
+  }
+
+  @Test
+  void aRerunAfterACancelReusesTheMapsThatParsedTimestamps() {
+    Path script = Path.of("src/test/resources/programs/parsing.py").toAbsolutePath();
+    Path folder = pool.folder().write("cancelled/times.csv", "2026-03-02 08:30:00\n").getParent();
+    pool.carpool("run", "--coding", 1, "--detach", script, "--", folder).succeeds();
+    Meanwhile.await("its queries", () -> folder.resolve("sums.json").toFile().length() > 0);
+    pool.carpool("cancel", "parsing").succeeds();
+
+    pool.carpool("run", "--coding", 1, script, "--", folder).succeeds();
+
+    assertThat(pool.report().figure("maps_run")).isZero();
+    assertThat(pool.report().figure("maps_reused")).isPositive();
   }
 
   @Test
