@@ -162,7 +162,9 @@ class Sequence:
         if action[-1] == "LATEST":
             described = json.loads(self._command("tables", action[1], "--json").stdout)
             action = action[:-1] + [described["segments"][-1]["id"]]
-        done = self._command(*action)
+        done = self._command(*(word for word in action if word != "--confirm-new"))
+        if done.returncode != 0 and "--confirm-new" in action and "--confirm-new" in done.stderr:
+            done = self._command(*action)
         return ("ok", None) if done.returncode == 0 else ("refused", done.stderr)
 
     def _job(self, job):
