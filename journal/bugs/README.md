@@ -4,16 +4,15 @@ One page for each bug. [The README](../../README.md#known-issues) says how to av
 
 ## Open
 
-- [Open: An append doubles the rows that a program saved through a checkpoint](append-doubles-what-a-program-checkpointed.md)
+- [Open: An append doubles rows that have moved to another day and changed](append-doubles-rows-that-moved-and-changed.md)
 - [Open: A cache cannot be read on another node if its constant has a field that is computed on first use](cache-of-a-constant-with-a-lazy-field-is-refused.md)
 - [Open: A cache cannot be read on another node if it refers to a singleton that differs there](cache-that-refers-to-a-lazy-table-or-a-singleton-is-refused.md)
-- [Open: A checkpoint does not free the stages before it](checkpoints-do-not-free-earlier-stages.md)
+- [A dropped copy of files breaks a notebook's lazy checkpoint of an aggregate](dropped-copy-breaks-a-lazy-checkpoint-of-an-aggregate.md)
 - [Open: `load` takes half of a line for a row if it cannot see the file's writer](half-written-line-of-an-unseen-writer-is-loaded.md)
-- [Open: A job that shared a scan maps again when it is run again by itself under another driver](job-that-shared-a-scan-maps-again-alone.md)
+- [A job fails once if the pool's copy of its files has lost a chunk](job-that-meets-a-lost-chunk-of-a-copy-fails.md)
 - [Open: A program fails if it changes exactly one byte of its copy of an added file](one-changed-byte-of-an-added-file-passes-for-damage.md)
 - [Open: a task on a frozen machine can write after it wakes](paused-task-writes-after-it-wakes.md)
 - [Open: A random script or function that runs only once gets no note that P1 cannot apply](random-script-that-runs-once-gets-no-note.md)
-- [Open: A program that is run again after a cancel, or after its own failure, maps again whatever parses a timestamp](rerun-maps-again-whatever-parses-a-timestamp.md)
 - [Open: A restarted program maps again after `rand()` or a sample without a seed](restarted-program-maps-again-with-bad-lines-or-rand.md)
 - [Open: Small shuffles send more than 1.5 times their computed load](small-shuffles-exceed-their-load.md)
 - [Open: `carpool reference` fails for a program that has removed the rows which it read](some-programs-have-no-reference.md)
@@ -29,6 +28,53 @@ One page for each bug. [The README](../../README.md#known-issues) says how to av
 
 ## Fixed
 
+- [An append doubled the rows that a program had saved through a checkpoint](append-doubles-what-a-program-checkpointed.md)
+- [A checkpoint did not free the stages before it](checkpoints-do-not-free-earlier-stages.md)
+- [A task's command went on after its executor had died](command-outlives-its-killed-executor.md)
+- [A point that marked thousands became a decimal point](csv-thousands-point-becomes-a-decimal-point.md)
+- [dbt doubled an append after its server was killed](dbt-doubles-an-append-after-its-server-is-killed.md)
+- [A depot whose files all equalled another's was taken for a copy](depot-whose-files-all-equal-anothers-is-taken-for-a-copy.md)
+- [`disks --remove` hung with the folder that it was to remove](disks-remove-hangs-with-its-folder.md)
+- [`drop --before month=202512` removed all of 2026 if the months had no leading zero](drop-before-misorders-dates-without-leading-zeros.md)
+- [`drop --before` with two columns removed later days under `hour=` or `transit_days=`](drop-before-trusts-any-outer-column-named-like-a-time.md)
+- [`drop --segment ,` succeeded and dropped nothing](drop-of-no-segment-succeeds.md)
+- [Dropping a table of the lake's cache broke a notebook's cached frame](dropped-lake-cache-breaks-a-notebooks-cached-frame.md)
+- [A shuffle that could never fit was not refused if its table was small](expanding-shuffle-is-not-refused.md)
+- [`explain` misjudged a range filter](explain-misjudges-a-range-filter.md)
+- [Fills that ran at once took the lake's cache over half of the disks](fills-at-once-take-over-half-of-the-disks.md)
+- [`--forget-writes` for an edited program doubled another's append](forget-writes-repeats-a-program-that-no-refusal-named.md)
+- [`--forget-writes` repeated a program that no refusal had named, if a later run had had its name](forget-writes-repeats-a-program-whose-name-a-later-run-took.md)
+- [A save was confirmed although its tasks wrote to disks that the machines do not share](iceberg-rows-stay-on-one-machines-disk.md)
+- [A job that shared a scan mapped again when it was run again by itself](job-that-shared-a-scan-maps-again-alone.md)
+- [A killed rename left a lake table that answered with no rows](killed-rename-empties-a-lake-table.md)
+- [A partitioned lake table was read in a half-done commit, and its rows were then overwritten](lake-table-is-read-in-a-half-done-commit.md)
+- [A script's retry after midnight still computed another day, in five common forms](late-retry-of-a-script-still-computes-another-day.md)
+- [`load --all` refused every table because of one link](load-all-refuses-every-table-for-one-link.md)
+- [A lost chunk of a copy of files failed every later job](lost-chunk-of-a-cache-fails-every-later-job.md)
+- [A new run appended beside the unregistered files of a failed try](new-run-appends-beside-unregistered-files.md)
+- [A night that had waited past midnight was retried for another date](night-that-waited-past-midnight-is-retried-for-another-date.md)
+- [`cancel --night RUN_ID` and `get --night RUN_ID` saw only the last night of that id](nights-that-share-a-run-id-hide-each-other.md)
+- [Two nights without run ids mixed their tables](nights-without-ids-mix-their-tables.md)
+- [A node whose own folder hung could not be replaced](node-whose-folder-hangs-cannot-be-replaced.md)
+- [A notebook's save stayed half done after its node was lost](notebooks-save-stays-half-done-after-its-node-is-lost.md)
+- [A relative path in a jar's task missed the job's files, and found other jobs'](relative-path-misses-a-shipped-file.md)
+- [A replay listed a folder's new file, read only the old rows, and archived that file](remade-program-archives-new-files-of-the-folder-that-it-read.md)
+- [A program that ran for its lost output was told that another change was done](replay-takes-another-change-for-done.md)
+- [A program that was run again after a cancel, or after its own failure, mapped again whatever parsed a timestamp](rerun-maps-again-whatever-parses-a-timestamp.md)
+- [A script's retry after midnight computed another day](resumed-script-reads-the-clock-anew.md)
+- [After `--again`, a retry had a third time](retry-after-again-has-a-third-time.md)
+- [An unchanged retry ran a complete program again once a table had grown](retry-after-an-append-repeats-a-complete-program.md)
+- [A script's retry brought back a partition that its user had dropped](retry-brings-back-a-dropped-partition.md)
+- [A retry gave the present time to the jobs that its first attempt had not planned](retry-gives-a-new-time-to-jobs-that-had-not-run.md)
+- [The retry of a run older than 100 nights computed another day](retry-of-a-forgotten-night-computes-another-day.md)
+- [A retry doubled the append of a program that had failed in 0.1.0](retry-repeats-the-append-of-a-program-that-failed-in-0-1-0.md)
+- [A second late retry repeated the program that the first had refused](second-late-retry-repeats-a-complete-program.md)
+- [A stalled acker was taken for a slow link](stalled-acker-is-taken-for-a-slow-link.md)
+- [A jar's tasks lost their static fields after `addFile`](static-fields-are-lost-after-add-file.md)
+- [A sync doubled rows that were changed and compacted into another partition of their day](sync-doubles-a-compaction-whose-rows-changed.md)
+- [A task's temporary file missed its relative folder](tasks-temporary-file-misses-its-relative-folder.md)
+- [A task used an earlier job's logins, trusted certificates and registered names](tasks-use-an-earlier-jobs-logins.md)
+- [A ZooKeeper server that nobody could reach kept winning elections](unreachable-keeper-wins-each-election.md)
 - [Another local user could receive the dashboard's token, and use it](another-user-receives-the-dashboards-token.md)
 - [An append doubled rows that were compacted into a new partition](append-doubles-a-compaction-into-a-new-partition.md)
 - [An append doubled a log that was rotated out of a partition](append-doubles-a-rotated-log-of-a-partition.md)
