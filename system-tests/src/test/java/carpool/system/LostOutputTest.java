@@ -95,6 +95,8 @@ class LostOutputTest {
               with open("%2$s", "a") as steps:
                   print(statement, file=steps)
       Path("%1$s").touch()
+      spark.sql("DROP DATABASE IF EXISTS staging CASCADE")
+      spark.sql("CREATE DATABASE IF NOT EXISTS staging")
       spark.sql("TRUNCATE TABLE tolls PARTITION (day = 1)")
       spark.range(800, 803, 1, 1).write.mode("overwrite").saveAsTable("expired")
       """;

@@ -164,7 +164,7 @@ private final class Tables(
   def dropDatabase(name: String, cascade: Boolean): Unit = {
     val inside = all.map(_.name).filter(_.startsWith(s"$name."))
     // To the reference every database seems to exist, so `IF EXISTS` lets a missing one through.
-    if (!launch.isReference || inside.nonEmpty || databases.contains(name))
+    if (!launch.isReference || inside.nonEmpty)
       accounting(name, "drop database") {
         if (launch.isReference) inside.foreach(replayChange(_, Nil))
         else changingAll(inside)(catalog.dropDatabase(name, cascade))
