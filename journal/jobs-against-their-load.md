@@ -92,5 +92,7 @@ This is `night carpool --link 294 --next` on 30 million rows, with an executor f
 
 In the newer build, job 40 was over its load cold, and 39 and 40 on the next night. Jobs 1 to 36 were at most at 1.04 cold and 1.32 next. The kernel counted 61 to 69 MB beyond the report. One run's outputs were checked, and all equal DuckDB's.
 
-The cold night copies 18 MB more of outputs, in jobs 24 and 26. Which fix causes that is not known. The suspect is [the new choice of replica writers](bugs/join-that-shares-a-shuffle-fetches-its-other-side-again.md) for shared shuffles, since the parts of a writer that lags are copied. In the run of 1,108 MB, job 9 sent twice its usual bytes, within its computed load.
+The cold night copies 18 MB more of outputs, in jobs 24 and 26. The likely cause is [the new choice of replica writers](bugs/join-that-shares-a-shuffle-fetches-its-other-side-again.md) for shared shuffles.
+In single runs of a few jobs on 8 million rows, job 24's second copy grew from 43.9 to 47.5 MB. Job 26's took 13.5 MB in both builds, and 14.5 once it shared its shuffle. At 30 million rows that would be 17 MB.
+In both of those runs of the newer build, on an overloaded host, job 25 had no replica writers and copied 133 MB, where 0.4.0 sent 3. In one of them job 24 had none either. Why is not known. In the run of 1,108 MB, job 9 sent twice its usual bytes, within its computed load.
 The three runs of over 80 s were those whose processors waited longest for their host. The quietest pair took 69.3 and 72.5 s, so a cost of some percent is likely, and the medians' 15% is not established.
