@@ -23,6 +23,10 @@ These leads came from reading the code of 0.4.0. Each was tried on a real pool o
 | A working folder that is on probation is removed | [disks-remove-takes-a-folder-that-works-again](bugs/disks-remove-takes-a-folder-that-works-again.md) |
 | A fault strikes a save's commit | [lake-table-is-read-in-a-half-done-commit](bugs/lake-table-is-read-in-a-half-done-commit.md), [notebooks-save-stays-half-done-after-its-node-is-lost](bugs/notebooks-save-stays-half-done-after-its-node-is-lost.md) |
 | The lake's cache loses a chunk, or is dropped under a notebook | [lost-chunk-of-a-cache-fails-every-later-job](bugs/lost-chunk-of-a-cache-fails-every-later-job.md), [dropped-lake-cache-breaks-a-notebooks-cached-frame](bugs/dropped-lake-cache-breaks-a-notebooks-cached-frame.md) |
+| A `RENAME` is killed half way | [killed-rename-empties-a-lake-table](bugs/killed-rename-empties-a-lake-table.md) |
+| dbt under a fault | [dbt-doubles-an-append-after-its-server-is-killed](bugs/dbt-doubles-an-append-after-its-server-is-killed.md) |
+| Several fills on small disks | [fills-at-once-take-over-half-of-the-disks](bugs/fills-at-once-take-over-half-of-the-disks.md) |
+| A sink writes to a path that the nodes do not share | [iceberg-rows-stay-on-one-machines-disk](bugs/iceberg-rows-stay-on-one-machines-disk.md) |
 | A writer is paused in the middle of a line | It is refused if `load` can see its process. [Otherwise it is open](../known-bugs/half-written-line-of-an-unseen-writer-is-loaded/README.md) |
 
 ## Leads that did not show
