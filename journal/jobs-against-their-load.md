@@ -96,3 +96,12 @@ The cold night copies 18 MB more of outputs, in jobs 24 and 26. The likely cause
 In single runs of a few jobs on 8 million rows, job 24's second copy grew from 43.9 to 47.5 MB. Job 26's took 13.5 MB in both builds, and 14.5 once it shared its shuffle. At 30 million rows that would be 17 MB.
 In both of those runs of the newer build, on an overloaded host, job 25 had no replica writers and copied 133 MB, where 0.4.0 sent 3. In one of them job 24 had none either. Why is not known. In the run of 1,108 MB, job 9 sent twice its usual bytes, within its computed load.
 The three runs of over 80 s were those whose processors waited longest for their host. The quietest pair took 69.3 and 72.5 s, so a cost of some percent is likely, and the medians' 15% is not established.
+
+A later comparison by the same method did not repeat that 15%. In all six runs, the next night's 40 outputs equalled DuckDB's.
+
+| Median (range) | b43e1cb6 | 717aca28 |
+|---|---|---|
+| Cold, seconds | 76.2 (71.9-79.1) | 73.5 (71.1-76.3) |
+| Cold, MB on the link | 1,042 (1,036-1,065) | 1,063 (1,049-1,121) |
+| Next night, seconds | 38.2 (35.8-39.2) | 37.8 (37.7-40.2) |
+| Next night, MB on the link | 327 (326-328) | 327 (325-327) |
