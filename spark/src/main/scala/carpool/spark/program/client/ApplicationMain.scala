@@ -39,10 +39,17 @@ import org.apache.spark.sql.classic.SparkSession
  * left nothing behind in this JVM, it may run another instead.
  */
 object ApplicationMain {
+
+  /** The warnings of the program and of Spark belong in the job's log. Ours would only be noise. */
+  private[client] val LogLevels = Map(
+    "carpool.log" -> "error",
+    "carpool.log.noisy" -> "error",
+    "carpool.log.reconnecting" -> "off"
+  )
+
   def main(args: Array[String]): Unit = {
     PortableEnums.install()
-    // The warnings of the program and of Spark belong in the job's log. Ours would only be noise.
-    sys.props ++= Seq("carpool.log" -> "error", "carpool.log.noisy" -> "error")
+    sys.props ++= LogLevels
     Settings.neutraliseJvm()
     TransportGuard.install()
     LocalHostName.replaceIfUnknown()
