@@ -12,4 +12,4 @@
 
 **Cost.** One question to the nodes for each new local folder. A sink that takes an absolute path for something else is refused if that path begins with a writable local folder that is not shared. Give such a path a scheme.
 
-**Limits.** Carpool cannot tell that a sink writes files if it takes its folder from another option or a relative path, or if no part of the path exists on the program's machine.
+**Limits.** Other options and relative paths needed [a fix of their own](sink-with-a-relative-path-or-its-own-option-loses-files.md).

@@ -12,7 +12,7 @@ rows = spark.range(0, 8, 1, 4)
 
 class Touch(DataSource):
     def writer(self, schema, overwrite):
-        return TouchWriter(self.options["path"])
+        return TouchWriter(self.options.get("path") or self.options["folder"])
 
 
 class TouchWriter(DataSourceWriter):
@@ -20,14 +20,20 @@ class TouchWriter(DataSourceWriter):
         self.folder = Path(path)
 
     def write(self, iterator):
-        if self.folder.parts[1] != "no-folder":
-            for row in iterator:
-                (self.folder / str(row.id)).mkdir(parents=True)
+        if "no-folder" not in self.folder.parts:
+            self.folder.mkdir(parents=True, exist_ok=True)
+            for file in (self.folder / str(row.id) for row in iterator):
+                if not file.exists():
+                    file.touch()
         return WriterCommitMessage()
 
 
 def python(path: str) -> None:
     rows.write.format("Touch").mode("append").save(f"{path}/python")
+
+
+def option(path: str) -> None:
+    rows.write.format("Touch").mode("append").option("folder", f"{path}/option").save()
 
 
 def create(path: str) -> None:
@@ -41,10 +47,17 @@ def update(path: str) -> None:
 
 spark.dataSource.register(Touch)
 python("/no-folder/orders")
-for save in python, create, update:
+option("no-folder")
+option(f"{unshared}/no-folder")
+for save in python, option, create, update:
     save(shared)
     try:
         save(unshared)
     except Exception as refusal:
         assert "one machine's disk" in str(refusal), refusal
         print(save.__name__, "was refused")
+try:
+    python("relative")
+except Exception as refusal:
+    assert "working folder" in str(refusal), refusal
+    print("relative was refused")

@@ -44,7 +44,8 @@ class UnsharedSinksTest {
               "run", Iceberg.options("hadoop"), program, "--", own.resolveSibling("shared"), own);
 
       assertThat(run.succeeds().out())
-          .isEqualTo("python was refused\ncreate was refused\nupdate was refused\n");
+          .isEqualTo(
+              "python was refused\noption was refused\ncreate was refused\nupdate was refused\nrelative was refused\n");
     }
   }
 }

@@ -19,7 +19,12 @@ import org.apache.spark.sql.execution.SQLExecution
 final case class LocalProperties(own: Seq[(String, String)], labels: Map[String, String])
 
 object LocalProperties {
+
+  /** The id of a sink's write, and the paths at which its tasks may leave no files. */
+  val WatchedPaths = "carpool.sink.watchedPaths"
+
   val Labels: Set[String] = Set(
+    WatchedPaths,
     "spark.jobGroup.id",
     "spark.job.description",
     "spark.job.interruptOnCancel",

@@ -14,6 +14,7 @@ import carpool.spark.program.compat.{
   SettingsTurns,
   SyncOnClose
 }
+import carpool.spark.program.sinks.StrandedFiles
 import carpool.spark.scratch.DamagedFileException
 import carpool.spark.task.{
   LocalNode,
@@ -119,6 +120,7 @@ private final class ShippedRDD(
       // The reference runs its tasks in a job group of its own, which the program must not see.
       LocalProperties.Labels.foreach(Internals.propertiesOf(task).remove)
       Internals.propertiesOf(task).putAll((labels ++ opened.settings).asJava)
+      StrandedFiles.watchIn(own.context, cargo.current.classLoader.environment.folder)
       val mine = unpack[SplitWithFiles](input.split.get)
       opened.files.requireReachable(mine.files)
       opened.rows.iterator(mine.partition, own.context)
