@@ -14,4 +14,4 @@
 
 **Cost.** dbt fails until someone runs the `ALTER TABLE` of the error.
 
-**What it does not cover.** If the metastore fails and the process lives, a repeat in that same process appends beside its own files, as in Spark.
+**What it does not cover.** A repeat in the same process needed [a fix of its own](append-doubles-beside-files-of-its-own-process.md).

@@ -14,4 +14,4 @@
 
 **Cost.** An append asks the file system once for each partition that it writes, and the metastore once for each whose folder exists. This was not timed. A restartable program that is stopped at this point now fails in its next try.
 
-**What it does not cover.** Files that 0.4.0 or another pool left have no known mark.
+**What it does not cover.** Files that 0.4.0 or another pool left have no known mark. [A later fix](append-doubles-beside-files-of-its-own-process.md) covers them in managed tables.

@@ -1,11 +1,13 @@
 package carpool.spark.lake
 
+import scala.annotation.tailrec
+import scala.concurrent.duration._
 import scala.jdk.CollectionConverters._
 
 import carpool.metadata.common.UserError
 import carpool.spark.program.compat.{CommitFiles, StagingFolder, WriteRecorder}
 import org.apache.hadoop.fs.Path
-import org.apache.spark.sql.catalyst.catalog.CatalogTable
+import org.apache.spark.sql.catalyst.catalog.{CatalogTable, CatalogTableType}
 import org.apache.spark.sql.catalyst.catalog.ExternalCatalogUtils.unescapePathName
 import org.apache.spark.sql.catalyst.expressions.Literal
 import org.apache.spark.sql.catalyst.util.quoteIfNeeded
@@ -18,9 +20,14 @@ import org.apache.spark.sql.classic.SparkSession
  */
 private object UnregisteredFiles {
 
+  /** For how long a write that is still alive may take to register the files that it has committed. */
+  private val RegistrationTimeout = 20.seconds
+  private val PollMillis = 250L
+
   /**
-   * Throws if an append would bring to light the files of a try that did not complete, of any job.
-   * Other files in such a folder join the table, as in Spark.
+   * Throws if an append would bring to light the files of a write that did not complete, of any job.
+   * In a managed table any file counts as such. An external table may have those of other tools, or
+   * of a dropped partition, and they join it as in Spark.
    *
    * @param folders those that the append has files for, relative to the table's
    */
@@ -29,16 +36,38 @@ private object UnregisteredFiles {
     val fs = root.getFileSystem(session.sessionState.newHadoopConf())
     val catalog = session.sharedState.externalCatalog
     val recorder = WriteRecorder.current.get
-    lazy val marks = recorder.allJobs().flatMap(_.failedTries.asScala).map(WriteRecorder.markOf)
+    lazy val jobs = recorder.allJobs()
+    lazy val failed = jobs.flatMap(_.failedTries.asScala).map(WriteRecorder.markOf)
+    lazy val running = jobs
+      .filterNot(_.state.finished)
+      .flatMap(job => Option(job.program.tryId))
+      .map(WriteRecorder.markOf)
+    lazy val deadline = RegistrationTimeout.fromNow
+
+    def isRegistered(partition: Map[String, String]) =
+      catalog.getPartitionOption(table.database, table.identifier.table, partition).nonEmpty
+    @tailrec def staysUnregistered(partition: Map[String, String]): Boolean =
+      !isRegistered(partition) && (deadline.isOverdue() || {
+        Thread.sleep(PollMillis)
+        staysUnregistered(partition)
+      })
+    def mayBeLeftOver(file: Path) =
+      table.tableType == CatalogTableType.MANAGED || running.exists(file.getName.contains)
+
     for {
       relative <- folders
       values = relative.split('/').toSeq.filter(_.nonEmpty).map(_.dropWhile(_ != '=').drop(1))
       folder = CommitFiles.below(root, relative)
       if values.size == columns.size && fs.exists(folder)
       partition = columns.zip(values.map(unescapePathName)).toMap
-      if catalog.getPartitionOption(table.database, table.identifier.table, partition).isEmpty
-      file <- fs.listStatus(folder).map(_.getPath)
-      if StagingFolder.isDataFile(file.getName) && marks.exists(file.getName.contains)
+      if !isRegistered(partition)
+      files = fs
+        .listStatus(folder)
+        .map(_.getPath)
+        .filter(it => StagingFolder.isDataFile(it.getName))
+      file <- files
+        .find(it => failed.exists(it.getName.contains))
+        .orElse(files.find(mayBeLeftOver).filter(_ => staysUnregistered(partition)))
     } throw new UserError(
       s"nothing was appended, because that could double rows. ${advice(table, partition, file)}"
     )
@@ -49,7 +78,7 @@ private object UnregisteredFiles {
     val values = table.partitionColumnNames
       .map(column => s"${quoteIfNeeded(column)} = ${Literal(partition(column)).sql}")
       .mkString(", ")
-    s"A job that did not complete has left files that no query shows, such as $file. " +
+    s"A write that did not complete has left files that no query shows, such as $file. " +
       s"Delete them, or keep their rows with ALTER TABLE $name ADD PARTITION ($values)."
   }
 }

@@ -2,6 +2,8 @@ package carpool.system.lake;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import carpool.system.harness.Host;
+import carpool.system.harness.Outcome;
 import java.nio.file.Path;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -47,6 +49,18 @@ class UnregisteredFilesTest extends InterruptedWrites {
 
     pool.folder().resolve("warehouse/stops/day=1").delete();
     assertThat(run(program, "--forget-writes").succeeds().out()).isEqualTo("4\n");
+  }
+
+  @Test
+  void norDoesTheProcessThatLeftThemAndAManagedTableNeedsNoMarks() {
+    Path program =
+        Host.ROOT.resolve("system-tests/src/test/resources/programs/lake/unregistered_files.py");
+
+    Outcome run =
+        pool.carpool("run", metastore.options(), program, "--", pool.folder().root(), holds.root());
+
+    assertThat(run.succeeds().out())
+        .isEqualTo("fares was refused\nfares has 4\nfees was refused\nfees has 4\ndues has 8\n");
   }
 
   @Test
