@@ -662,6 +662,10 @@ class ExactLoadTest {
     folder("a.csv" -> "\"Parcel\nNo\";state\r\n1;ok\r\n").gives("1|ok")
   }
 
+  @Test def aQuotedValueKeepsItsNulCharacters(): Unit =
+    folder("a.csv" -> "id,note\n1,\"wet\u0000\"\n2,\"a\"\"\"\"b\u0000c\"\n")
+      .gives("1|wet\u0000", "2|a\"\"b\u0000c")
+
   @Test def aRowOfNullsIsNotTakenForAnEmptyLine(): Unit = {
     folder("a.tsv" -> "a\tb\n\t\n1\t2\n").gives("null|null", "1|2")
     val single = folder("a.csv" -> "a\n1\n\n2\n\n")

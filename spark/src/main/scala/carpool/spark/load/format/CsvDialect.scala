@@ -51,7 +51,7 @@ private[load] final class CsvDialect(files: NewFiles, chosen: Map[String, String
     Map(
       "escape" -> escape,
       "multiline" -> isMultiLine.toString
-    ) ++ separator ++ lineEnding ++ chosen
+    ) ++ separator ++ lineEnding ++ escapeOfEscape ++ chosen
 
   /** The first record of each file that has one. */
   def firstRecords: Seq[(Path, Seq[String])] =
@@ -119,6 +119,12 @@ private[load] final class CsvDialect(files: NewFiles, chosen: Map[String, String
     if (!isMultiLine && TextFile.isWide(charset) && !chosen.contains("linesep"))
       throw new UserError(s"a file in ${charset.name} cannot be read with --option multiLine=false")
   }
+
+  /** Where quotes are doubled, the parser takes NUL for this character by default, and may drop it. */
+  private def escapeOfEscape: Option[(String, String)] =
+    Option.when(scans.exists(_.hasQuotedNul) && escape == s"${dialect(escape).quote}") {
+      "chartoescapequoteescaping" -> escape
+    }
 
   /** With `multiLine`, Spark reliably ends records only at whatever ends a file's first line. */
   private def lineEnding: Option[(String, String)] = {

@@ -15,6 +15,7 @@ import org.apache.spark.sql.catalyst.csv.CSVOptions
  * @param unclosedLine where the first value starts that runs past its line and never ends properly
  * @param hasEscapes whether a quoted value has a backslash before another, or before a quote
  * @param hasLoneBackslash whether one has any other backslash, which Spark never writes
+ * @param hasQuotedNul whether one has the character NUL
  * @param firstBreak the file's first line ending, which may be inside a value
  * @param recordEnds the line endings that are outside values
  * @param hasBlankRecord whether a line has nothing but separators and white space, as `\t\t` has
@@ -28,6 +29,7 @@ private[load] final case class CsvQuoting(
     unclosedLine: Option[Long],
     hasEscapes: Boolean,
     hasLoneBackslash: Boolean,
+    hasQuotedNul: Boolean,
     firstBreak: Option[String],
     recordEnds: Set[String],
     hasBlankRecord: Boolean,
@@ -60,7 +62,7 @@ private[load] object CsvQuoting {
 
     private var spanningLine, brokenLine, unclosedLine, leadingEmptyLine, emptyLine =
       Option.empty[Long]
-    private var hasLooseQuotes, hasEscapes, hasLoneBackslash, hasBlankRecord = false
+    private var hasLooseQuotes, hasEscapes, hasLoneBackslash, hasQuotedNul, hasBlankRecord = false
     private var firstBreak = Option.empty[String]
     private var recordEnds = Set.empty[String]
 
@@ -78,6 +80,7 @@ private[load] object CsvQuoting {
         unclosedLine,
         hasEscapes,
         hasLoneBackslash,
+        hasQuotedNul,
         firstBreak,
         recordEnds,
         hasBlankRecord,
@@ -119,6 +122,7 @@ private[load] object CsvQuoting {
           val char = take()
           if (char == escape && (peek == quote || peek == escape)) take()
           else if (char == '\\') backslash()
+          else if (char == 0) hasQuotedNul = true
           else isClosed = char == quote
         }
       skipSpaces()
