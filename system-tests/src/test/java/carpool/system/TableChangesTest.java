@@ -67,6 +67,21 @@ class TableChangesTest {
   }
 
   @Test
+  void anAppendFillsATruncatedPartitionAgainButNotBesideItsCorrection() {
+    pool.folder().write("refills/day=1/rows.csv", "id\n1\n");
+    Path files = pool.folder().write("refills/day=2/rows.csv", "id\n2\n").getParent().getParent();
+    pool.carpool("load", "refills", files).succeeds();
+    String truncate = "TRUNCATE TABLE refills PARTITION (day = 2)";
+    assertThat(sql(truncate, "SELECT * FROM refills")).containsExactly("1:1");
+
+    pool.carpool("load", "--append", "refills", files).succeeds();
+    assertThat(sql("SELECT * FROM refills", truncate, "INSERT INTO refills VALUES (9, 2)"))
+        .containsExactly("1:1 2:2");
+
+    pool.carpool("load", "--append", "refills", files).failsSaying("a program has saved rows");
+  }
+
+  @Test
   void theFolderOfTheEmptyStringIsNotThePartitionOfNulls() {
     pool.folder().write("depots/k=/rows.csv", "id\n1\n");
     pool.folder().write("depots/k=__HIVE_DEFAULT_PARTITION__/rows.csv", "id\n2\n");

@@ -143,16 +143,17 @@ private final class PartitionOverwrite(
 
   /** @param columns the table's, as the condition knows them */
   def where(columns: Seq[Attribute], condition: Expression, query: LogicalPlan): Unit =
-    replace(columns, condition, query)(_ => ())
+    replace(columns, condition, query, keepsFiles = true)(_ => ())
 
   /**
    * Removes the rows of the partitions that `target` names. As in Spark, it fails if that is one
    * whole partition which the table lacks. A mistyped day would otherwise keep its old rows.
+   * The table forgets their files, so that an append adds them again.
    */
   def truncate(target: DataSourceV2Relation): Unit = {
     val named = NamedPartition.of(target).transform((_, value) => value.getOrElse("null"))
     val condition = NamedPartition.condition(target, shape)
-    replace(target.output, condition, LocalRelation(target.output)) { rewrite =>
+    replace(target.output, condition, LocalRelation(target.output), keepsFiles = false) { rewrite =>
       if (named.size == shape.partitionedBy.size && findsNothing(rewrite)) {
         val Array(database, name) = ("default" +: shape.name.split('.')).takeRight(2)
         throw new NoSuchPartitionException(database, name, named)
@@ -172,7 +173,12 @@ private final class PartitionOverwrite(
   }
 
   /** @param check sees what would be replaced, and may throw before anything is written */
-  private def replace(columns: Seq[Attribute], condition: Expression, query: LogicalPlan)(
+  private def replace(
+      columns: Seq[Attribute],
+      condition: Expression,
+      query: LogicalPlan,
+      keepsFiles: Boolean
+  )(
       check: Rewrite => Unit
   ): Unit = {
     val rewrite = Internals.withSpareIds(session.sparkContext) {
@@ -181,7 +187,9 @@ private final class PartitionOverwrite(
     }
     check(rewrite)
     write(query, condition.sql) { _ =>
-      afterOwnOverwrites(columns, condition).fold(rewrite)(_.rewriteOf(columns, condition, query))
+      val current =
+        afterOwnOverwrites(columns, condition).fold(rewrite)(_.rewriteOf(columns, condition, query))
+      if (keepsFiles) current else current.copy(folders = Nil)
     }
   }
 
