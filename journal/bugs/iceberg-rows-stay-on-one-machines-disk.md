@@ -8,7 +8,7 @@
 
 **Fix.** `SinkPaths` finds a write's `path` option and its table's data location. Before the tasks start, the nodes are asked whether they share the nearest folder of that path that exists. They are asked again before the write is confirmed, if the tasks have made a nearer one.
 
-**Test.** `UnsharedSinksTest`, with a Python data source, and Iceberg's `CREATE TABLE AS SELECT` and `UPDATE`. It follows the script that showed the bug, and was not itself run without the fix.
+**Test.** `UnsharedSinksTest`, with a Python data source, and Iceberg's `CREATE TABLE AS SELECT` and `UPDATE`. It was seen to fail without the fix, where none of the three was refused.
 
 **Cost.** One question to the nodes for each new local folder. A sink that takes an absolute path for something else is refused if that path begins with a writable local folder that is not shared. Give such a path a scheme.
 

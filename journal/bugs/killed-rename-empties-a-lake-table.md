@@ -8,7 +8,7 @@
 
 **Fix.** `Renames` leaves a hidden note in the lake while a rename runs, under a lock with a heartbeat. A job that looks the table up, lists its partitions or asks whether the other name is free finds the note. It waits for a rename that is alive, and otherwise moves the folder to the name that the metastore has. If both folders have files, or the note is another user's, it fails and says so. A note in the job's record would not do, since other jobs and other pools read the table.
 
-**Test.** `RenamesTest`, and `LocalMetastoreTest.aQueryFindsTheRowsOfRenamesThatWereKilled`. They were not run without the fix. The script that showed the bug with a real kill now passes.
+**Test.** `RenamesTest`, and `LocalMetastoreTest.aQueryFindsTheRowsOfRenamesThatWereKilled`. The first was seen to fail when no note is written, and the second when none is read. The script that showed the bug with a real kill now passes.
 
 **Cost.** Each listing of partitions makes one more call to the metastore. Without a service, a lookup of a managed table also looks for one or two files, a lookup of a missing table makes two more calls, and the renames of one database take turns. The time was not measured. The first job after a kill waits 20 s.
 

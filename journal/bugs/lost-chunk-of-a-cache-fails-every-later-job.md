@@ -12,6 +12,6 @@
 
 **What is left.** The action that meets the loss still fails, explicitly. That takes the loss of all holders of a chunk, which is more than the one node that the promises cover. Asking every holder before each query was rejected, since it would cost a call for each chunk.
 
-**Test.** `LakeCacheTest.aCopyThatHasLostAChunkIsFilledAgain` has the steps of the script that showed the bug.
+**Test.** `LakeCacheTest.aCopyThatHasLostAChunkIsFilledAgain` has the steps of the script that showed the bug. It was seen to fail without the fix.
 
 **Cost.** A copy whose holders were only down is loaded again too.
