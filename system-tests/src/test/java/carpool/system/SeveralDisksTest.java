@@ -3,6 +3,7 @@ package carpool.system;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import carpool.system.harness.Ambush;
 import carpool.system.harness.FileTree;
 import carpool.system.harness.Meanwhile;
 import carpool.system.harness.Outcome;
@@ -10,15 +11,14 @@ import carpool.system.harness.Parcels;
 import carpool.system.harness.Report;
 import carpool.system.harness.TestNode;
 import carpool.system.harness.TestPool;
+import carpool.system.harness.Unchecked;
 import com.fasterxml.jackson.databind.JsonNode;
-import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -51,6 +51,7 @@ class SeveralDisksTest {
 
   private final TestPool pool = new TestPool("several-disks");
   private List<Long> daemons;
+  private Ambush ambush;
   private long mapsWithoutFault;
 
   @BeforeAll
@@ -70,10 +71,10 @@ class SeveralDisksTest {
             pool.folder().write("pool.toml", POOL_FILE))
         .succeeds();
     daemons = pool.nodes().stream().map(TestNode::pgid).toList();
+    ambush = new Ambush(daemons);
     load(Parcels.table(pool.oracle(), "parcels", 1_600_000, 10));
     // Each copy of a chunk is mapped.
-    mapsWithoutFault =
-        folder(".").files().stream().filter(it -> it.getParent().endsWith("blobs")).count();
+    mapsWithoutFault = allBlobs().size();
   }
 
   @AfterEach
@@ -90,16 +91,8 @@ class SeveralDisksTest {
   @Order(1)
   void chunksMapOutputsAndOutputsAreSpreadOverAllFolders() {
     List<Integer> chunks = DISKS.stream().map(disk -> blobsIn(disk + "/big1").size()).toList();
-    Set<String> withMapOutputs = new HashSet<>();
 
-    Meanwhile.during(
-        () -> runJob("spread"),
-        () ->
-            Stream.of("d1/big1", "d2/big1", "d3/big1", "pool/nodes/plain1")
-                .filter(this::hasMapOutput)
-                .forEach(withMapOutputs::add));
-
-    assertThat(withMapOutputs).hasSize(4);
+    assertThat(foldersWithMapOutputsOfAJob()).hasSize(4);
     for (int disk = 0; disk < DISKS.size(); disk++) {
       assertThat(chunks.get(disk))
           .isPositive()
@@ -109,16 +102,37 @@ class SeveralDisksTest {
         .contains("plain1/stages", "plain1/scratch");
   }
 
+  /** A job does not wait for a late node, and too few maps cannot reach each of its folders. */
+  private List<String> foldersWithMapOutputsOfAJob() {
+    List<String> folders = List.of("d1/big1", "d2/big1", "d3/big1", "pool/nodes/plain1");
+    int chunks = folders.stream().mapToInt(it -> blobsIn(it).size()).sum();
+    for (String job : Ambush.namesOfTries("spread")) {
+      Set<Path> seen = new HashSet<>();
+      Meanwhile.during(
+          () -> runJob(job), () -> folders.forEach(it -> seen.addAll(mapOutputsIn(it))));
+      List<String> used =
+          folders.stream()
+              .filter(it -> seen.stream().anyMatch(file -> file.startsWith(folder(it).root())))
+              .toList();
+      if (used.equals(folders) || seen.size() >= chunks) {
+        return used;
+      }
+    }
+    throw new AssertionError("in no job did big1 and plain1 map all their chunks");
+  }
+
   @Test
   @Order(2)
   void aDiskThatFailsDuringAJobIsDroppedAndIsUsedAgainOnceItIsBack() {
-    List<Path> lost = blobsIn("d1/big1");
-    var job = CompletableFuture.supplyAsync(() -> runJob("failed"), SeveralDisksTest::inBackground);
-    Meanwhile.await("a map output on the disk", () -> hasMapOutput("d1/big1"));
-    amongNodes("mkdir away && mount --bind d1/big1 away && umount --lazy d1/big1");
-    assertThat(job).isNotDone();
+    List<Path> lost = neededBlobsIn("d1/big1");
+    var job =
+        ambush.strike(
+            "failed",
+            this::submit,
+            () -> mapOutputsIn("d1/big1"),
+            () -> amongNodes("mkdir away && mount --bind d1/big1 away && umount --lazy d1/big1"));
 
-    assertFewMapsWereRepeated(job.join());
+    assertFewMapsWereRepeated(check(job.join(), "parcels"));
     awaitDropped("d1/big1", "failed");
     awaitBlobs(lost, "d2/big1", "d3/big1");
     assertThat(pool.carpool("status").succeeds().out()).contains("2 of 3 ok", "d1/big1 has failed");
@@ -131,22 +145,26 @@ class SeveralDisksTest {
   @Test
   @Order(3)
   void aDiskThatHangsDuringALoadAndAJobIsDropped() {
-    List<Path> lost = blobsIn("d2/big2");
-    Path more = Parcels.table(pool.oracle(), "more", 800_000, 0);
-    var load = CompletableFuture.runAsync(() -> load(more), SeveralDisksTest::inBackground);
-    Meanwhile.await("a new chunk on the disk", () -> !lost.containsAll(blobsIn("d2/big2")));
+    List<Path> lost = neededBlobsIn("d2/big2");
     // Whoever opens a named pipe blocks for good.
     String hang =
-        "cd \"$0\"; for f in identity blobs/*; do mkfifo pipe && mv pipe $f || exit; done";
-    Outcome.of(List.of("sh", "-c", hang, "" + folder("d2/big2").root()), Map.of()).succeeds();
-    assertThat(load).isNotDone();
+        "cd d2/big2 && mkdir -p pipes/blobs && mkfifo $(printf \"pipes/%s \" identity blobs/*)"
+            + " && mv pipes/identity . && mv pipes/blobs/* blobs && rm -r pipes";
+    // Each try has other rows, since a node does not store a chunk again that it has.
+    var rows = new AtomicInteger(800_000);
+    var load =
+        ambush.strike(
+            "more",
+            name -> load(Parcels.table(pool.oracle(), name, rows.getAndAdd(8), 0)),
+            () -> blobsIn("d2/big2"),
+            () -> amongNodes(hang));
 
     assertFewMapsWereRepeated(runJob("hung"));
-    load.join();
+    String table = load.join();
 
     awaitDropped("d2/big2", "hung");
     awaitBlobs(lost, "d1/big2", "d3/big2");
-    assertLoaded("more");
+    assertLoaded(table);
   }
 
   @Test
@@ -195,15 +213,17 @@ class SeveralDisksTest {
 
   @Test
   @Order(6)
-  void aFolderThatVanishesDuringAJobIsDropped() throws IOException {
-    List<Path> lost = blobsIn("added");
-    Meanwhile.await("the earlier jobs' map outputs to go", () -> !hasMapOutput("added"));
-    var job = CompletableFuture.supplyAsync(() -> runJob("gone"), SeveralDisksTest::inBackground);
-    Meanwhile.await("a map output in the folder", () -> hasMapOutput("added"));
-    Files.move(folder("added").root(), folder("gone").root());
-    assertThat(job).isNotDone();
+  void aFolderThatVanishesDuringAJobIsDropped() {
+    List<Path> lost = neededBlobsIn("added");
+    Meanwhile.await("the earlier jobs' map outputs to go", () -> mapOutputsIn("added").isEmpty());
+    var job =
+        ambush.strike(
+            "gone",
+            this::submit,
+            () -> mapOutputsIn("added"),
+            () -> Unchecked.call(() -> Files.move(folder("added").root(), folder("gone").root())));
 
-    assertFewMapsWereRepeated(job.join());
+    assertFewMapsWereRepeated(check(job.join(), "parcels"));
     awaitBlobs(lost, "pool/nodes/plain1");
     assertThat(pool.carpool("doctor", "plain1").out()).contains("added has failed");
   }
@@ -220,13 +240,14 @@ class SeveralDisksTest {
             .findFirst()
             .orElseThrow();
     var job =
-        CompletableFuture.supplyAsync(
-            () -> runJob("reusing", "large"), SeveralDisksTest::inBackground);
-    Meanwhile.await("a reducer", () -> job.isDone() || isWritingAnOutput());
-    amongNodes("umount --lazy " + disk);
-    assertThat(job).isNotDone();
+        ambush.strike(
+            "reusing",
+            name -> submit(name, "large"),
+            this::unfinishedOutputs,
+            () -> amongNodes("umount --lazy " + disk));
 
-    assertThat(job.join().json().findValues("kept_chunks")).anyMatch(it -> it.asLong() > 0);
+    Report struck = check(job.join(), "large");
+    assertThat(struck.json().findValues("kept_chunks")).anyMatch(it -> it.asLong() > 0);
     awaitDropped(disk, "failed");
     Report next = runJob("next", "large");
     assertThat(next.json().findValues("kept_chunks")).anyMatch(it -> it.asLong() > 0);
@@ -260,14 +281,15 @@ class SeveralDisksTest {
 
   private void assertAFailedDiskCostsFewMaps(String table, String name, String disk) {
     long copies = copiesOfChunks(table);
-    Meanwhile.await("the earlier jobs' map outputs to go", () -> !hasMapOutput(disk));
+    Meanwhile.await("the earlier jobs' map outputs to go", () -> mapOutputsIn(disk).isEmpty());
     var job =
-        CompletableFuture.supplyAsync(() -> runJob(name, table), SeveralDisksTest::inBackground);
-    Meanwhile.await("a map output on the disk", () -> hasMapOutput(disk));
-    amongNodes("umount --lazy " + disk);
-    assertThat(job).isNotDone();
+        ambush.strike(
+            name,
+            it -> submit(it, table),
+            () -> mapOutputsIn(disk),
+            () -> amongNodes("umount --lazy " + disk));
 
-    assertFewMapsWereRepeated(job.join(), copies);
+    assertFewMapsWereRepeated(check(job.join(), table), copies);
   }
 
   /** A node whose folders change gets a new executor, and jobs do not wait for that. */
@@ -296,15 +318,24 @@ class SeveralDisksTest {
     return "SELECT id, max(seal) OVER (PARTITION BY parcel) AS top_" + job + " FROM " + table;
   }
 
+  private Report runJob(String name) {
+    submit(name);
+    return check(name, "parcels");
+  }
+
+  private Report runJob(String name, String table) {
+    submit(name, table);
+    return check(name, table);
+  }
+
   /**
    * Without {@code --again}, the first job's kept runs would leave the others no maps to strike.
    */
-  private Report runJob(String name) {
-    return runJob(name, "parcels", "--again");
+  private void submit(String name) {
+    submit(name, "parcels", "--again");
   }
 
-  /** Checks the job's output, and returns its report. */
-  private Report runJob(String name, String table, String... options) {
+  private void submit(String name, String table, String... options) {
     pool.carpool(
             "run",
             options,
@@ -314,6 +345,10 @@ class SeveralDisksTest {
             "spark.sql.shuffle.partitions=40",
             pool.job(name, query(name, table)))
         .succeeds();
+  }
+
+  /** Checks the job's output, and returns its report. */
+  private Report check(String name, String table) {
     pool.oracle().assertAnswers(pool.get(name), query(name, table));
     return pool.report().job(name);
   }
@@ -354,16 +389,48 @@ class SeveralDisksTest {
         .orElseThrow();
   }
 
-  private boolean hasMapOutput(String folder) {
+  private List<Path> mapOutputsIn(String folder) {
     return folder(folder + "/stages").files().stream()
-        .anyMatch(file -> file.getFileName().toString().startsWith("map-"));
+        .filter(file -> file.getFileName().toString().startsWith("map-"))
+        .toList();
   }
 
-  private boolean isWritingAnOutput() {
+  private List<Path> unfinishedOutputs() {
     return DISKS.stream()
         .flatMap(disk -> Stream.of(disk + "/big1/scratch", disk + "/big3/scratch"))
         .flatMap(scratch -> folder(scratch).files().stream())
-        .anyMatch(file -> file.getFileName().toString().startsWith("part-"));
+        .filter(file -> file.getFileName().toString().startsWith("part-"))
+        .toList();
+  }
+
+  /**
+   * Leaves out the blobs that three nodes have. One of those copies is a speculative task's or a
+   * replaced output's, which awaits collection and is rightly not fetched again.
+   */
+  private List<Path> neededBlobsIn(String folder) {
+    List<Path> all = allBlobs();
+    return blobsIn(folder).stream()
+        .filter(
+            blob ->
+                all.stream()
+                        .filter(it -> it.endsWith(blob))
+                        .map(SeveralDisksTest::nodeOf)
+                        .distinct()
+                        .count()
+                    <= 2)
+        .toList();
+  }
+
+  private static String nodeOf(Path blob) {
+    String folder = blob.getParent().getParent().getFileName().toString();
+    return folder.equals("added") ? "plain1" : folder;
+  }
+
+  private List<Path> allBlobs() {
+    return Stream.of("d1", "d2", "d3", "pool/nodes", "added")
+        .flatMap(it -> folder(it).files().stream())
+        .filter(it -> it.getParent().endsWith("blobs"))
+        .toList();
   }
 
   private List<Path> blobsIn(String folder) {
@@ -380,9 +447,5 @@ class SeveralDisksTest {
   /** As the nodes see it, with their mounts. */
   private FileTree folder(String name) {
     return new FileTree(Path.of("/proc/" + daemons.get(0) + "/root" + pool.folder().root(), name));
-  }
-
-  private static void inBackground(Runnable work) {
-    new Thread(work).start();
   }
 }
