@@ -22,6 +22,9 @@ from pathlib import Path
 
 import pyspark
 
+sys.path.append(str(Path(__file__).resolve().parents[1] / "programs"))
+from ports import reserve_port
+
 SEQUENCE_STEPS = 40
 MIN_ACCEPTED = 0.8
 HANG_SECONDS = 1800
@@ -37,11 +40,6 @@ def parse_arguments():
     parser.add_argument("--lanes", type=int, default=4, help="how many sequences run side by side")
     parser.add_argument("--folder", type=Path, help="an empty folder, in which to keep every file")
     return parser.parse_args()
-
-
-def free_port():
-    with socket.create_server(("127.0.0.1", 0)) as free:
-        return free.getsockname()[1]
 
 
 def stock_submit(carpool, folder):
@@ -80,7 +78,7 @@ def running(command, **options):
 
 def start_servers(stack, carpool, submit, folder):
     """Gives the Spark Connect addresses of Carpool and of stock Spark."""
-    port, token = free_port(), secrets.token_hex(16)
+    port, token = reserve_port(), secrets.token_hex(16)
     command = submit + ["--driver-memory", "2g", f"--conf=spark.connect.grpc.binding.port={port}"]
     command += ["--conf=spark.connect.grpc.binding.address=127.0.0.1"]
     command += [
@@ -94,7 +92,7 @@ def start_servers(stack, carpool, submit, folder):
         running(command, stdout=log, stderr=log, cwd=folder, env=environment)
     )
 
-    command = [carpool, "connect", "--port", str(free_port()), "--python", sys.executable]
+    command = [carpool, "connect", "--port", str(reserve_port()), "--python", sys.executable]
     ours = stack.enter_context(running(command, stdout=subprocess.PIPE, text=True))
     address = ours.stdout.readline().strip() or sys.exit("carpool connect failed")
     while True:

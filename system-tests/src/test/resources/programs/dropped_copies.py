@@ -2,13 +2,13 @@
 
 import os
 import re
-import socket
 import subprocess
 import sys
 import time
 import traceback
 from pathlib import Path
 
+from ports import reserve_port
 from pyspark.sql import SparkSession
 
 launcher, pool, folder = sys.argv[1:]
@@ -43,8 +43,7 @@ def read_after_a_drop(session: SparkSession) -> None:
     print(cached.collect()[0][0], plain.where("`sum(id)` > 0").collect()[0][0])
 
 
-with socket.create_server(("127.0.0.1", 0)) as free:
-    port = str(free.getsockname()[1])
+port = str(reserve_port())
 settings = ["--port", port, "--python", sys.executable, "--conf", f"spark.carpool.cache={folder}/listed"]
 with subprocess.Popen([launcher, "connect", "--dir", pool, *settings], stdout=subprocess.PIPE, stderr=subprocess.DEVNULL, text=True) as connect:
     try:

@@ -2,12 +2,12 @@
 
 import glob
 import os
-import socket
 import subprocess
 import sys
 import time
 import traceback
 
+from ports import reserve_port
 from pyspark.sql import SparkSession
 
 
@@ -20,8 +20,7 @@ def shuffle():
 
 
 earlier = stages()
-with socket.create_server(("127.0.0.1", 0)) as free:
-    port = str(free.getsockname()[1])
+port = str(reserve_port())
 command = [sys.argv[1], "connect", "--dir", sys.argv[2], "--port", port, "--python", sys.executable]
 with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL, text=True) as connect:
     try:

@@ -1,15 +1,14 @@
 """CARPOOL POOLDIR: one session's query exhausts the server's heap, and a new session then asks."""
 
 import os
-import socket
 import subprocess
 import sys
 import traceback
 
+from ports import reserve_port
 from pyspark.sql import SparkSession
 
-with socket.create_server(("127.0.0.1", 0)) as free:
-    port = str(free.getsockname()[1])
+port = str(reserve_port())
 command = [sys.argv[1], "connect", "--dir", sys.argv[2], "--port", port, "--python", sys.executable]
 with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True) as connect:
     try:

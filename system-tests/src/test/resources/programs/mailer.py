@@ -2,7 +2,6 @@
 
 import os
 import signal
-import socket
 import subprocess
 import sys
 import time
@@ -53,8 +52,9 @@ def as_job() -> None:
 
 
 def as_notebook(carpool: str, pool: str) -> None:
-    with socket.create_server(("127.0.0.1", 0)) as free:
-        port = str(free.getsockname()[1])
+    from ports import reserve_port  # As a job, this file is shipped alone.
+
+    port = str(reserve_port())
     command = [carpool, "connect", "--dir", pool, "--port", port, "--python", sys.executable]
     with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as connect:
         assert connect.stdout

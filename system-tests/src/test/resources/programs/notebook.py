@@ -1,11 +1,11 @@
 """CARPOOL POOLDIR: does what a user of `carpool connect` does."""
 
 import os
-import socket
 import subprocess
 import sys
 import uuid
 
+from ports import reserve_port
 from pyspark.sql import SparkSession, functions as F
 from pyspark.sql.connect.proto import ReattachExecuteRequest
 
@@ -19,8 +19,7 @@ def answer_after_a_restart(client):
         return str(refusal)
 
 
-with socket.create_server(("127.0.0.1", 0)) as free:
-    port = str(free.getsockname()[1])
+port = str(reserve_port())
 command = [sys.argv[1], "connect", "--dir", sys.argv[2], "--port", port, "--python", sys.executable]
 with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as connect:
     try:

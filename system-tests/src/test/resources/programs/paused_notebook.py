@@ -3,7 +3,6 @@
 import contextlib
 import os
 import signal
-import socket
 import subprocess
 import sys
 import time
@@ -11,6 +10,7 @@ import traceback
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+from ports import reserve_port
 from pyspark.sql import SparkSession
 
 CARPOOL, POOL, SCRATCH = sys.argv[1:]
@@ -59,8 +59,7 @@ def insert_through_a_pause(session: SparkSession) -> None:
     print([session.table(table).count() for table in "ab"])
 
 
-with socket.create_server(("127.0.0.1", 0)) as free:
-    port = str(free.getsockname()[1])
+port = str(reserve_port())
 command = [CARPOOL, "connect", "--dir", POOL, "--port", port, "--python", sys.executable]
 with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL, text=True) as connect:
     try:

@@ -5,12 +5,12 @@ The server is `carpool connect`, or stock Spark's `spark-submit`. Either is give
 
 import os
 import pathlib
-import socket
 import subprocess
 import sys
 import traceback
 import zipfile
 
+from ports import reserve_port
 from pyspark import SparkFiles
 from pyspark.sql import SparkSession, functions as F
 
@@ -29,8 +29,7 @@ def rate(_):
     return rules.RATE
 
 
-with socket.create_server(("127.0.0.1", 0)) as free:
-    port = str(free.getsockname()[1])
+port = str(reserve_port())
 is_stock = sys.argv[2].endswith("spark-submit")
 command = [*sys.argv[2:], "--files", written("shipped/rates.txt", "5")]
 if is_stock:

@@ -10,9 +10,14 @@ import carpool.system.harness.Python;
 import carpool.system.harness.Report;
 import carpool.system.harness.TestPool;
 import java.nio.file.Path;
+import java.time.LocalTime;
+import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -100,6 +105,7 @@ class UnusedStagesTest {
 
   @Test
   void aRerunAfterTheProgramsOwnFailureMapsAgainOnlyWhatGotTodaysDate() {
+    keepClearOfMidnight();
     assertThat(rerunOn("dates", "2026-03-01 08:30:00\n")).isEqualTo("later: [False, False]\n");
     assertThat(pool.report().figure("maps_run")).isZero();
     assertThat(pool.report().figure("maps_reused")).isPositive();
@@ -114,6 +120,7 @@ class UnusedStagesTest {
 
   @Test
   void aRerunAfterACancelReusesTheMapsThatParsedTimestamps() {
+    keepClearOfMidnight();
     Path script = Path.of("src/test/resources/programs/parsing.py").toAbsolutePath();
     Path folder = pool.folder().write("cancelled/times.csv", "2026-03-02 08:30:00\n").getParent();
     pool.carpool("run", "--coding", 1, "--detach", script, "--", folder).succeeds();
@@ -154,6 +161,14 @@ class UnusedStagesTest {
 
     assertThat(notebook.succeeds().out())
         .isEqualTo("500500 501501\n[False, True]\n500500 501501\n");
+  }
+
+  /** Maps that parse timestamps are not reused on another date, whether here or in UTC. */
+  private static void keepClearOfMidnight() {
+    while (Stream.of(ZoneId.systemDefault(), ZoneOffset.UTC)
+        .anyMatch(zone -> LocalTime.now(zone).isAfter(LocalTime.of(23, 54)))) {
+      LockSupport.parkNanos(TimeUnit.SECONDS.toNanos(1));
+    }
   }
 
   private String rerunOn(String name, String texts) {

@@ -1,14 +1,15 @@
 """COMMAND...: starts `carpool connect`, and saves and reads a table through it."""
 
-import socket
 import subprocess
 import sys
+from pathlib import Path
 
 from pyspark.sql import SparkSession
 
-with socket.socket() as free:
-    free.bind(("127.0.0.1", 0))
-    port = free.getsockname()[1]
+sys.path.append(str(Path(__file__).parents[1]))
+from ports import reserve_port
+
+port = reserve_port()
 with subprocess.Popen([*sys.argv[1:], f"--port={port}"], stdout=subprocess.PIPE, text=True) as server:
     try:
         assert server.stdout

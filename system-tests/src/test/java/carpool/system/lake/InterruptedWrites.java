@@ -6,6 +6,7 @@ import carpool.system.harness.FileTree;
 import carpool.system.harness.Outcome;
 import carpool.system.harness.TestPool;
 import java.nio.file.Path;
+import java.util.Locale;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 
@@ -19,7 +20,7 @@ abstract class InterruptedWrites {
       SELECT count(*), max(Depot) FROM %1$s;
       """;
 
-  final TestPool pool = new TestPool("interrupted-write");
+  final TestPool pool = new TestPool(getClass().getSimpleName().toLowerCase(Locale.ROOT));
   final FileTree holds = pool.folder().resolve("metastore");
   ThriftMetastore metastore;
 

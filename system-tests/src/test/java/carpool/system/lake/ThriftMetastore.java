@@ -6,8 +6,9 @@ import carpool.system.harness.FileTree;
 import carpool.system.harness.Host;
 import carpool.system.harness.Python;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetAddress;
-import java.net.ServerSocket;
+import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -17,15 +18,18 @@ public final class ThriftMetastore implements AutoCloseable {
   private static final Path MAIN =
       Host.ROOT.resolve("system-tests/src/test/resources/programs/lake/MetastoreService.java");
 
+  /** Keeps the port from whoever asks for any free one. The server may still listen there. */
+  private final Socket reservation = new Socket();
+
   private final int port;
   private final Process process;
 
   /** Returns once it listens. */
   public ThriftMetastore(FileTree folder, String warehouse)
       throws IOException, InterruptedException {
-    try (var free = new ServerSocket(0)) {
-      port = free.getLocalPort();
-    }
+    reservation.setReuseAddress(true);
+    reservation.bind(new InetSocketAddress(0));
+    port = reservation.getLocalPort();
     Path log = folder.write("metastore.log", "");
     process =
         new ProcessBuilder(
@@ -79,7 +83,11 @@ public final class ThriftMetastore implements AutoCloseable {
 
   @Override
   public void close() {
-    process.destroyForcibly().onExit().join();
+    try (reservation) {
+      process.destroyForcibly().onExit().join();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   private boolean listens() {

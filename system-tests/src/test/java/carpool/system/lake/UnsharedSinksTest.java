@@ -36,6 +36,9 @@ class UnsharedSinksTest {
       Meanwhile.await(
           "the driver",
           () -> pool.carpool("status", "--json").out().contains("\"driver_ready\" : true"));
+      // Until the second machine has joined, every folder counts as shared.
+      Meanwhile.await(
+          "both nodes", () -> pool.nodes().stream().allMatch(it -> it.state().equals("up")));
 
       Path program =
           Host.ROOT.resolve("system-tests/src/test/resources/programs/lake/unshared_sinks.py");
