@@ -1,5 +1,6 @@
 package carpool.system;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import carpool.system.harness.Meanwhile;
@@ -20,6 +21,10 @@ import org.junit.jupiter.api.TestMethodOrder;
 /** {@code carpool restart} under load fails no job and no load, and moves the driver once. */
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class RollingRestartTest {
+  private static final String VIEWERS = "CARPOOL_DASHBOARD_USERS";
+  private static final List<String> ANOTHER_SHELL =
+      List.of("env", "-u", VIEWERS, "-u", "DEPOTS_URL", "DEPOTS_USER=new");
+
   private final TestPool pool = new TestPool("rolling-restart");
 
   @AfterAll
@@ -30,6 +35,9 @@ class RollingRestartTest {
   @Test
   @Order(1)
   void everyNodeRestartsWhileLoadsAndJobsGoOn() throws IOException {
+    pool.export(VIEWERS, "ada,grace");
+    pool.export("DEPOTS_URL", "depots;create=false");
+    pool.export("DEPOTS_USER", "old");
     pool.up("--nodes", "3,1,0");
     Path table = Parcels.table(pool.oracle(), "parcels", 400_000, 10);
     long mapsWithoutRestart = loadAndRun(table);
@@ -37,7 +45,9 @@ class RollingRestartTest {
     long driversBefore = driversStarted();
     List<Long> maps = new ArrayList<>();
 
-    Meanwhile.during(() -> pool.carpool("restart").succeeds(), () -> maps.add(loadAndRun(table)));
+    Meanwhile.during(
+        () -> pool.carpoolUnder(ANOTHER_SHELL, "restart").succeeds(),
+        () -> maps.add(loadAndRun(table)));
 
     assertThat(pool.nodes())
         .allMatch(node -> node.state().equals("up") && !before.contains(node.pgid()));
@@ -47,6 +57,17 @@ class RollingRestartTest {
 
   @Test
   @Order(2)
+  void theNodesKeptTheVariablesThatTheRestartDidNotSet() throws IOException {
+    for (TestNode node : pool.nodes()) {
+      byte[] variables = Files.readAllBytes(Path.of("/proc/" + node.pgid(), "environ"));
+      assertThat(new String(variables, UTF_8).split("\0"))
+          .filteredOn(it -> it.startsWith("CARPOOL_") || it.startsWith("DEPOTS_"))
+          .contains(VIEWERS + "=ada,grace", "DEPOTS_URL=depots;create=false", "DEPOTS_USER=new");
+    }
+  }
+
+  @Test
+  @Order(3)
   void aNodeThatZooKeeperNeedsIsNotRestarted() {
     List<TestNode> servers = pool.nodes().stream().filter(TestNode::isKeeper).toList();
     servers.get(0).kill();

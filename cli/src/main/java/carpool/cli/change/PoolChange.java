@@ -166,7 +166,7 @@ public final class PoolChange implements AutoCloseable {
     wanted.requireSame(node);
     if (node.isOnLoopback()) {
       try (var lock = local.lock()) {
-        Startup.ofNewNodes(local, List.of(node), progress).run();
+        Startup.inRunningPool(local, node, progress).run();
       }
     } else {
       awaitRemote(node);

@@ -308,6 +308,15 @@ public final class LocalPool {
     }
   }
 
+  /** The variables of the node's daemon or, if that is down, of another that runs on this host. */
+  public Map<String, String> environmentFor(NodeSpec node) {
+    return Stream.concat(Stream.of(node), spec().nodes().stream())
+        .map(it -> group(it).leader().map(ProcessStat::environment).orElse(Map.of()))
+        .filter(variables -> !variables.isEmpty())
+        .findFirst()
+        .orElse(Map.of());
+  }
+
   /** Starts a node's daemon, once whatever is left of its last life has been ended. */
   public Process start(NodeSpec node, ProcessBuilder.Redirect output)
       throws IOException, InterruptedException {
@@ -317,13 +326,26 @@ public final class LocalPool {
   /** The same, through a wrapper such as {@code nsenter} that becomes the command after it. */
   public Process start(NodeSpec node, List<String> wrapper, ProcessBuilder.Redirect output)
       throws IOException, InterruptedException {
+    return start(node, wrapper, Map.of(), output);
+  }
+
+  /**
+   * @param inherited variables that the daemon gets unless this process has its own values for them
+   */
+  Process start(
+      NodeSpec node,
+      List<String> wrapper,
+      Map<String, String> inherited,
+      ProcessBuilder.Redirect output)
+      throws IOException, InterruptedException {
     requireFoldersAnswer(List.of(node));
     if (unrevoked.containsKey(node.id())) {
       throw new IOException("cannot delete " + unrevoked.get(node.id()).getMessage());
     }
     stop(List.of(node));
     var daemon = new ProcessBuilder(new ArrayList<>(wrapper));
-    daemon.command().addAll(Jvm.installed().daemon(dir, node));
+    inherited.forEach(daemon.environment()::putIfAbsent);
+    daemon.command().addAll(Jvm.installed(daemon.environment()).daemon(dir, node));
     return group(node).start(daemon.redirectErrorStream(true).redirectOutput(output));
   }
 

@@ -163,7 +163,7 @@ public final class ProcessGroup {
     return ours ? members : List.of();
   }
 
-  private Optional<ProcessStat> leader() {
+  Optional<ProcessStat> leader() {
     return started().flatMap(Started::running);
   }
 

@@ -5,7 +5,9 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Collectors;
 
 /** What Linux says of a process in {@code /proc/PID/stat}; proc(5) numbers the fields. */
 public record ProcessStat(long pid, char state, long group, int threads, long startTicks) {
@@ -41,7 +43,19 @@ public record ProcessStat(long pid, char state, long group, int threads, long st
 
   /** Whether it was started with this {@code NAME=VALUE} in its environment. */
   boolean hasVariable(String assignment) {
-    return List.of(read(pid, "environ").orElse("").split("\0")).contains(assignment);
+    return assignments().contains(assignment);
+  }
+
+  /** The variables that it was started with, or none if it has ended or is another user's. */
+  Map<String, String> environment() {
+    return assignments().stream()
+        .map(assignment -> assignment.split("=", 2))
+        .filter(parts -> parts.length == 2)
+        .collect(Collectors.toMap(parts -> parts[0], parts -> parts[1], (first, later) -> first));
+  }
+
+  private List<String> assignments() {
+    return List.of(read(pid, "environ").orElse("").split("\0"));
   }
 
   List<String> arguments() {

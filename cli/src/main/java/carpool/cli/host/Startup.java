@@ -69,6 +69,7 @@ public final class Startup {
   private final PoolSpec spec;
   private final List<NodeSpec> wanted;
   private final boolean needsEveryNode;
+  private final Map<String, String> inherited;
   private final Progress progress;
   private final Map<NodeSpec, String> failures = new ConcurrentHashMap<>();
   private final Queue<NodeSpec> waiting = new ArrayDeque<>();
@@ -86,16 +87,30 @@ public final class Startup {
 
   /** For a pool that has run before. It carries on without the nodes that cannot start. */
   public static Startup ofExistingPool(LocalPool local, Progress progress) {
-    return new Startup(local, local.spec().nodes(), false, progress);
+    return new Startup(local, local.spec().nodes(), false, Map.of(), progress);
   }
 
   /** For nodes that are new, each of which must start. Any others that are down stay so. */
   public static Startup ofNewNodes(LocalPool local, List<NodeSpec> nodes, Progress progress) {
-    return new Startup(local, nodes, true, progress);
+    return new Startup(local, nodes, true, Map.of(), progress);
+  }
+
+  /**
+   * For a node that joins a running pool. The command may come from another shell than the pool's
+   * {@code up} did, so the node gets the variables that this process lacks from {@link
+   * LocalPool#environmentFor}. Call this before stopping the node.
+   */
+  public static Startup inRunningPool(LocalPool local, NodeSpec node, Progress progress) {
+    return new Startup(local, List.of(node), true, local.environmentFor(node), progress);
   }
 
   private Startup(
-      LocalPool local, List<NodeSpec> wanted, boolean needsEveryNode, Progress progress) {
+      LocalPool local,
+      List<NodeSpec> wanted,
+      boolean needsEveryNode,
+      Map<String, String> inherited,
+      Progress progress) {
+    this.inherited = inherited;
     this.wanted = wanted;
     this.needsEveryNode = needsEveryNode;
     this.local = local;
@@ -185,7 +200,8 @@ public final class Startup {
         local.requireFoldersAnswer(List.of(node));
         new NodeFolder(node).requireOwn(spec);
         DurableFiles.createFolder(node.logs());
-        started.put(node, local.start(node, Redirect.to(output(node).toFile())));
+        Redirect log = Redirect.to(output(node).toFile());
+        started.put(node, local.start(node, List.of(), inherited, log));
         starting.put(node.id(), Deadline.after(LONGEST_START));
       } catch (UserError e) {
         noteFailure(node, e.getMessage());

@@ -74,11 +74,16 @@ public final class Jvm {
 
   /** For the build that this process was started from. */
   public static Jvm installed() {
+    return installed(System.getenv());
+  }
+
+  /** The same, for processes that get another environment than this one's. */
+  public static Jvm installed(Map<String, String> environment) {
     String home = System.getProperty("carpool.home");
     if (home == null) {
       throw new UserError("carpool.home is not set: start Carpool through ./carpool");
     }
-    return new Jvm(Path.of(home), System.getenv());
+    return new Jvm(Path.of(home), environment);
   }
 
   /**

@@ -74,8 +74,9 @@ public final class RestartCommand extends PoolCommand {
   private static void restartHere(LocalPool local, NodeSpec node, Progress progress)
       throws IOException, InterruptedException {
     try (var lock = local.lock()) {
+      Startup startup = Startup.inRunningPool(local, node, progress);
       local.stop(List.of(node));
-      Startup.ofNewNodes(local, List.of(node), progress).run();
+      startup.run();
     }
   }
 
