@@ -100,7 +100,9 @@ class StreamTest {
     Report counters = new Report(job.json().required("counters"));
     assertThat(counters.figure("scans.lines")).isEqualTo(shell("cat").size());
     assertThat(counters.figure("reducers.run")).isEqualTo(3);
-    assertThat(job.json().required("notes")).isEmpty();
+    assertThat(job.json().required("notes"))
+        .as("so small a coded shuffle may warn of its fixed costs, and of nothing else")
+        .allMatch(note -> note.asText().contains("where P6 allows"));
     assertThat(pool.get("counts").files()).hasSize(3);
     assertThat(lines(pool.get("counts"))).isEqualTo(shell("cut -f4 | sed 's/$/\\t1/' | %s", sum));
     assertThat(pool.carpool("logs", "counts").succeeds().out()).contains("mapper: mapped them all");

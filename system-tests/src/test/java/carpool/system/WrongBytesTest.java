@@ -99,7 +99,7 @@ class WrongBytesTest {
         .assertAnswers(
             pool.get("clock"), "SELECT id FROM output", "SELECT id FROM parcels WHERE id % 4 = 0");
     assertThat(job.figure("pulls")).isPositive();
-    assertThat(job.json().required("notes")).as("a note that P1 cannot apply").isNotEmpty();
+    assertThat(job.json().required("notes").toString()).contains("(P1)");
   }
 
   private TestNode victim() {

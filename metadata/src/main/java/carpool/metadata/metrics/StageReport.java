@@ -25,8 +25,8 @@ public record StageReport(
   /** P6 promises that a shuffle sends at most this many times its computed load. */
   public static final double P6_RATIO = 1.5;
 
-  /** The excess of a smaller shuffle costs too little to warn of. */
-  private static final long MIN_JUDGED_BYTES = 1_000_000;
+  /** A job's note that starts with this is shown by the command that ran the job. */
+  public static final String WARNING = "warning: ";
 
   /** For a stage that shuffles no table. */
   public StageReport(
@@ -45,9 +45,8 @@ public record StageReport(
   public Optional<String> fixedCostWarning() {
     long computed = figures.computedShuffleBytes();
     double ratio = (double) figures.shuffleBytes() / computed;
-    boolean isJudged = computed > 0 && figures.shuffleBytes() * sharedBy > MIN_JUDGED_BYTES;
     boolean hadFault = figures.repairPulls() > 0 || figures.unicastCopies().wereUnplanned();
-    if (coding == 1 || !isJudged || hadFault || ratio <= P6_RATIO) {
+    if (coding == 1 || computed == 0 || hadFault || ratio <= P6_RATIO) {
       return Optional.empty();
     }
     String cause =
@@ -57,7 +56,8 @@ public record StageReport(
     return Optional.of(
         String.format(
             Locale.ROOT,
-            "warning: at r=%d, the stage '%s' sent %.1f times its computed load, where P6 allows"
+            WARNING
+                + "at r=%d, the stage '%s' sent %.1f times its computed load, where P6 allows"
                 + " %.1f if no node fails. %s",
             coding,
             description,

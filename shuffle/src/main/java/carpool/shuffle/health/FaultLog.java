@@ -16,6 +16,7 @@ public final class FaultLog {
   private final NodeTracker pod;
   private final Set<Integer> healthy = new HashSet<>();
   private final Deque<Setback> entries = new ArrayDeque<>();
+  private long failedNodeSeenAtMillis = Long.MIN_VALUE;
   private OptionalLong formerDriverHeardAtMillis = OptionalLong.empty();
 
   FaultLog(NodeTracker pod) {
@@ -24,6 +25,9 @@ public final class FaultLog {
 
   void tick() {
     long nowMillis = pod.loop().nowMillis();
+    if (pod.hasFailedMembers()) {
+      failedNodeSeenAtMillis = nowMillis;
+    }
     Map<Integer, String> troubles = pod.troubles();
     for (Member member : pod.members()) {
       int node = member.node();
@@ -42,6 +46,11 @@ public final class FaultLog {
   /** Those that were noticed after this time. Each lasts from the fault until it was noticed. */
   public List<Setback> since(long millis) {
     return entries.stream().filter(entry -> entry.endedAtMillis() > millis).toList();
+  }
+
+  /** Has the pod lacked a node at any moment since then? One that only lags does not count. */
+  public boolean hadFailedNodeSince(long millis) {
+    return failedNodeSeenAtMillis >= millis || pod.hasFailedMembers();
   }
 
   void recordFormerDriver(long silentMillis) {

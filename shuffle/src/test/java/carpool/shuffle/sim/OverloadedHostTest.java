@@ -38,6 +38,7 @@ class OverloadedHostTest {
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3, 4, 5})
   void nodesThatLagInTurnsDoNotBreakP6(long seed) {
+    long startMillis = pod.events.nowMillis();
     runJobs(
         task -> {
           long spell = pod.events.nowMillis() / 20_000;
@@ -47,6 +48,7 @@ class OverloadedHostTest {
         });
 
     assertThat(pod.tracker.faultLog().since(0)).hasSizeGreaterThan(10);
+    assertThat(pod.tracker.faultLog().hadFailedNodeSince(startMillis)).isFalse();
     assertThat(shuffle.pullBytes).isBetween(1L, shuffle.computedBytes / 2);
   }
 
@@ -58,6 +60,17 @@ class OverloadedHostTest {
 
     assertThat(pod.tracker.faultLog().since(0)).isNotEmpty();
     assertThat(shuffle.pullBytes).isLessThanOrEqualTo(shuffle.computedBytes / 2);
+  }
+
+  @Test
+  void aLostNodeSuspendsP6EvenForJobsThatStartLater() {
+    pod.loseVictim();
+    pod.runFor(30_000);
+    long startMillis = pod.events.nowMillis();
+    pod.runFor(1_000);
+
+    assertThat(pod.tracker.faultLog().since(startMillis)).isEmpty();
+    assertThat(pod.tracker.faultLog().hadFailedNodeSince(startMillis)).isTrue();
   }
 
   private long bytesOfShare(int share) {

@@ -11,6 +11,9 @@ import carpool.shuffle.health.{NodeTracker, Setback}
 private[spark] final class FaultCosts(pod: NodeTracker) {
   private val startMillis = pod.loop.nowMillis
 
+  /** Whether a node has been out of action during the try, even if it failed before that. */
+  def lackedANode: Boolean = pod.faultLog.hadFailedNodeSince(startMillis)
+
   /** The time for which the pod had no driver that ran the job. */
   def ofLostDriver(keptParts: Long): FaultCost = {
     val heardAtMillis = pod.faultLog.formerDriverHeardAtMillis.toScala.getOrElse(startMillis)

@@ -187,7 +187,8 @@ private[spark] final class Submission(
       case Failure(_: ProgramTries.Superseded) => Future.unit
       case Success(output) =>
         logInfo(s"job=$name has written its ${output.files.size} files")
-        val warnings = reports.flatMap(_.fixedCostWarning.toScala).distinct
+        val p6Applies = !isResumed && !costs.exists(_.lackedANode)
+        val warnings = if (p6Applies) reports.flatMap(_.fixedCostWarning.toScala).distinct else Nil
         log(warnings)
         val notes =
           (Seq(NotRepeatable).filter(_ =>

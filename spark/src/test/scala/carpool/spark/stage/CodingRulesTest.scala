@@ -111,7 +111,7 @@ class CodingRulesTest {
     assertFalse(warns(4, 5000000, 4000000))
     assertFalse(warns(1, 8000000, 4000000))
     assertFalse(warns(4, 8000000, 4000000, copies = 3000000))
-    assertFalse(warns(4, 8000, 4000))
+    assertTrue(warns(4, 8000, 4000))
     assertFalse(warns(4, 8000000, 4000000, repairs = 1))
   }
 }

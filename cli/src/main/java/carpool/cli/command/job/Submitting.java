@@ -20,6 +20,7 @@ import carpool.metadata.common.Variable;
 import carpool.metadata.jobs.Job;
 import carpool.metadata.jobs.Night;
 import carpool.metadata.jobs.Preparation;
+import carpool.metadata.metrics.StageReport;
 import java.io.IOException;
 import java.time.LocalDate;
 import java.time.ZonedDateTime;
@@ -159,12 +160,10 @@ final class Submitting {
    */
   private static void showNotes(Pool pool, Night night) {
     for (Job job : night.jobs()) {
+      boolean showsAll = job.isProgram() || Preparation.isOne(job);
       pool.journal().job(job.name()).stream()
-          .flatMap(
-              record ->
-                  job.isProgram() || Preparation.isOne(job)
-                      ? record.notes().stream()
-                      : record.stages().stream().flatMap(it -> it.fixedCostWarning().stream()))
+          .flatMap(record -> record.notes().stream())
+          .filter(note -> showsAll || note.startsWith(StageReport.WARNING))
           .forEach(note -> System.err.println(job.name() + ": " + note));
     }
   }
