@@ -12,6 +12,6 @@ A variable that the command has prevails, so a restart can still change a settin
 
 **Not chosen.** A file in the pool's folder would put the passwords among the variables on disk, and into every client's copy of that folder.
 
-**Test.** `RollingRestartTest.theNodesKeptTheVariablesThatTheRestartDidNotSet`.
+**Test.** `RollingRestartTest.theNodesKeptTheVariablesThatTheRestartDidNotSet`. On real pools, a restarted node and an added one lacked the variables without the fix, and had them with it.
 
 **Cost.** A restart no longer removes a variable. Give it an empty value, or use `down` and `up`.

@@ -10,5 +10,6 @@
 `run` prints the driver's warnings, and no longer works them out again. The floor is gone.
 
 **Tests.** `OverloadedHostTest.aLostNodeSuspendsP6EvenForJobsThatStartLater` and `CodingRulesTest.aCodedStageThatBrokeP6WithoutAFaultWarns`.
+On a real pool, a job that sent 24 times its load of 263 bytes got no warning without the fix. With it, the job was warned, but not while a node was down.
 
 **Cost.** Small jobs with a forced `--coding` now print a warning.
