@@ -125,7 +125,7 @@ three times, when it is killed or finds the disk full. Exit status 75 asks for t
 A program that moves takes its pod's driver along, so it first waits until no other program and no notebook's query is running there. Open notebooks then get new sessions.
 
 - **The next night.** Another `--run-id` is new work, and is not refused. Without an id, a program with other arguments is new work, and one with the same arguments
-  is the same run, even if you have changed its code. The last 1,000 runs that wrote under a job's name are remembered, for when you come back to one.
+  is the same run, even if you have changed its code. The last 1,000 runs that wrote under a job's name are remembered, for when you come back to one. A retry of an older one is refused.
 - **While it is still running**, the same command joins it and starts nothing. With `--restartable` it also makes that run restartable. An
   edited program with the same arguments is refused, rather than stop one that has written.
 - **A notebook's server** is always started again, since that repeats no statement. If it fails, as when one query exhausts its memory, `carpool connect` says why

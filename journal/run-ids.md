@@ -42,12 +42,10 @@ was kept if everything that it was seen to read was unchanged. Each hole in that
   segments at submission, which takes no guess. It matters only if a job that needs the program has yet to run.
 - **A retry has its first attempt's clock and seeds.** Otherwise SQL with `now()` or `uuid()` would give other bytes in every retry, and the complete programs that need it would be refused.
   The seed comes from the first night's random id, since two pools may be given the same run id.
-- **Earlier runs are in a document of their own.** The job's record is sent with every progress update, and held only 30. An hourly schedule needs more, so `/earlier-runs` keeps the last 1,000 that wrote.
+- **Earlier runs are in a document of their own.** The job's record is sent with every progress update, and held only 30. An hourly schedule needs more, so `/earlier-runs` keeps the last 1,000 that wrote. Of [older ones](bugs/retry-of-a-forgotten-run-repeats-its-writes.md) only the ids stay.
 - **Streaming jobs and SQL that calls code get the salt that programs' functions had.** It is part of every stage's name in such a job, including stages without code. Salting only some stages
   would save a little in rare jobs. The setting that allows code does not decide it, because a night may give that to all its jobs: the analysed plan does.
 - **A name belongs to whoever submitted its run.** This guards against mistakes and is no access control. An operator's retry under the same id leaves the owner as it was, or the scheduler's next night would be refused.
-
-**What is left.** Under the same id, a complete program with no recorded write runs anew if it was edited. That repeats the writes that Carpool cannot see. A retry also knows nothing of a program's run that is older than its last 1,000.
 
 **Tests.** `RunIdTest` has each rule, `RetryHistoriesTest` plays random histories against four invariants, and `RetriesTest` goes through the command line.
 

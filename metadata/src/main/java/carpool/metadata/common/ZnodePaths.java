@@ -57,6 +57,9 @@ public final class ZnodePaths {
   /** By run id: the times of its nights that {@link History} no longer keeps. */
   public static final String FORGOTTEN_NIGHTS = "/forgotten-nights";
 
+  /** By run id: the programs whose runs under it are no longer in {@link #EARLIER_RUNS}. */
+  public static final String FORGOTTEN_RUNS = "/forgotten-runs";
+
   /** By job: see {@link JobLogs}. */
   public static final String LOGS = "/logs";
 
@@ -171,6 +174,7 @@ public final class ZnodePaths {
           EARLIER_RUNS,
           RUN_DATES,
           FORGOTTEN_NIGHTS,
+          FORGOTTEN_RUNS,
           LOGS,
           MARKS,
           CLAIMS,

@@ -1,6 +1,7 @@
 package carpool.metadata.journal;
 
 import carpool.link.Digest;
+import carpool.metadata.catalog.Writers;
 import carpool.metadata.client.Document;
 import carpool.metadata.client.Documents;
 import carpool.metadata.client.Session;
@@ -28,6 +29,7 @@ import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.apache.zookeeper.data.Stat;
 
 /**
  * Past nights, and what became of their jobs. The journal has one record under each job's name, so
@@ -67,23 +69,34 @@ public final class History {
     Stream<AttemptTimes> kept =
         nights(Integer.MAX_VALUE).stream()
             .filter(night -> night.effectiveRunId().equals(runId))
-            .map(night -> AttemptTimes.of(night, jobsOf(night)));
+            .map(night -> timesOf(night, jobsOf(night)));
     return Stream.concat(kept, attemptsIn(readForgotten(runId)))
         .filter(attempt -> !Collections.disjoint(attempt.jobs(), jobs))
         .toList();
   }
 
-  /** When one of a run's nights was submitted, however long ago. */
-  public Optional<Instant> submissionOf(String runId, String night) {
-    return readNight(night)
-        .map(Night::submittedAtMillis)
+  /**
+   * The time that a job sees if the run's first attempt never came to it, however long ago that
+   * was. It is when the jobs that it needs had ended there, so that their stamps are not in its
+   * future.
+   */
+  public Optional<Instant> timeOfUnreached(String job, String runId, String firstAttempt) {
+    Set<String> needs = Writers.withNeeds(job, store);
+    needs.remove(job);
+    return readNight(firstAttempt)
+        .map(night -> timesOf(night, jobsOf(night, List.copyOf(needs))))
         .or(
             () ->
                 attemptsIn(readForgotten(runId))
-                    .filter(attempt -> attempt.night().equals(night))
-                    .map(AttemptTimes::submittedAtMillis)
+                    .filter(it -> it.night().equals(firstAttempt))
                     .findAny())
-        .map(Instant::ofEpochMilli);
+        .map(attempt -> attempt.after(needs));
+  }
+
+  private AttemptTimes timesOf(Night night, List<JobRecord> records) {
+    Stat stored = session.stat(ZnodePaths.of(ZnodePaths.NIGHTS, night.id()));
+    return AttemptTimes.of(
+        night, stored == null ? night.submittedAtMillis() : stored.getCtime(), records);
   }
 
   /**
@@ -92,8 +105,12 @@ public final class History {
    * Linearizable.
    */
   public List<JobRecord> jobsOf(Night night) {
+    return jobsOf(night, night.jobs().stream().map(Job::name).toList());
+  }
+
+  private List<JobRecord> jobsOf(Night night, List<String> names) {
     session.barrier();
-    List<JobStore.Entry> latest = store.read(night.jobs().stream().map(Job::name).toList());
+    List<JobStore.Entry> latest = store.read(names);
     // Read second: a record that is not among the latest any more has been filed by now.
     Map<String, JobRecord> replaced = jobsIn(readReplaced(night.id()));
     return latest.stream()
@@ -129,6 +146,11 @@ public final class History {
   public boolean keeps(Night night) {
     session.barrier();
     return readNight(night.id()).isPresent();
+  }
+
+  /** Whether a night that had no run id is kept, or has left its times for a retry. */
+  boolean knowsNight(String id) {
+    return readNight(id).isPresent() || readForgotten(id).optional().isPresent();
   }
 
   /** For each of the named jobs that has one, its latest run that passes the test. */
@@ -204,7 +226,7 @@ public final class History {
 
   private void keepTimes(Transaction transaction, String runId, List<Night> newestFirst) {
     Document<AttemptTimes.Log> log = readForgotten(runId);
-    Stream<AttemptTimes> added = newestFirst.stream().map(it -> AttemptTimes.of(it, jobsOf(it)));
+    Stream<AttemptTimes> added = newestFirst.stream().map(it -> timesOf(it, jobsOf(it)));
     transaction.put(log, new AttemptTimes.Log(Stream.concat(added, attemptsIn(log)).toList()));
   }
 

@@ -194,13 +194,21 @@ final class NightSubmitter {
       jobs.add(new SubmittedJob(earlier, next, joins, isRetry, runs, replaced, later));
     }
 
-    RetryRules.Outcome outcome = RetryRules.apply(night, restarts, jobs);
+    var forgotten = new ForgottenRuns(journal.history(), documents);
+    Set<String> ranLongAgo = night.runId() == null ? Set.of() : forgotten.programsOf(night.runId());
+    RetryRules.Outcome outcome = RetryRules.apply(night, restarts, jobs, ranLongAgo);
     Map<String, JobRecord> records = new HashMap<>(outcome.records());
     restoreClocks(night, jobs, records);
     for (int i = 0; i < names.size(); i++) {
       store.put(transaction, entries.get(i), records.get(names.get(i)));
     }
-    outcome.runs().forEach((name, runs) -> remember(transaction, logs.get(logPath(name)), runs));
+    Map<String, List<EarlierRun>> dropped = new HashMap<>();
+    outcome
+        .runs()
+        .forEach(
+            (name, runs) ->
+                dropped.put(name, remember(transaction, logs.get(logPath(name)), runs)));
+    forgotten.add(transaction, dropped);
 
     names.forEach(upset::remove);
     upset.addAll(NightConflicts.strandedBy(night, before));
@@ -222,7 +230,7 @@ final class NightSubmitter {
     List<String> names =
         jobs.stream()
             .filter(job -> !job.joins() && job.earlier() != null)
-            .filter(job -> !job.job().isProgram() || !job.isRetry())
+            .filter(job -> !job.job().isProgram() || job.isScript() || !job.isRetry())
             .map(SubmittedJob::name)
             .filter(name -> records.get(name).state() == JobRecord.State.QUEUED)
             .filter(name -> records.get(name).clockFor(night).isEmpty())
@@ -356,12 +364,15 @@ final class NightSubmitter {
     return runs;
   }
 
-  private static void remember(
+  /** Returns the runs for which the log has no room. */
+  private static List<EarlierRun> remember(
       Transaction transaction, Document<EarlierRun.Log> log, List<EarlierRun> runs) {
     var next = new EarlierRun.Log(runs);
     if (!next.runs().equals(runsIn(log))) {
       transaction.put(log, next);
     }
+    Set<EarlierRun> kept = Set.copyOf(next.runs());
+    return runs.stream().filter(run -> !kept.contains(run)).toList();
   }
 
   private static List<EarlierRun> runsIn(Document<EarlierRun.Log> log) {

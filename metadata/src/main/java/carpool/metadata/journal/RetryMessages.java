@@ -71,6 +71,17 @@ final class RetryMessages {
                     .formatted(String.join(", ", alike))));
   }
 
+  static UserError ranLongAgo(List<String> programs) {
+    return new UserError(
+        "nothing was submitted, because this run id is so old that Carpool no longer knows what %s wrote under it. To repeat those writes, give --forget-writes or a new --run-id."
+            .formatted(String.join(", ", programs)));
+  }
+
+  static String mayBeResumed(List<String> others) {
+    return "it was not started, because --forget-writes may have been meant only for %s, and would repeat this script's finished statements. Retry without that option to resume the script, or with it once more to start from its first statement."
+        .formatted(String.join(", ", others));
+  }
+
   static String replacedAfterWriting(WriteLog writes) {
     return "it was not started, because it has completed under this run id, and a later run has taken its place. "
         + describe(writes)

@@ -57,10 +57,13 @@ public final class RetryRules {
 
   /**
    * @param jobs each after the jobs that it needs
+   * @param ranLongAgo the programs that have run under this id, and whose runs are forgotten
    * @throws UserError if nothing may be submitted
    */
-  public static Outcome apply(Night night, RestartOptions options, List<SubmittedJob> jobs) {
+  public static Outcome apply(
+      Night night, RestartOptions options, List<SubmittedJob> jobs, Set<String> ranLongAgo) {
     var rules = new RetryRules(night, options, jobs);
+    rules.requireNoForgottenRun(ranLongAgo);
     jobs.forEach(job -> rules.records.put(job.name(), rules.decide(job)));
     if (!rules.ambiguous.isEmpty()) {
       throw RetryMessages.needsRunId(rules.ambiguous, night);
@@ -69,6 +72,19 @@ public final class RetryRules {
     rules.protectDependentWrites();
     options.interrupted().forEach(rules::applyVerdict);
     return new Outcome(rules.records, rules.remembered);
+  }
+
+  private void requireNoForgottenRun(Set<String> ranLongAgo) {
+    List<String> names =
+        jobs.stream()
+            .filter(job -> ranLongAgo.contains(job.name()) && job.isBatchProgram())
+            .filter(job -> !job.isRetry() || job.earlier().program().refused())
+            .filter(job -> job.repeatedRun(night).isEmpty())
+            .map(SubmittedJob::name)
+            .toList();
+    if (!names.isEmpty() && !options.forgetWrites()) {
+      throw RetryMessages.ranLongAgo(names);
+    }
   }
 
   /**
@@ -141,7 +157,7 @@ public final class RetryRules {
         return started(job, run, WriteLog.EMPTY);
       }
       boolean isForgotten = forgetsCompleteRuns(job) && !optionIsMeantForAnother(job);
-      boolean seemsHarmless = run.writes().isEmpty() && (isRestartable(job) || isScript(job));
+      boolean seemsHarmless = run.writes().isEmpty() && (isRestartable(job) || job.isScript());
       boolean mayRunAnew =
           isForgotten
               || !earlier.identity().ranInAnEarlierRelease()
@@ -212,13 +228,20 @@ public final class RetryRules {
 
   /** For a program that wrote and did not complete. */
   private JobRecord afterPartialRun(SubmittedJob job, EarlierRun run) {
-    if (options.forgetWrites()) {
+    boolean isResumable = progressOf(job, run) != null && mayResume(job);
+    List<String> others = isResumable ? othersThatAskToForget(job) : List.of();
+    if (options.forgetWrites() && others.isEmpty()) {
       return started(job, run, WriteLog.EMPTY);
     }
     JobRecord resumed = started(job, run, run.writes());
     JobRecord withProgress =
         resumed.withProgram(resumed.program().withScript(progressOf(job, run)));
-    if (withProgress.program().script() != null && mayResume(job)) {
+    if (options.forgetWrites() && !options.interrupted().containsKey(job.name())) {
+      return isRestartable(job) || job.earlier().program().refused()
+          ? started(job, run, WriteLog.EMPTY)
+          : refused(job, run, withProgress, RetryMessages.mayBeResumed(others));
+    }
+    if (isResumable) {
       return withProgress;
     }
     if (isRestartable(job)) {
@@ -229,10 +252,26 @@ public final class RetryRules {
     return refused(job, run, withProgress, error);
   }
 
+  /**
+   * The jobs whose errors advise {@code --forget-writes}. The option may be meant only for them, so
+   * a script that could go on is refused once before it repeats its finished statements.
+   */
+  private List<String> othersThatAskToForget(SubmittedJob script) {
+    return jobs.stream()
+        .filter(it -> it != script && !options.keep().contains(it.name()))
+        .filter(
+            it ->
+                it.repeatedRun(night)
+                    .filter(run -> !run.completed() || it.earlier().program().refused())
+                    .isPresent())
+        .map(SubmittedJob::name)
+        .toList();
+  }
+
   /** Null if a later run has come between, since that may have changed the script's tables. */
   private static ScriptProgress progressOf(SubmittedJob job, EarlierRun run) {
     boolean isLatest = job.earlier().identity().equals(run.identity());
-    return isScript(job) && isLatest ? job.earlier().program().script() : null;
+    return job.isScript() && isLatest ? job.earlier().program().script() : null;
   }
 
   /** Without a run id, the next night's command could not be told from a retry. */
@@ -255,9 +294,13 @@ public final class RetryRules {
   /** For a program that completed under this run id, but has changed or has been replaced. */
   private JobRecord retriedButNotKept(SubmittedJob job, EarlierRun run) {
     boolean isLatest = job.isRetry() && job.earlier().hasCompleted();
-    // Carpool cannot see every write, so it takes an edit or the user's word to repeat even these.
-    boolean isEdit = isLatest || job.isRetry() && !job.earlier().program().refused();
-    boolean seemsHarmless = run.writes().isEmpty() && (isEdit || isRestartable(job));
+    // Carpool cannot see every write of a program, so it takes the user's word to repeat even one
+    // that has none on record. A run that has been started since had that word.
+    boolean isAllowed =
+        isLatest
+            ? night.again() || job.isScript()
+            : job.isRetry() && !job.earlier().program().refused();
+    boolean seemsHarmless = run.writes().isEmpty() && (isAllowed || isRestartable(job));
     if (seemsHarmless || (job.isRetry() ? mayRepeat(job, run) : forgetsCompleteRuns(job))) {
       return started(job, run, WriteLog.EMPTY);
     }
@@ -290,8 +333,10 @@ public final class RetryRules {
 
   private boolean repeatsIfForgotten(SubmittedJob job) {
     if (job.isRetry() && job.earlier().hasCompleted()) {
-      return !job.earlier().program().writes().isEmpty()
-          && (night.again() || !job.earlier().job().equals(job.job()));
+      boolean isEdited = !job.earlier().job().equals(job.job());
+      return job.earlier().program().writes().isEmpty()
+          ? isEdited && job.isBatchProgram() && !job.isScript() && !isRestartable(job)
+          : isEdited || night.again();
     }
     return !job.joins() && job.repeatedRun(night).filter(EarlierRun::completed).isPresent();
   }
@@ -477,10 +522,6 @@ public final class RetryRules {
 
   private JobRecord shared(JobRecord record) {
     return record.withNight(night.id()).withIdentity(record.identity().sharedWith(night));
-  }
-
-  private static boolean isScript(SubmittedJob job) {
-    return ApplicationSpec.of(job.job()).form() == ApplicationSpec.Form.SQL;
   }
 
   private boolean isRestartable(SubmittedJob job) {

@@ -44,6 +44,11 @@ public record SubmittedJob(
     return job().isProgram() && !ApplicationSpec.isServer(job());
   }
 
+  /** Ask this only of a program. */
+  boolean isScript() {
+    return ApplicationSpec.of(job()).form() == ApplicationSpec.Form.SQL;
+  }
+
   /** The run that this program would repeat: the one with its run id, or else its arguments. */
   Optional<EarlierRun> repeatedRun(Night night) {
     if (!isBatchProgram()) {

@@ -13,15 +13,20 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import carpool.metadata.OneKeeper;
 import carpool.metadata.Samples;
+import carpool.metadata.common.ZnodePaths;
 import carpool.metadata.jobs.ApplicationSpec;
 import carpool.metadata.jobs.Decisions;
+import carpool.metadata.jobs.EarlierRun;
 import carpool.metadata.jobs.Job;
 import carpool.metadata.jobs.JobRecord;
 import carpool.metadata.jobs.Night;
+import carpool.metadata.jobs.RunIdentity;
 import carpool.metadata.jobs.StreamSpec;
 import carpool.metadata.jobs.WriteLog;
 import carpool.metadata.jobs.WriteLog.Write;
+import java.time.Instant;
 import java.time.ZonedDateTime;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -58,10 +63,14 @@ class RunIdTest extends OneKeeper {
   }
 
   @Test
-  void aRetryRunsAChangedProgramAnewUnlessItHasWritten() {
+  void aRetryRunsAChangedProgramAnewOnlyOnRequest() {
     nights.run("monday").submit(billing);
     nights.complete(billing);
-    assertThat(nights.run("monday").submit(edited(billing))).containsExactly(QUEUED);
+    assertThatThrownBy(() -> nights.run("monday").submit(edited(billing)))
+        .hasMessageContainingAll("have changed", "--keep billing", "--forget-writes");
+    assertThat(nights.run("monday").keep("billing").submit(edited(billing)))
+        .containsExactly(COMPLETE);
+    assertThat(nights.run("monday").forgetWrites().submit(edited(billing))).containsExactly(QUEUED);
     nights.writeAndComplete(billing);
 
     for (Job changed : List.of(billing, edited(program("billing", "--all")))) {
@@ -87,6 +96,38 @@ class RunIdTest extends OneKeeper {
     }
     assertThat(nights.run("hour 39").submit(billing)).containsExactly(COMPLETE);
     assertThat(nights.run("hour 40").submit(billing)).containsExactly(QUEUED);
+  }
+
+  @Test
+  void aRetryOfARunThatHasLeftTheLogIsRefused() {
+    nights.run("monday").submit(billing);
+    nights.writeAndComplete(billing);
+    List<EarlierRun> full = new ArrayList<>(List.of(EarlierRun.of(nights.record(billing), null)));
+    nights.run("tuesday").submit(billing);
+    nights.writeAndComplete(billing);
+    JobRecord tuesday = nights.record(billing);
+    while (full.size() < 1000) {
+      String night = "night " + full.size();
+      full.add(EarlierRun.of(tuesday.withIdentity(RunIdentity.ofNights(night, night)), null));
+    }
+    var documents = pool.documents();
+    var log =
+        documents.read(ZnodePaths.of(ZnodePaths.EARLIER_RUNS, "billing"), EarlierRun.Log.class);
+    documents.transact(
+        null,
+        transaction -> {
+          transaction.put(log, new EarlierRun.Log(full));
+          return null;
+        });
+    nights.run("wednesday").submit(billing);
+    nights.writeAndComplete(billing);
+
+    assertThatThrownBy(() -> nights.run("monday").restartable("billing").submit(billing))
+        .hasMessageContainingAll("what billing wrote", "--forget-writes");
+    assertThat(nights.run("monday").submit(program("other"))).containsExactly(QUEUED);
+    assertThat(nights.run("monday").forgetWrites().submit(billing)).containsExactly(QUEUED);
+    nights.writeAndComplete(billing);
+    assertThat(nights.run("monday").submit(billing)).containsExactly(COMPLETE);
   }
 
   @Test
@@ -621,6 +662,20 @@ class RunIdTest extends OneKeeper {
     nights.fail(query);
 
     assertRetryHas(clock);
+  }
+
+  @Test
+  void aJobThatTheFirstAttemptNeverCameToHasATimeAfterTheJobsThatItNeeds() {
+    Job second = needing(Samples.job("second", 10), query);
+    Job third = needing(Samples.job("third", 10), second);
+    nights.run("monday").submit(query, second, third);
+    String first = nights.record(query).night();
+    nights.update(query, now -> now.withState(FAILED).withSeconds(86_400));
+    History history = pool.journal().history();
+
+    assertThat(history.timeOfUnreached("second", "monday", first).orElseThrow())
+        .isAfter(Instant.now())
+        .isBefore(history.timeOfUnreached("third", "monday", first).orElseThrow());
   }
 
   private Decisions.Clock plannedAt(long micros) {

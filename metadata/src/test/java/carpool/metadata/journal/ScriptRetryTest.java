@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import carpool.metadata.OneKeeper;
 import carpool.metadata.jobs.ApplicationSpec;
+import carpool.metadata.jobs.Decisions;
 import carpool.metadata.jobs.Job;
 import carpool.metadata.jobs.ScriptProgress;
 import java.util.List;
@@ -53,6 +54,35 @@ class ScriptRetryTest extends OneKeeper {
   }
 
   @Test
+  void theOptionThatAnotherJobAsksForDoesNotRepeatItsStatementsUnannounced() {
+    Job billing = SimulatedNights.program("billing");
+    nights.run("monday").submit(billing);
+    nights.write(billing);
+    nights.fail(billing);
+
+    assertThat(nights.run("monday").forgetWrites().submit(daily, billing))
+        .containsExactly(FAILED, QUEUED);
+    assertThat(nights.record(daily).error()).contains("meant only for billing");
+    nights.write(billing);
+    nights.fail(billing);
+
+    assertThat(nights.run("monday").submit(daily, billing)).containsExactly(QUEUED, FAILED);
+    assertThat(progress()).isEqualTo(PROGRESS);
+    nights.fail(daily);
+
+    nights.run("monday").forgetWrites().verdict("daily", 3, true).submit(daily, billing);
+    assertThat(progress().confirmed()).isEqualTo(3);
+    for (var expected : List.of(FAILED, QUEUED)) {
+      nights.write(billing);
+      nights.fail(billing);
+      nights.fail(daily);
+      assertThat(nights.run("monday").forgetWrites().submit(daily, billing))
+          .containsExactly(expected, QUEUED);
+    }
+    assertThat(progress()).isNull();
+  }
+
+  @Test
   void theNextNightStartsAnewAndTheEarlierCanNoLongerResume() {
     nights.run("tuesday").submit(daily);
     assertThat(progress()).isNull();
@@ -87,6 +117,23 @@ class ScriptRetryTest extends OneKeeper {
     assertThatThrownBy(() -> nights.run("monday").verdict("daily", 3, false).submit(daily))
         .hasMessageContaining("--repeat daily=3.2");
     assertThat(progress().isOutdated(new ScriptProgress.Verdict(3, false, 2))).isFalse();
+  }
+
+  @Test
+  void aRetryAfterAFailedAgainHasTheClockOfThatAttempt() {
+    nights.run("monday").again().forgetWrites().submit(daily);
+    var clock = new Decisions.Clock(nights.record(daily).night(), 8);
+    nights.update(daily, now -> now.withDecisions(new Decisions(1, "", Map.of(), clock)));
+    nights.write(daily);
+    nights.update(daily, now -> now.withProgram(now.program().withScript(PROGRESS)));
+
+    for (int retry = 0; retry < 2; retry++) {
+      nights.fail(daily);
+      assertThat(nights.run("monday").submit(daily)).containsExactly(QUEUED);
+      assertThat(pool.journal().lastNight().flatMap(nights.record(daily)::clockFor))
+          .contains(clock);
+      assertThat(progress()).isEqualTo(PROGRESS);
+    }
   }
 
   private ScriptProgress progress() {

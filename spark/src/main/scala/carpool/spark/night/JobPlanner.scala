@@ -183,14 +183,17 @@ private[spark] final class JobPlanner(podContext: NightContext) extends Logging 
 
   /**
    * The time at which the job was first planned for this night, or for the one that it retries. If
-   * that one never came to the job, it is the time of its submission.
+   * that one never came to the job, it is the time at which it would have.
    */
   private def clockOf(night: Night, record: JobRecord): Decisions.Clock =
     record.clockFor(night).toScala.getOrElse {
       val firstAttempt = record.identity.firstAttemptOf(night)
       val time =
         if (firstAttempt == night.id) Instant.now
-        else journal.history.submissionOf(night.runId, firstAttempt).orElse(Instant.now)
+        else
+          journal.history
+            .timeOfUnreached(record.job.name, night.runId, firstAttempt)
+            .orElse(Instant.now)
       new Decisions.Clock(firstAttempt, ChronoUnit.MICROS.between(Instant.EPOCH, time))
     }
 
