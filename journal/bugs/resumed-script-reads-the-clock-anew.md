@@ -6,12 +6,6 @@
 
 **Cause.** A script gives each statement to Spark, which reads the real clock.
 
-**Fix.** On a later date than its first attempt's, a retry stops before a statement that uses `current_date()` or computes with `now()`, also through a view (`RunDate`). It asks for the run's date in its place.
+**Fix.** Such statements were at first refused on a later date. Now [a retry sees its first attempt's time](retried-script-sees-a-later-time-of-day.md), and that page has the cost.
 
-**Not chosen.** The first attempt's clock would stamp rows with a time before those that are already in the lake, and a reader that goes by such stamps would miss them. Refusing a plain stamp too would leave most scripts with no way to resume on the next morning.
-
-**Test.** `ScriptResumeTest.aRetryOnALaterDateStampsRowsButComputesNoOtherDay`.
-
-**Cost.** On a later date, each statement of a retry is analysed twice.
-
-**What it does not cover.** A retry on the same date sees the present hour. [A later fix](late-retry-of-a-script-still-computes-another-day.md) covers more ways to read the date. A program's own code reads the real clock.
+**Test.** `InterruptedWriteTest.aRetryAfterMidnightSeesTheTimeOfTheInterruptedStatement`. It was seen to fail without the fix.

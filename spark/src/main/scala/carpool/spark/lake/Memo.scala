@@ -32,6 +32,9 @@ private object Memo {
   /** It is not finished, and writes to the table that the values name: see [[InterruptedWrite]]. */
   val Target = "target"
 
+  /** It is the next to run, and the value is the time that it sees: see [[ScriptClock]]. */
+  val Time = "time"
+
   /** Says that progress was recorded around every write. Release 0.4.0 left some out. */
   val Revision: Memo = Memo(0, "revision", Seq("1"))
 

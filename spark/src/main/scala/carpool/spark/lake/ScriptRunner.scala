@@ -16,7 +16,7 @@ import org.apache.spark.sql.classic.SparkSession
  * from where an earlier try stopped. See journal/resuming-scripts.md.
  *
  * @param tell adds a note to the job's report
- * @param firstAttempt when the run began, if this is a retry of it
+ * @param firstAttempt when the run began, unless this is its first try
  */
 final class ScriptRunner(
     script: Script,
@@ -39,10 +39,12 @@ final class ScriptRunner(
   def run(session: SparkSession): Unit = {
     val found = recorder.state
     hasUsersCode = script.callsJava || found.script != null
-    val first = new ScriptSession(script, session, print, firstAttempt)
+    val fromTheStart = ScriptClock.fromTheStart(firstAttempt)
     Option(found.script).filterNot(_ => found.writes.isEmpty) match {
-      case None => runFrom(0, first)
+      case None => runFrom(0, new ScriptSession(script, session, print, fromTheStart))
       case Some(progress) =>
+        val clock = ScriptClock.recordedIn(Memo.decode(progress.memos)).getOrElse(fromTheStart)
+        val first = new ScriptSession(script, session, print, clock)
         val toResuming = objectionTo(progress, first)
         // This comes after the session is rebuilt, whose settings may be needed to reach the files.
         InterruptedWrite
@@ -56,7 +58,7 @@ final class ScriptRunner(
             )
             session.sharedState.globalTempViewManager.clear()
             recorder.recordScript(_ => null)
-            runFrom(0, new ScriptSession(script, session.newSession(), print, firstAttempt))
+            runFrom(0, new ScriptSession(script, session.newSession(), print, fromTheStart))
           case Some(Objection(reason, advice)) =>
             val effect = Script.effectOf(progress.confirmed)
             throw new UserError(s"${script.file} cannot be resumed, since $reason\n$effect$advice")
@@ -67,7 +69,7 @@ final class ScriptRunner(
   private def resume(progress: ScriptProgress, session: ScriptSession): Unit = {
     val earlier = Memo.decode(progress.memos)
     earlier.filter(_.kind == Memo.Printed).flatMap(_.values).foreach(print)
-    memos = Some(earlier.filter(it => it != Memo.Revision && it.kind != Memo.Target).toVector)
+    memos = Some(earlier.filterNot(it => NotOfFinished(it.kind)).toVector)
     tell(s"it was resumed after statement ${progress.confirmed} of ${script.size}")
     // An interrupted statement's writes stay on record until it has been repeated to its end.
     runFrom(progress.confirmed, session, isFirstOnRecord = progress.laterWrites > 0)
@@ -83,9 +85,9 @@ final class ScriptRunner(
       // If the process is killed, its log says how far it had come.
       System.err.println(s"running ${script.placeOf(index)}")
       val isOnRecord = if (index == first) isFirstOnRecord else mayWrite(index - 1)
-      if (mayWrite(index) && !isOnRecord) confirm(index)
+      if (mayWrite(index) && !isOnRecord) confirm(index, session.clock)
       script.reportingFailure(index, finished = index)(runStatement(index, session))
-      if (mayWrite(index)) confirm(index + 1)
+      if (mayWrite(index)) confirm(index + 1, session.clock)
     }
   }
 
@@ -101,9 +103,11 @@ final class ScriptRunner(
       .filter(_.iterator.flatMap(_.values).map(_.length.toLong).sum < MaxMemoChars)
   }
 
-  private def confirm(count: Int): Unit = {
+  private def confirm(count: Int, clock: ScriptClock): Unit = {
     val encoded =
-      memos.map(all => Memo.encode(Memo.Revision +: all)).filter(_.length <= Memo.MaxEncodedChars)
+      memos
+        .map(all => Memo.encode(Memo.Revision +: clock.memoOf(count) +: all))
+        .filter(_.length <= Memo.MaxEncodedChars)
     val (digest, withNext) = (script.digestOfFirst(count), script.digestOfFirst(count + 1))
     recorder.recordScript { before =>
       val obstacle = Option(before)
@@ -177,6 +181,9 @@ final class ScriptRunner(
 
 private object ScriptRunner {
   private final case class Objection(reason: String, advice: String = "")
+
+  /** The kinds of memo that no finished statement has left. */
+  private val NotOfFinished = Set(Memo.Revision.kind, Memo.Target, Memo.Time)
 
   /** More than this would not fit in the journal even when it is compressed. */
   private val MaxMemoChars = 1 << 20

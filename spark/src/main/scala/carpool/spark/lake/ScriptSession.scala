@@ -1,9 +1,9 @@
 package carpool.spark.lake
 
-import java.time.Instant
 import java.util.{Base64, Locale}
 
 import carpool.metadata.common.UserError
+import carpool.spark.program.protocol.SparkClock
 import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.catalyst.analysis.{
   FunctionRegistry,
@@ -28,7 +28,7 @@ private final class ScriptSession(
     script: Script,
     val session: SparkSession,
     print: String => Unit,
-    firstAttempt: Option[Instant]
+    val clock: ScriptClock
 ) {
   import ScriptSession._
 
@@ -37,8 +37,8 @@ private final class ScriptSession(
   private def catalog = session.sessionState.catalog
 
   /** Runs a statement, and prints its rows as `spark-sql` does. */
-  def run(index: Int): Option[Memo] = {
-    val (query, changedViews) = execute(index, isNew = true)
+  def run(index: Int): Option[Memo] = SparkClock.at(clock.timeOf(index)) {
+    val (query, changedViews) = execute(index)
     val rows =
       if (Script.isAssignment(script.parsed(index))) Nil
       else
@@ -63,8 +63,10 @@ private final class ScriptSession(
   }
 
   /** Throws if the session cannot be made as it was. It prints nothing, and writes nothing. */
-  def replay(memo: Memo): Unit = memo.kind match {
-    case Memo.Printed | Memo.Target | Memo.Revision.kind =>
+  def replay(memo: Memo): Unit = SparkClock.at(clock.timeOf(memo.statement))(bringBack(memo))
+
+  private def bringBack(memo: Memo): Unit = memo.kind match {
+    case Memo.Printed | Memo.Target | Memo.Time | Memo.Revision.kind =>
     case Memo.Lost => throw new UserError("What it had left there was lost.")
     case Memo.Session =>
       if (execute(memo.statement)._2 != memo.values)
@@ -83,10 +85,8 @@ private final class ScriptSession(
   }
 
   /** Also describes each temporary view that the statement has made, changed or dropped. */
-  private def execute(index: Int, isNew: Boolean = false): (QueryExecution, Seq[String]) = {
+  private def execute(index: Int): (QueryExecution, Seq[String]) = {
     script.prepare(session, index)
-    for (began <- firstAttempt if isNew)
-      RunDate.requireSameFor(session, script.sql(index), began)
     val before = temporaryViews
     val query = session.sql(script.sql(index)).queryExecution
     val after = temporaryViews

@@ -1,6 +1,8 @@
 package carpool.spark.lake
 
 import java.nio.file.Files
+import java.time.temporal.ChronoUnit.MICROS
+import java.time.{Instant, ZoneOffset}
 
 import scala.collection.mutable
 import scala.util.control.ControlThrowable
@@ -11,6 +13,7 @@ import carpool.metadata.jobs.WriteLog.Write
 import carpool.metadata.jobs.{ProgramState, Redactor, ScriptProgress}
 import carpool.spark.common.Settings
 import carpool.spark.program.compat.WriteRecorder
+import carpool.spark.program.protocol.SparkClock
 import org.apache.spark.sql.classic.SparkSession
 import org.junit.jupiter.api.Assertions.{assertEquals, assertThrows, assertTrue}
 import org.junit.jupiter.api.{BeforeEach, Test}
@@ -27,12 +30,12 @@ class ScriptResumeTest {
     .newSession()
 
   private var state = ProgramState.NONE
-  private var firstAttempt = Option.empty[java.time.Instant]
+  private val timesSeen = mutable.Map.empty[String, Instant]
   private object Killed extends ControlThrowable
 
   @BeforeEach def startAfresh(): Unit = {
     state = ProgramState.NONE
-    firstAttempt = None
+    timesSeen.clear()
     spark.sql("DROP DATABASE IF EXISTS dw CASCADE")
     spark.sql("CREATE DATABASE dw")
   }
@@ -50,7 +53,11 @@ class ScriptResumeTest {
       () => ()
     )
     val script = new Script(session, "daily.sql", text, basis)
-    new ScriptRunner(script, "daily", recorder, printed += _, _ => (), firstAttempt).run(session)
+    def print(row: String): Unit = {
+      printed += row
+      timesSeen.getOrElseUpdate(row, SparkClock.in(ZoneOffset.UTC).instant)
+    }
+    new ScriptRunner(script, "daily", recorder, print, _ => ()).run(session)
     printed.toSeq
   }
 
@@ -75,32 +82,16 @@ class ScriptResumeTest {
 
   private val Ledger = "CREATE TABLE dw.ledger USING parquet AS SELECT 1 AS n;"
 
-  @Test def aRetryOnALaterDateStampsRowsButComputesNoOtherDay(): Unit = {
-    val begun =
-      "DECLARE t TIMESTAMP; CREATE TEMP VIEW stamped AS SELECT now() AS ts;" +
-        "CREATE TEMP VIEW before AS SELECT DATE 'yesterday' AS day;" +
-        s"DECLARE d = current_date(); CREATE TEMP VIEW v AS SELECT current_date AS day; $Ledger"
-    kill(begun, 6, isConfirmed = true)
-    firstAttempt = Some(java.time.Instant.parse("2020-01-04T12:00:00Z"))
+  /** Spark is not patched here. `InterruptedWriteTest` has the ways in which SQL reads the clock. */
+  @Test def theClockOfEveryLaterTryStandsWhereTheFirstOneStopped(): Unit = {
+    val text = Ledger + "SELECT 2; INSERT INTO dw.ledger VALUES (3); SELECT 4; SELECT 5"
+    kill(text, 1, isConfirmed = true)
+    val stopped = Instant.now
+    kill(text, 3, isConfirmed = true)
+    run(text)()
 
-    Seq(
-      "INSERT INTO dw.ledger SELECT day(date_sub(current_date(), 1))",
-      "CREATE TABLE dw.days USING parquet AS SELECT * FROM v",
-      "SELECT (SELECT max(n) FROM dw.ledger WHERE n < day(now()))",
-      "SET VAR d = current_date()",
-      "WITH p AS (SELECT now() AS ts) SELECT date(b.ts) FROM p a, p b",
-      "SELECT date(ts) FROM stamped",
-      "SELECT date((SELECT now()))",
-      "SELECT date(ts) FROM (SELECT timestamp(d) AS ts UNION ALL SELECT now())",
-      "SET VAR t = now()",
-      "SELECT DATE 'yesterday'",
-      "SELECT date('today')",
-      "SELECT * FROM before",
-      "CREATE TABLE IDENTIFIER('dw.t' || date_format(now(), 'yyyy')) USING parquet AS SELECT 1"
-    ).foreach(rest => assertRefused(begun + rest, "reads the clock", "DATE '2020-01-0"))
-    val stamps = "CREATE TABLE dw.stamps USING parquet AS SELECT d, now() AS at;" +
-      "INSERT INTO IDENTIFIER('dw.stamps') SELECT d, now() UNION ALL SELECT d, ts FROM stamped; SELECT 7"
-    assertEquals(Seq("7"), run(begun + stamps)())
+    assertEquals(Seq(2L, 3L), Seq("4", "5").map(timesSeen).map(MICROS.between(timesSeen("2"), _)))
+    assertTrue(!timesSeen("2").isAfter(stopped))
   }
 
   @Test def aScriptThatIsKilledAfterAnyStatementGivesTheSameRows(): Unit = {

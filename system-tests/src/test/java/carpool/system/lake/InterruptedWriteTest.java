@@ -2,14 +2,52 @@ package carpool.system.lake;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import carpool.system.harness.Meanwhile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** A script is resumed whose files are in place, and whose partitions are not. */
 class InterruptedWriteTest extends InterruptedWrites {
+  @Test
+  void aRetryAfterMidnightSeesTheTimeOfTheInterruptedStatement() {
+    String begun =
+        """
+        CREATE TABLE stamps (at TIMESTAMP, depot STRING) USING parquet PARTITIONED BY (depot);
+        CREATE VIEW clock AS SELECT now() AS at, DATE 'today' AS day;
+        INSERT INTO stamps SELECT now(), 'oslo';
+        """;
+    Path script = pool.job("stamps", begun);
+    interrupt(script);
+    // In this zone a day begins between the first attempt and its retry.
+    long midnight = Instant.now().getEpochSecond() + 1;
+    var zone = ZoneOffset.ofTotalSeconds(Math.floorMod(43_200 - midnight, 86_400) - 43_200);
+    LocalDate day = LocalDate.ofInstant(Instant.ofEpochSecond(midnight - 1), zone);
+    Meanwhile.await("midnight", () -> Instant.now().getEpochSecond() >= midnight);
+    String rest =
+        """
+        SET TIME ZONE '%s';
+        SELECT DISTINCT unix_micros(seen) - unix_micros(at) FROM stamps, explode(array(
+          now(), localtimestamp(), TIMESTAMP 'now', TIMESTAMP_NTZ 'now', timestamp('now'))) AS t(seen);
+        SELECT unix_micros(clock.at) - unix_micros(stamps.at) FROM clock, stamps;
+        DECLARE declared = current_date;
+        CREATE TABLE IDENTIFIER('days' || day(now())) USING parquet AS SELECT current_date() AS day;
+        INSERT INTO days%d VALUES (current_date()), (declared), (DATE 'yesterday' + 1), (date(TIMESTAMP '08:30'));
+        SELECT day FROM days%<d
+        UNION SELECT day FROM clock
+        UNION SELECT date(timestamp(length(depot) || ':30')) FROM stamps
+        UNION SELECT date_from_unix_date(int(id)) FROM range(unix_date(curdate()), unix_date(date(localtimestamp())) + 1);
+        """;
+    pool.job("stamps", begun + rest.formatted(zone, day.getDayOfMonth()));
+
+    assertThat(run(script, "--skip", "stamps=3").succeeds().out()).isEqualTo("2\n3\n" + day + "\n");
+  }
+
   @Test
   void anAppendIsRepeatedOnlyOnceItsFilesAreGone() {
     String insert = "INSERT INTO fees PARTITION (Depot = 'oslo') SELECT id FROM range(0, 4, 1, 2)";

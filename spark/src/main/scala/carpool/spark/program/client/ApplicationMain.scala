@@ -26,7 +26,7 @@ import carpool.spark.program.compat.{
   TryLease,
   WriteRecorder
 }
-import carpool.spark.program.protocol.{LocalChild, NodeFault, Rehearsal, Workspace}
+import carpool.spark.program.protocol.{LocalChild, NodeFault, Rehearsal, SparkClock, Workspace}
 import carpool.spark.scratch.DamagedFileException
 import carpool.spark.security.ProgramSecurity
 import org.apache.hadoop.fs.FileSystem
@@ -107,6 +107,8 @@ object ApplicationMain {
     application.catalogChoice.checkSubmitted(new SparkConf)
     patches
     if (hasNewClasses) DeltaOptimizedWrites.leaveOutShuffle(workspace.classLoader)
+    if (hasNewClasses && application.spec.form == Form.SQL)
+      SparkClock.installInDelta(workspace.classLoader)
     watchWrites(application)
   }
 
@@ -150,12 +152,13 @@ object ApplicationMain {
 
   private def runScript(application: Application): Boolean = {
     import application.{job, launch, spec, tell}
+    SparkClock.install()
     val session = SparkSession.builder().getOrCreate()
     val basis = Metastore.current.fold("")(_.address) + launch.neededOutputs
     val record = application.pool.journal.job(job.name).get
     val firstAttempt =
       Option(application.pool.journal.night(record.night).flatMap(record.clockFor).orElse(null))
-        .filter(_.night != record.firstNight)
+        .filter(_.night != record.firstNight || !record.program.writes.isEmpty)
         .map(clock => Instant.EPOCH.plus(clock.micros, ChronoUnit.MICROS))
     ScriptSandbox.around(job, Metastore.isInUse) { sandbox =>
       val script = new Script(session, spec.main, spec.sql, basis, Redactor.of(job), sandbox)

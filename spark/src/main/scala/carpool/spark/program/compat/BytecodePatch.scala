@@ -4,7 +4,7 @@ import java.lang.reflect.{Executable, Method, Modifier}
 
 import scala.collection.mutable
 
-import javassist.expr.{ExprEditor, FieldAccess}
+import javassist.expr.{ExprEditor, FieldAccess, MethodCall}
 import javassist.{CtBehavior, CtClass}
 import org.apache.spark.sql.catalyst.catalog.ExternalCatalog
 
@@ -15,6 +15,7 @@ import org.apache.spark.sql.catalyst.catalog.ExternalCatalog
  * @param isStatic whether it changes static methods, and not those of instances
  * @param loaded the class, if it is not on Spark's own class path
  * @param fields if there are any, it changes all that use them in the class, and has no `members`
+ * @param callee the same for all that call a method of this name
  */
 final class BytecodePatch private (
     val className: String,
@@ -23,7 +24,8 @@ final class BytecodePatch private (
     withConstructors: Boolean,
     isStatic: Boolean,
     loaded: Option[Class[_]] = None,
-    val fields: Seq[String] = Nil
+    val fields: Seq[String] = Nil,
+    callee: Option[String] = None
 ) {
   def owner: Class[_] = loaded.getOrElse(Class.forName(className, false, getClass.getClassLoader))
 
@@ -38,20 +40,30 @@ final class BytecodePatch private (
 
   /** The code that is changed. */
   def codeIn(code: CtClass): Seq[CtBehavior] =
-    if (fields.isEmpty) members.map(Interception.codeOf(_, code))
-    else (code.getDeclaredMethods.toSeq ++ code.getDeclaredConstructors).filter(usesAField)
+    if (fields.isEmpty && callee.isEmpty) members.map(Interception.codeOf(_, code))
+    else (code.getDeclaredMethods.toSeq ++ code.getDeclaredConstructors).filter(isAUser)
 
-  private def usesAField(member: CtBehavior): Boolean = {
+  private def isAUser(member: CtBehavior): Boolean = {
     var isUsed = false
     member.instrument(new ExprEditor {
       override def edit(use: FieldAccess): Unit = isUsed |= fields.contains(use.getFieldName)
+      override def edit(call: MethodCall): Unit = isUsed |= callee.contains(call.getMethodName)
     })
     isUsed
   }
 
   /** The same patch for a class that a program has loaded. */
   def on(kind: Class[_]): BytecodePatch =
-    new BytecodePatch(kind.getName, reason, isPatched, withConstructors, isStatic, Some(kind))
+    new BytecodePatch(
+      kind.getName,
+      reason,
+      isPatched,
+      withConstructors,
+      isStatic,
+      Some(kind),
+      fields,
+      callee
+    )
 }
 
 /**
@@ -203,6 +215,23 @@ object BytecodePatch {
     patch(s"$Sql.delta.perf.DeltaOptimizedWriterExec", "doExecute")(
       "Delta Lake would read a shuffle from Spark's block managers, which do not have it."
     )
+
+  // In a script's own process: the clock.
+
+  val OptimiserClock: BytecodePatch = patchWhere(s"$Sql.catalyst.optimizer.ComputeCurrentTime$$") {
+    method => method.getName == "apply" && !method.isBridge
+  }("A script's retry would see a later time than its first attempt, and compute other rows.")
+
+  val SqlClock: Seq[BytecodePatch] =
+    Seq(
+      "expressions.CurrentTimestampLike",
+      "expressions.CurrentTime",
+      "expressions.LocalTimestamp",
+      "util.DateTimeUtils$"
+    ).map(name => patchCallers(s"$Sql.catalyst.$name", "now")(OptimiserClock.reason))
+
+  val DeltaMergeClock: BytecodePatch =
+    patchCallers(s"$Sql.delta.PreprocessTableMerge", "now")(OptimiserClock.reason)
 
   // Wherever a program's tasks may run, which includes the executors.
 
@@ -432,6 +461,11 @@ object BytecodePatch {
 
   private def patchUsers(className: String, fields: String*)(reason: String) =
     listed.addOne(new BytecodePatch(className, reason, _ => false, false, false, None, fields)).last
+
+  private def patchCallers(className: String, callee: String)(reason: String) =
+    listed
+      .addOne(new BytecodePatch(className, reason, _ => false, false, false, callee = Some(callee)))
+      .last
 
   private def patchWhere(
       className: String,

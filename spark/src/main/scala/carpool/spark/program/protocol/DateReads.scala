@@ -5,7 +5,6 @@ import java.util.concurrent.atomic.LongAdder
 import scala.collection.concurrent.TrieMap
 
 import carpool.spark.program.compat.{BytecodePatch, Interception}
-import javassist.expr.{ExprEditor, MethodCall}
 
 /**
  * Notices when Spark gives today's date to a text such as `08:30`. It counts for the whole process,
@@ -28,11 +27,7 @@ object DateReads {
   /** For the patched method. */
   def note(): Unit = count.increment()
 
-  private lazy val patched: Unit = Interception.change(BytecodePatch.TimeOfDay) {
-    val self = getClass.getName.stripSuffix("$")
-    _.instrument(new ExprEditor {
-      override def edit(call: MethodCall): Unit =
-        if (call.getMethodName == "now") call.replace(s"{ $self.note(); $$_ = $$proceed($$$$); }")
-    })
+  private[protocol] lazy val patched: Unit = Interception.change(BytecodePatch.TimeOfDay) {
+    SparkClock.redirect(_, before = s"${getClass.getName.stripSuffix("$")}.note();")
   }
 }

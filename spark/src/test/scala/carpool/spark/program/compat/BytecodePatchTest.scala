@@ -16,7 +16,7 @@ class BytecodePatchTest {
   private val classes = new ClassPool(true)
 
   /** Programs bring Delta Lake themselves, so only the system tests have it. */
-  private val onClassPath = BytecodePatch.all.filter(_ != BytecodePatch.DeltaOptimizedWrite)
+  private val onClassPath = BytecodePatch.all.filterNot(_.className.contains(".delta."))
 
   @Test def everyPatchFindsItsMethods(): Unit =
     assertEquals(Nil, onClassPath.filter(codeOf(_).isEmpty).map(_.className))

@@ -1,0 +1,78 @@
+package carpool.spark.program.protocol
+
+import java.time.{Clock, Instant, LocalDate, ZoneId, ZoneOffset}
+
+import scala.util.Try
+
+import carpool.spark.plan.rules.WithDate
+import carpool.spark.program.compat.{BytecodePatch, Interception}
+import javassist.CtBehavior
+import javassist.expr.{ExprEditor, MethodCall}
+import org.apache.spark.sql.catalyst.expressions.Cast
+import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan
+import org.apache.spark.sql.catalyst.util.DateTimeUtils
+import org.apache.spark.sql.types.{StringType, TimestampType}
+
+/**
+ * The time that SQL sees in this process. It is the real one, unless a script has set another. Spark
+ * reads it while it parses, analyses and optimises, also in stored views and in columns' defaults, so
+ * no change to a statement's text or plan would reach every use.
+ */
+object SparkClock {
+  private val Self = getClass.getName.stripSuffix("$")
+
+  @volatile private var fixed = Option.empty[Instant]
+
+  /** Until this is called, [[at]] has no effect on Spark. */
+  def install(): Unit = patched
+
+  /** Delta Lake's `MERGE` reads the clock itself. Call this once for each class loader. */
+  def installInDelta(program: ClassLoader): Unit = {
+    val patch = BytecodePatch.DeltaMergeClock
+    for (rule <- Try[Class[_]](Class.forName(patch.className, false, program)))
+      Interception.change(patch.on(rule))(redirect(_))
+  }
+
+  /** All threads see that time while `body` runs. */
+  def at[T](time: Instant)(body: => T): T = {
+    fixed = Some(time)
+    try body
+    finally fixed = None
+  }
+
+  /** For the patched methods. */
+  def in(zone: ZoneId): Clock = fixed.fold(Clock.system(zone))(Clock.fixed(_, zone))
+
+  /** For the patched optimiser. A task would give the real date to a text such as `08:30`. */
+  def withDates(plan: LogicalPlan): LogicalPlan = fixed.fold(plan) { time =>
+    def isAnotherDate(zone: ZoneId) = LocalDate.ofInstant(time, zone) != LocalDate.now(zone)
+    plan.transformDownWithSubqueries { case operator =>
+      operator.transformExpressionsUp {
+        case cast @ Cast(text, TimestampType, Some(_), _)
+            if text.dataType.isInstanceOf[StringType] && !text.isInstanceOf[WithDate] &&
+              Seq(cast.zoneId, ZoneOffset.UTC).exists(isAnotherDate) =>
+          val dated = WithDate(text, DateTimeUtils.instantToMicros(time), cast.zoneId.getId)
+          cast.withNewChildren(Seq(dated))
+      }
+    }
+  }
+
+  /** Makes a method read this clock, and run the Java statements `before` each time. */
+  private[protocol] def redirect(code: CtBehavior, before: String = ""): Unit =
+    code.instrument(new ExprEditor {
+      override def edit(call: MethodCall): Unit =
+        if (call.getMethodName == "now" && call.getClassName.startsWith("java.time.")) {
+          val zone = if (call.getSignature.startsWith("()")) "java.time.ZoneOffset.UTC" else "$1"
+          call.replace(s"{ $before $$_ = ${call.getClassName}.now($Self.in($zone)); }")
+        }
+    })
+
+  private lazy val patched: Unit = {
+    DateReads.patched
+    BytecodePatch.SqlClock.foreach(Interception.change(_)(redirect(_)))
+    Interception.change(BytecodePatch.OptimiserClock) { code =>
+      redirect(code)
+      code.insertBefore(s"$$1 = $Self.withDates($$1);")
+    }
+  }
+}
