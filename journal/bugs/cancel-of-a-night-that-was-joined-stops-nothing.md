@@ -8,6 +8,6 @@
 
 **Fix.** It takes each job that is still in the run which that night started or joined. A job that a later night has replaced by a new run is left alone.
 
-**Test.** `HistoryTest.aNightsCurrentRunsIncludeThoseThatLaterNightsJoinedButNotThoseThatTheyReplaced`. The tester's script was run before and after.
+**Test.** `HistoryTest.aNightsCurrentRunsIncludeThoseThatLaterNightsJoinedButNotThoseThatTheyReplaced`. It was seen to fail without the fix. The tester's script was run before and after.
 
 **Cost.** None. The later night's `run` reports those jobs as cancelled too.

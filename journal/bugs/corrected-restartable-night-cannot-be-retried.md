@@ -8,6 +8,6 @@
 
 **Fix.** With that option, the rows of the dependents' failed tries no longer count. A first fix let it excuse all later writes, which [lost rows](forget-writes-for-one-program-repeats-another.md).
 
-**Test.** `RunIdTest.aCorrectedRestartableProgramRunsOnRequestOverADependentThatStoppedHalfway`.
+**Test.** `RunIdTest.aCorrectedRestartableProgramRunsOnRequestOverADependentThatStoppedHalfway`. It was seen to fail without the fix.
 
 **Cost.** Such a retry needs the option, which it did not in 0.4.0.

@@ -8,6 +8,6 @@
 
 **Fix.** The complete run is remembered. If its successor ends before it writes, the next retry is refused until it has `--forget-writes`.
 
-**Test.** `RunIdTest.aRetryThatEndsBeforeItWritesDoesNotForgetTheCompleteRun`.
+**Test.** `RunIdTest.aRetryThatEndsBeforeItWritesDoesNotForgetTheCompleteRun`. It was seen to fail without the fix.
 
 **Cost.** That retry is refused even if nobody has written, because the pool no longer knows how the complete run left its tables.

@@ -8,6 +8,6 @@
 
 **Fix.** A record now has the ids of its tries, with which its segments' ids begin. The option excuses only those rows, and only of the programs that need the complete one. `--keep` accepts a program whose code has changed under the same id, so that such a night can be finished.
 
-**Test.** `RunIdTest.forgettingTheWritesOfAFailedProgramSparesTheLaterRowsOfACompleteOne`.
+**Test.** `RunIdTest.forgettingTheWritesOfAFailedProgramSparesTheLaterRowsOfACompleteOne`. It was seen to fail without the fix.
 
 **Cost.** The record has one more field. Each later retry with the edited code needs `--keep` again.

@@ -8,6 +8,6 @@
 
 **Fix.** It tries all run ids before any name. That holds for every command that takes a night.
 
-**Test.** `LookupTest.aRunIdPrevailsOverTheNameOfALaterNight`.
+**Test.** `LookupTest.aRunIdPrevailsOverTheNameOfALaterNight`. It was seen to fail without the fix.
 
 **Cost.** None.

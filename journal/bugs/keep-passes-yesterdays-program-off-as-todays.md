@@ -8,6 +8,6 @@
 
 **Fix.** `--keep` is refused if the command has a run id that the complete run lacks. The message gives that run's id.
 
-**Test.** `RunIdTest.aProgramOfAnotherIdCannotBeKept`.
+**Test.** `RunIdTest.aProgramOfAnotherIdCannotBeKept`. It was seen to fail without the fix.
 
 **Cost.** None.

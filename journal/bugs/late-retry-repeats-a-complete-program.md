@@ -8,6 +8,6 @@
 
 **Fix.** It also remembers a job's last 1,000 complete runs without one. Such a run is repeated after a later one only with `--restartable` or `--forget-writes`.
 
-**Test.** `RunIdTest.aRetryOfAnOlderRunRepeatsUnseenWritesOnlyIfTheProgramIsRestartable`.
+**Test.** `RunIdTest.aRetryOfAnOlderRunRepeatsUnseenWritesOnlyIfTheProgramIsRestartable`. It was seen to fail without the fix.
 
 **Cost.** A program that only reads needs `--restartable` for such a late retry.

@@ -6,6 +6,6 @@
 
 **Fix.** Names come first, and an id needs the eight characters that `carpool history` shows.
 
-**Test.** `LookupTest`.
+**Test.** `LookupTest`. It was seen to fail without the fix.
 
 **Cost.** A shorter start of an id is no longer accepted.

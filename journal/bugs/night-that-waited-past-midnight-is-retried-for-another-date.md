@@ -8,6 +8,6 @@
 
 **Fix.** A night without one records its date too, if that has passed when it is submitted.
 
-**Test.** `RetriesTest.aNightThatWaitedPastMidnightIsRetriedForItsOwnDate`.
+**Test.** `RetriesTest.aNightThatWaitedPastMidnightIsRetriedForItsOwnDate`. It was seen to fail without the fix.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** `cancel` takes all the nights of a run id, and `get` the latest of them that has the job.
 
-**Test.** `NightFileTest.getAndCancelFindEachNightOfARunId` has the steps of the script that showed the bug.
+**Test.** `NightFileTest.getAndCancelFindEachNightOfARunId` has the steps of the script that showed the bug. It was seen to fail without the fix.
 
 **Cost.** None.

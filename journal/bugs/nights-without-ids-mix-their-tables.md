@@ -6,9 +6,9 @@
 
 **Cause.** `Night.clashesWith` took equal jobs for the same work whenever neither night had an id.
 
-**Fix.** Without an id, only the same set of jobs joins a night. Any other waits for its turn. Waiting would run a shared, unfinished program twice, so that is refused. A running program can still be joined alone, since it keeps its tables. A client no longer accepts an SQL job that a different night has taken with `--replace`; that part has no test.
+**Fix.** Without an id, only the same set of jobs joins a night. Any other waits for its turn. Waiting would run a shared, unfinished program twice, so that is refused. A running program can still be joined alone, since it keeps its tables. A client no longer accepts an SQL job that a different night has taken with `--replace`.
 
-**Test.** `RunIdTest.nightsWithoutIdsTakeTurnsUnlessTheyHaveTheSameJobs` and `anotherNightWithoutAnIdJoinsAProgramOnlyOnceThatHasItsTables`. Both were seen to fail without the fix.
+**Test.** `RunIdTest.nightsWithoutIdsTakeTurnsUnlessTheyHaveTheSameJobs` and `anotherNightWithoutAnIdJoinsAProgramOnlyOnceThatHasItsTables`. `RetriesTest.aNightFailsIfAnotherTakesItsJobOverWithLaterTables` has the case of `--replace`. All three were seen to fail without the fix.
 
 **Cost.** One job that is run by hand waits until a night with that job has ended.
 

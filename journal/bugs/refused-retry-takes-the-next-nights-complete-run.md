@@ -11,6 +11,6 @@ A retry of Tuesday then keeps or resumes them.
 
 Refusing every such submission as a whole was considered, and rejected: a user could then no longer finish Monday's other jobs.
 
-**Test.** The tests of `RunIdTest` about a retry of an older run that is refused, and `ScriptRetryTest.theNextNightStartsAnewAndTheEarlierCanNoLongerResume`.
+**Test.** The tests of `RunIdTest` about a retry of an older run that is refused, and `ScriptRetryTest.theNextNightStartsAnewAndTheEarlierCanNoLongerResume`. That one and `aRefusedRetryOfAnOlderRunLeavesTheLaterRunOfItsDependents` were seen to fail without the fix.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** A program is replayed only if all its recorded writes went to the pool's own tables, which its code cannot clear unseen.
 
-**Test.** `RunIdTest.aProgramThatSavedToAPathDoesNotRunAgainForItsOutput`.
+**Test.** `RunIdTest.aProgramThatSavedToAPathDoesNotRunAgainForItsOutput`. It was seen to fail without the fix.
 
 **Cost.** If both copies of the output of a program that saved to a path or a database are lost, its night fails. What it saved stays where it is.

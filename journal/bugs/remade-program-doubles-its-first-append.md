@@ -8,6 +8,6 @@
 
 **Fix.** [A remade output is not delivered](remade-program-overwrites-rows-added-since.md), so the kind of a write no longer matters.
 
-**Test.** `LostOutputTest.aProgramsOutputIsMadeAgainWithoutRepeatingItsWrites` appends to a new table.
+**Test.** `LostOutputTest.aProgramsOutputIsMadeAgainWithoutRepeatingItsWrites` appends to a new table. It was seen to fail, with other segments in the tables, when the program ran again with its writes.
 
 **Cost.** None beyond that fix's. The output of a program that has appended to a table can now be made again.

@@ -10,7 +10,7 @@
 A script that has written is not remade, [nor is a program that has written outside the pool's tables](remade-program-deletes-and-does-not-write-again.md). A program that wrote nothing runs as usual, and `ProgramTry` refuses any write that it tries this time.
 The remade output keeps the id of the first try. It used to get a new one, so that a later retry took the program's saved rows for replaced, and its dependents' input for changed.
 
-**Test.** `LostOutputTest.aProgramsOutputIsMadeAgainWithoutRepeatingItsWrites`.
+**Test.** `LostOutputTest.aProgramsOutputIsMadeAgainWithoutRepeatingItsWrites`. It was seen to fail, with other segments in the tables, when the program ran again with its writes.
 
 **Not chosen.** Comparing each written table with its state after the first run would have covered tables, but not paths or databases.
 

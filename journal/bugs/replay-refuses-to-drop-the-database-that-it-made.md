@@ -8,6 +8,6 @@
 
 **Fix.** A replay's drop is checked only if the database has tables at that point of the program.
 
-**Test.** `LostOutputTest.norMayItMakeAnotherChangeInPlaceOfOneThatItHadMade`.
+**Test.** `LostOutputTest.norMayItMakeAnotherChangeInPlaceOfOneThatItHadMade`. It was seen to fail without the fix.
 
 **Cost.** A replay that drops an empty database is told that it has, even if the complete run did not.

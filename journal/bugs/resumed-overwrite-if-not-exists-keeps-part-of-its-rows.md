@@ -8,6 +8,6 @@
 
 **Fix.** An overwrite's partitions are registered only after `--skip`.
 
-**Test.** `InterruptedWriteTest.anOverwriteThatMovedOnlySomeFilesIsRepeatedInFull`.
+**Test.** `InterruptedWriteTest.anOverwriteThatMovedOnlySomeFilesIsRepeatedInFull`. It was seen to fail without the fix.
 
 **Cost.** None.

@@ -9,6 +9,6 @@
 **Fix.** `NightSubmitter` fills those in before the retry replaces the needed jobs' records, if all of them are complete in the program's own night.
 That alone is not enough, because a new release may give the same rows in other bytes. So a run records its `generation`, and a complete program of an earlier one is either kept or refused with `--keep` on offer, even if Carpool saw no write of it.
 
-**Tests.** `EarlierReleasesJobsTest.anOldProgramIsKeptWhileTheOutputThatItNeedsIsUnchanged` and `anOldProgramIsNotRunAgainUnaskedIfTheOutputThatItNeedsDiffers`.
+**Tests.** `EarlierReleasesJobsTest.anOldProgramIsKeptWhileTheOutputThatItNeedsIsUnchanged` and `anOldProgramIsNotRunAgainUnaskedIfTheOutputThatItNeedsDiffers`. The first was seen to fail without the fix.
 
 **Cost.** A job's record has one more field. A night that straddles an upgrade may need `--keep` or `--forget-writes` once.

@@ -9,6 +9,6 @@
 **Fix.** Such a program waits until the jobs that it needs are complete, and then records their outputs as the ones that the user has accepted.
 A first attempt recorded them in place of those that it had run with. `--forget-writes` could then no longer run it on the new ones.
 
-**Test.** `RunIdTest.aNightThatWasFinishedWithKeepStaysFinished`.
+**Test.** `RunIdTest.aNightThatWasFinishedWithKeepStaysFinished`. It was seen to fail without the fix.
 
 **Cost.** The kept program counts as complete only when those jobs are.

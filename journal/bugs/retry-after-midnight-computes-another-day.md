@@ -8,6 +8,6 @@
 
 **Fix.** The journal keeps the date of the last 200 runs, by run id and jobs (`RunDates`). A retry uses it, and says so. If the first attempt had no id or ran in an earlier release, the date is that of its submission. `--set today=...` still prevails.
 
-**Test.** `RunIdTest.aRetryOnALaterDayHasTheDateOfItsFirstAttempt`.
+**Test.** `RunIdTest.aRetryOnALaterDayHasTheDateOfItsFirstAttempt`. It was seen to fail without the fix.
 
 **Cost.** The first attempt of a night file with a run id reads the history, and makes one more write to ZooKeeper. Whoever gave one id to every night must now give each its own.

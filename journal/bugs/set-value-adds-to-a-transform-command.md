@@ -10,6 +10,6 @@
 of one, or a name, or that gets there through a variable, takes only a name or numbers. A value that a script stores in a table and later runs is not followed.
 Testing of this fix found two more routes, which are closed too: nested calls inside `IDENTIFIER`, and a variable that `EXECUTE IMMEDIATE ... INTO` sets.
 
-**Test.** `GivenValuesTest`.
+**Test.** `GivenValuesTest`. It was seen to fail without the fix.
 
 **Cost.** Some harmless values are refused in those places.

@@ -9,6 +9,6 @@
 **Fix.** It follows the name of a function or a view as it does a variable's. A bound value must be a name or numbers if the statement may pass its marker on to a name, a command, a variable or an option.
 If the statement is not a literal, any earlier string of the script may be part of it.
 
-**Test.** `GivenValuesTest.aStringIsRefusedWhereItWouldNotStayData`.
+**Test.** `GivenValuesTest.aStringIsRefusedWhereItWouldNotStayData`. It was seen to fail without the check of bound values.
 
 **Cost.** Some harmless values are refused in such statements. A value that passes through a table is not followed.

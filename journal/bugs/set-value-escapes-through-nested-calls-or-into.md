@@ -8,6 +8,6 @@
 
 **Fix.** It now passes over any number of brackets, and follows the variables after `INTO`.
 
-**Test.** `GivenValuesTest.aStringIsRefusedWhereItWouldNotStayData`.
+**Test.** `GivenValuesTest.aStringIsRefusedWhereItWouldNotStayData`. It was seen to fail when `INTO` was not followed.
 
 **Cost.** In those places a value may be only a name or numbers.

@@ -9,6 +9,6 @@
 **Fix.** `ParserSettings` follows the job's settings and the script's own `SET`. A value that needs an escape is refused wherever the setting may be on, and so is one in
 double quotes under `doubleQuotedIdentifiers`. Pasting it unescaped was rejected, because a wrong guess about the setting would let it end its string.
 
-**Test.** `GivenValuesTest.aStringIsRefusedWhereItWouldNotStayData`.
+**Test.** `GivenValuesTest.aStringIsRefusedWhereItWouldNotStayData`. It was seen to fail without the fix.
 
 **Cost.** Such a script must `DECLARE` a variable with the value before it turns the setting on.

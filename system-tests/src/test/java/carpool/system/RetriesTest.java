@@ -3,6 +3,7 @@ package carpool.system;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import carpool.system.harness.FileTree;
+import carpool.system.harness.Meanwhile;
 import carpool.system.harness.Outcome;
 import carpool.system.harness.TestPool;
 import java.io.IOException;
@@ -10,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -214,6 +216,29 @@ class RetriesTest {
 
     runAs("bob", "--replace", bobs).succeeds();
     pool.oracle().assertAnswers(pool.get("daily"), "SELECT 2 AS n");
+  }
+
+  @Test
+  void aNightFailsIfAnotherTakesItsJobOverWithLaterTables() throws IOException {
+    load("parcels", "a\n");
+    Path gate = pool.folder().write("parcels.gate", "");
+    String jobs =
+        """
+        jobs.listed = { input = "parcels", mapper = "touch %1$s.reached; while [ -e %1$s ]; do sleep 0.1; done; cat" }
+        jobs.%2$s.sql = "SELECT count(*) AS n FROM parcels"
+        """;
+    Path early = pool.folder().write("early.toml", jobs.formatted(gate, "counted_early"));
+    Path late = pool.folder().write("late.toml", jobs.formatted(gate, "counted_late"));
+    var run = CompletableFuture.supplyAsync(() -> pool.carpool("run", early));
+    try {
+      Meanwhile.await("the gate", () -> Files.exists(Path.of(gate + ".reached")) || run.isDone());
+      load("parcels", "a\nb\n");
+      pool.carpool("run", "--replace", "--detach", late).succeeds();
+    } finally {
+      Files.delete(gate);
+    }
+
+    run.join().failsSaying("listed failed: another run replaced it");
   }
 
   @Test
