@@ -114,6 +114,14 @@ class StockProgramsTest {
   }
 
   @Test
+  void eachKindOfProcessPoolWorksInAProgramAndInItsTasks() {
+    Outcome run = pool.carpool("run", PROGRAMS.resolve("process_pools.py"));
+
+    assertThat(run.succeeds().out())
+        .isEqualTo("[Parcel(grams=4), Parcel(grams=9)] [2, 3]\n".repeat(3));
+  }
+
+  @Test
   void allThatAProgramPrintsIsKept() throws IOException {
     String script = "for n in range(20_000): print(f'{n:01000}')";
 

@@ -40,13 +40,15 @@ def add_path(path, stock=worker_util.add_path):
     stock(path)
 
 
-os.chdir(FOLDER)
+# A process that a task spawns through multiprocessing imports this module again. It needs only the checks.
 carpool_checks.install()
-carpool_classes.install_in_worker()
-carpool_keys.install()
-daemon.worker_main = run_task
-worker_util.add_path = add_path
-SparkFiles.getRootDirectory = classmethod(lambda _: FOLDER)
-signal.signal(signal.SIGALRM, end_if_idle)
-signal.setitimer(signal.ITIMER_REAL, IDLE_SECONDS, IDLE_SECONDS)
-daemon.manager()
+if __name__ == "__main__":
+    os.chdir(FOLDER)
+    carpool_classes.install_in_worker()
+    carpool_keys.install()
+    daemon.worker_main = run_task
+    worker_util.add_path = add_path
+    SparkFiles.getRootDirectory = classmethod(lambda _: FOLDER)
+    signal.signal(signal.SIGALRM, end_if_idle)
+    signal.setitimer(signal.ITIMER_REAL, IDLE_SECONDS, IDLE_SECONDS)
+    daemon.manager()
