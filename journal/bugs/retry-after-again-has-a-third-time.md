@@ -6,8 +6,8 @@
 
 **Cause.** `--again` replaced the job's clock, while the next retry looked only for the very first attempt's.
 
-**Fix.** A retry takes the latest clock of any night of its run, and that night's seeds. It is the same change as for [a forgotten night](retry-of-a-forgotten-night-computes-another-day.md).
+**Fix.** A retry takes the latest clock of any night of its run, and that night's seeds. It is the same change as for [a forgotten night](retry-of-a-forgotten-night-computes-another-day.md). Since [a later fix](again-on-a-later-date-mixes-two-days.md), `--again` itself keeps the run's clock.
 
-**Test.** `RunIdTest.aRetryAfterAgainHasTheClockOfThatAttempt`. It was seen to fail without the fix.
+**Test.** `RunIdTest.aRunKeepsItsClockWithAgainAndAfterIt`. It was seen to fail without the fix.
 
 **Cost.** None beyond that change's.

@@ -6,8 +6,8 @@
 
 **Cause.** [The fix for SQL jobs](retry-after-again-has-a-third-time.md) left out all programs, and a script counts as one.
 
-**Fix.** It covers scripts too.
+**Fix.** [`--again` keeps its run's clock](again-on-a-later-date-mixes-two-days.md), so all attempts have one date.
 
-**Test.** `ScriptRetryTest.aRetryAfterAFailedAgainHasTheClockOfThatAttempt`. It was seen to fail without the fix.
+**Test.** `ScriptRetryTest.aFailedAgainAndItsRetriesAllHaveTheRunsClock`. It was seen to fail without the fix.
 
 **Cost.** None beyond that fix's.

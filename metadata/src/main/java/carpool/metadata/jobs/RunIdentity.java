@@ -64,7 +64,7 @@ public record RunIdentity(
 
   /** The id of the night that began the run, if this night is a retry of it, or else its own. */
   public String firstAttemptOf(Night night) {
-    return runIds.get(0).equals(night.runId()) && !night.again() ? nights.get(0) : night.id();
+    return runIds.get(0).equals(night.runId()) ? nights.get(0) : night.id();
   }
 
   /** Makes that night the {@link #firstAttemptOf first attempt} of the run id's retries. */

@@ -224,23 +224,29 @@ final class NightSubmitter {
 
   /**
    * A retry has the time and the seeds of its first attempt. If another run has had a job's name
-   * since, only the history still knows them.
+   * since, only the history still knows them. SQL that the retry adds to the run gets its time too.
    */
   private void restoreClocks(Night night, List<SubmittedJob> jobs, Map<String, JobRecord> records) {
     List<String> names =
         jobs.stream()
-            .filter(job -> !job.joins() && job.earlier() != null)
+            .filter(job -> !job.joins())
             .filter(job -> !job.job().isProgram() || job.isScript() || !job.isRetry())
             .map(SubmittedJob::name)
             .filter(name -> records.get(name).state() == JobRecord.State.QUEUED)
             .filter(name -> records.get(name).clockFor(night).isEmpty())
             .toList();
-    if (night.runId() == null || night.again() || names.isEmpty()) {
+    if (night.runId() == null || names.isEmpty()) {
       return;
     }
-    List<AttemptTimes> attempts = journal.history().attemptsAt(night.runId(), names);
+    List<AttemptTimes> attempts =
+        journal.history().attemptsAt(night.runId(), List.copyOf(records.keySet()));
     for (String name : names) {
       List<AttemptTimes> own = attempts.stream().filter(it -> it.jobs().contains(name)).toList();
+      Job job = records.get(name).job();
+      if (own.isEmpty()
+          && (!job.isProgram() || ApplicationSpec.of(job).form() == ApplicationSpec.Form.SQL)) {
+        own = attempts;
+      }
       if (!own.isEmpty()) {
         records.put(name, withClockOf(own, records.get(name), night.runId()));
       }

@@ -157,7 +157,8 @@ public final class RetryRules {
         return started(job, run, WriteLog.EMPTY);
       }
       boolean isForgotten = forgetsCompleteRuns(job) && !optionIsMeantForAnother(job);
-      boolean seemsHarmless = run.writes().isEmpty() && (isRestartable(job) || job.isScript());
+      boolean seemsHarmless =
+          run.writes().isEmpty() && (isMeantToBeRestartable(job, run) || job.isScript());
       boolean mayRunAnew =
           isForgotten
               || !earlier.identity().ranInAnEarlierRelease()
@@ -300,7 +301,8 @@ public final class RetryRules {
         isLatest
             ? night.again() || job.isScript()
             : job.isRetry() && !job.earlier().program().refused();
-    boolean seemsHarmless = run.writes().isEmpty() && (isAllowed || isRestartable(job));
+    boolean seemsHarmless =
+        run.writes().isEmpty() && (isAllowed || isMeantToBeRestartable(job, run));
     if (seemsHarmless || (job.isRetry() ? mayRepeat(job, run) : forgetsCompleteRuns(job))) {
       return started(job, run, WriteLog.EMPTY);
     }
@@ -318,9 +320,11 @@ public final class RetryRules {
 
   /** A restartable program is safe to repeat over its own writes, but not over those of others. */
   private boolean isSafeToRepeat(SubmittedJob job, EarlierRun complete) {
-    return isRestartable(job)
-        && job.laterWrites().isEmpty()
-        && (complete.restartable() || optionsApplyToCompleteRuns(job));
+    return isMeantToBeRestartable(job, complete) && job.laterWrites().isEmpty();
+  }
+
+  private boolean isMeantToBeRestartable(SubmittedJob job, EarlierRun complete) {
+    return isRestartable(job) && (complete.restartable() || optionsApplyToCompleteRuns(job));
   }
 
   /** This job's refusal ends the submission, so theirs are never shown. */

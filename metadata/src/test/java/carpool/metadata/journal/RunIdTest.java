@@ -653,15 +653,45 @@ class RunIdTest extends OneKeeper {
   }
 
   @Test
-  void aRetryAfterAgainHasTheClockOfThatAttempt() {
+  void aRunKeepsItsClockWithAgainAndAfterIt() {
     nights.run("monday").submit(query);
-    plannedAt(7);
+    var clock = plannedAt(7);
     nights.fail(query);
     nights.run("monday").again().submit(query);
-    var clock = plannedAt(8);
+    assertThat(pool.journal().lastNight().flatMap(nights.record(query)::clockFor)).contains(clock);
     nights.fail(query);
 
     assertRetryHas(clock);
+  }
+
+  @Test
+  void aJobThatARetryAddsHasTheFirstAttemptOfItsRun() {
+    nights.run("monday").submit(query);
+    String first = nights.record(query).night();
+    nights.fail(query);
+    Job added = Samples.job("added", 10);
+
+    nights.run("monday").submit(query, added);
+
+    Night retry = pool.journal().lastNight().orElseThrow();
+    assertThat(nights.record(added).identity().firstAttemptOf(retry)).isEqualTo(first);
+  }
+
+  @Test
+  void restartableForAFailedProgramRepeatsNoUnseenWriteOfACompleteOne() {
+    Job pay = needing(program("pay"), query);
+    nights.run("monday").submit(query, pay, billing);
+    nights.complete(query);
+    nights.complete(pay);
+    nights.write(billing);
+    nights.fail(billing);
+    var retry = nights.run("monday").restartable("pay", "billing");
+
+    assertThatThrownBy(() -> retry.submit(query, edited(pay), billing))
+        .hasMessageContaining("--keep pay");
+    retry.submit(query, pay, billing);
+    nights.complete(query, "late rows");
+    assertThat(nights.resolve(pay)).isEqualTo(FAILED);
   }
 
   @Test

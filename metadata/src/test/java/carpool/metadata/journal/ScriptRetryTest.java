@@ -120,16 +120,19 @@ class ScriptRetryTest extends OneKeeper {
   }
 
   @Test
-  void aRetryAfterAFailedAgainHasTheClockOfThatAttempt() {
-    nights.run("monday").again().forgetWrites().submit(daily);
+  void aFailedAgainAndItsRetriesAllHaveTheRunsClock() {
+    nights.run("tuesday").submit(daily);
     var clock = new Decisions.Clock(nights.record(daily).night(), 8);
     nights.update(daily, now -> now.withDecisions(new Decisions(1, "", Map.of(), clock)));
+    nights.fail(daily);
+    nights.run("tuesday").again().submit(daily);
+    assertThat(pool.journal().lastNight().flatMap(nights.record(daily)::clockFor)).contains(clock);
     nights.write(daily);
     nights.update(daily, now -> now.withProgram(now.program().withScript(PROGRESS)));
 
     for (int retry = 0; retry < 2; retry++) {
       nights.fail(daily);
-      assertThat(nights.run("monday").submit(daily)).containsExactly(QUEUED);
+      assertThat(nights.run("tuesday").submit(daily)).containsExactly(QUEUED);
       assertThat(pool.journal().lastNight().flatMap(nights.record(daily)::clockFor))
           .contains(clock);
       assertThat(progress()).isEqualTo(PROGRESS);
