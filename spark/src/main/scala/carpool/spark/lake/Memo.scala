@@ -35,8 +35,14 @@ private object Memo {
   /** It is the next to run, and the value is the time that it sees: see [[ScriptClock]]. */
   val Time = "time"
 
+  /** It is the next to run, and the value is [[Script.digestAround]] it. */
+  val Others = "others"
+
   /** Says that progress was recorded around every write. Release 0.4.0 left some out. */
   val Revision: Memo = Memo(0, "revision", Seq("1"))
+
+  /** The kinds that no finished statement has left. */
+  val NotOfFinished: Set[String] = Set(Revision.kind, Target, Time, Others)
 
   /** The job's record is written with each change to it, so it must stay small. */
   val MaxEncodedChars: Int = 32 << 10

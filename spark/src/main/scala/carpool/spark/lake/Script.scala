@@ -48,6 +48,8 @@ final class Script(
 
   private val digests = substituted.scanLeft(digestOf(basis))((all, next) => digestOf(all + next))
 
+  private val digestsOfRest = substituted.scanRight("")((next, rest) => digestOf(rest + next))
+
   def size: Int = statements.size
 
   /** Spark's errors for this text name the file's lines. */
@@ -65,6 +67,10 @@ final class Script(
 
   /** Changes with the basis and with the first `count` statements. Empty if there are fewer. */
   def digestOfFirst(count: Int): String = digests.lift(count).getOrElse("")
+
+  /** Changes with the basis and with every statement but that one. */
+  def digestAround(index: Int): String =
+    digestOf(digestOfFirst(index) + digestsOfRest.lift(index + 1))
 
   def placeOf(index: Int): String = {
     val Statement(sql, line) = statements(index)

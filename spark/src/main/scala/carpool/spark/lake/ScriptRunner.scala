@@ -69,7 +69,7 @@ final class ScriptRunner(
   private def resume(progress: ScriptProgress, session: ScriptSession): Unit = {
     val earlier = Memo.decode(progress.memos)
     earlier.filter(_.kind == Memo.Printed).flatMap(_.values).foreach(print)
-    memos = Some(earlier.filterNot(it => NotOfFinished(it.kind)).toVector)
+    memos = Some(earlier.filterNot(it => Memo.NotOfFinished(it.kind)).toVector)
     tell(s"it was resumed after statement ${progress.confirmed} of ${script.size}")
     // An interrupted statement's writes stay on record until it has been repeated to its end.
     runFrom(progress.confirmed, session, isFirstOnRecord = progress.laterWrites > 0)
@@ -106,7 +106,7 @@ final class ScriptRunner(
   private def confirm(count: Int, clock: ScriptClock): Unit = {
     val encoded =
       memos
-        .map(all => Memo.encode(Memo.Revision +: clock.memoOf(count) +: all))
+        .map(all => Memo.encode(Memo.Revision +: clock.memoOf(count) +: othersThan(count) +: all))
         .filter(_.length <= Memo.MaxEncodedChars)
     val (digest, withNext) = (script.digestOfFirst(count), script.digestOfFirst(count + 1))
     recorder.recordScript { before =>
@@ -121,10 +121,17 @@ final class ScriptRunner(
   /** If there is none, the session is as the confirmed statements left it. */
   private def objectionTo(progress: ScriptProgress, session: ScriptSession): Option[Objection] =
     if (progress.obstacle != null) Some(Objection(s"${progress.obstacle}."))
-    else if (progress.digest != script.digestOfFirst(progress.confirmed)) Some(Objection(Changed))
+    else if (hasChanged(progress)) Some(Objection(Changed, RestoreText))
     else if (mayBeBehind(progress)) Some(Objection(Unrecorded))
     else
       Memo.decode(progress.memos).iterator.flatMap(replay(_, session)).nextOption()
+
+  /** A skipped statement may have been corrected, if all the others show that none has moved. */
+  private def hasChanged(progress: ScriptProgress): Boolean =
+    progress.digest != script.digestOfFirst(progress.confirmed) &&
+      !Memo.decode(progress.memos).contains(othersThan(progress.confirmed - 1))
+
+  private def othersThan(index: Int) = Memo(index, Memo.Others, Seq(script.digestAround(index)))
 
   private def objectionToNext(progress: ScriptProgress, session: SparkSession): Option[Objection] =
     if (progress.laterWrites > 0) objectionToRepeat(progress, session)
@@ -182,9 +189,6 @@ final class ScriptRunner(
 private object ScriptRunner {
   private final case class Objection(reason: String, advice: String = "")
 
-  /** The kinds of memo that no finished statement has left. */
-  private val NotOfFinished = Set(Memo.Revision.kind, Memo.Target, Memo.Time)
-
   /** More than this would not fit in the journal even when it is compressed. */
   private val MaxMemoChars = 1 << 20
 
@@ -192,6 +196,9 @@ private object ScriptRunner {
 
   private val Unrecorded =
     "Carpool 0.4.0 did not record which of its later statements with IDENTIFIER(...) took effect."
+
+  private val RestoreText =
+    " If you have edited one of those, put its text back, and retry without --skip."
 
   private val Changed =
     "its confirmed statements, its metastore or an output that it needs have changed."

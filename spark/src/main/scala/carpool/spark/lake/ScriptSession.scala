@@ -66,7 +66,7 @@ private final class ScriptSession(
   def replay(memo: Memo): Unit = SparkClock.at(clock.timeOf(memo.statement))(bringBack(memo))
 
   private def bringBack(memo: Memo): Unit = memo.kind match {
-    case Memo.Printed | Memo.Target | Memo.Time | Memo.Revision.kind =>
+    case kind if kind == Memo.Printed || Memo.NotOfFinished(kind) =>
     case Memo.Lost => throw new UserError("What it had left there was lost.")
     case Memo.Session =>
       if (execute(memo.statement)._2 != memo.values)

@@ -242,6 +242,16 @@ class ScriptResumeTest {
       assertEquals(Seq(expected), run(text)())
     }
 
+  @Test def aSkippedStatementMayHaveBeenCorrectedButNotMoved(): Unit = {
+    val (insert, sum) = ("INSERT INTO dw.ledger VALUES (2);", "SELECT sum(n) FROM dw.ledger;")
+    kill(Ledger + insert + sum, 2)
+    state = state.mapScript(_.after(new Verdict(2, true)))
+
+    assertRefused(Ledger + sum + insert, "have changed")
+    assertRefused(Ledger + "SELECT 1;" + insert + sum, "have changed")
+    assertEquals(Seq("3"), run(Ledger + insert.replace("2", "1 + 1") + sum)())
+  }
+
   @Test def aSessionThatCannotBeRebuiltIsNotGuessed(): Unit =
     for (
       (statements, reason) <- Seq(
