@@ -8,6 +8,6 @@
 
 **Fix.** The rule of [night-gets-the-tables-of-a-later-run-id](night-gets-the-tables-of-a-later-run-id.md): another run id waits for its turn.
 
-**Test.** `RunIdTest.unfinishedSqlIsAwaitedByAnotherIdEvenIfItsClientIsGone`.
+**Test.** `RunIdTest.unfinishedSqlIsAwaitedByAnotherIdEvenIfItsClientIsGone`. It was seen to fail without the fix.
 
 **Cost.** None beyond that wait.

@@ -8,6 +8,6 @@
 
 **Fix.** A night with another run id waits for its turn, whatever its jobs are. Nights without ids [join only if they have the same jobs](nights-without-ids-mix-their-tables.md).
 
-**Test.** `RunIdTest.unfinishedSqlIsAwaitedByAnotherIdEvenIfItsClientIsGone` and `completeSqlOfAnUnfinishedNightIsNotReplacedByAnotherId`.
+**Test.** `RunIdTest.unfinishedSqlIsAwaitedByAnotherIdEvenIfItsClientIsGone` and `completeSqlOfAnUnfinishedNightIsNotReplacedByAnotherId`. Both were seen to fail without the fix.
 
 **Cost.** The later night starts ten seconds after the earlier one ends. It still reuses outputs whose tables are unchanged.

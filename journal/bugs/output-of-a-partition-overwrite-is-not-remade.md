@@ -8,6 +8,6 @@
 
 **Fix.** [A remade output is not delivered](remade-program-overwrites-rows-added-since.md), so neither scan nor write is repeated. `Recomputation.obstacle` compares only the tables that the program did not change.
 
-**Test.** `LostOutputTest.aProgramsOutputIsMadeAgainWithoutRepeatingItsWrites`.
+**Test.** `LostOutputTest.aProgramsOutputIsMadeAgainWithoutRepeatingItsWrites`. It was seen to fail when the changed tables were compared too.
 
 **Cost.** None beyond that fix's.

@@ -38,7 +38,10 @@ class InterruptedWriteTest extends InterruptedWrites {
         DECLARE declared = current_date;
         CREATE TABLE IDENTIFIER('days' || day(now())) USING parquet AS SELECT current_date() AS day;
         INSERT INTO days%d VALUES (current_date()), (declared), (DATE 'yesterday' + 1), (date(TIMESTAMP '08:30'));
+        CREATE TABLE defaults (n INT, day DATE DEFAULT current_date()) USING parquet;
+        EXECUTE IMMEDIATE 'INSERT INTO defaults (n) VALUES (1)';
         SELECT day FROM days%<d
+        UNION SELECT day FROM defaults
         UNION SELECT day FROM clock
         UNION SELECT date(timestamp(length(depot) || ':30')) FROM stamps
         UNION SELECT date_from_unix_date(int(id)) FROM range(unix_date(curdate()), unix_date(date(localtimestamp())) + 1);
