@@ -79,7 +79,7 @@ class PausedTaskTest {
         folder = pathlib.Path(sys.argv[1])
         def save(_):
             if not (folder / "command").exists():
-                command = subprocess.Popen(["sleep", "1000"], start_new_session=True)
+                command = subprocess.Popen(["sleep", "1000"], start_new_session=True, env={})
                 (folder / "draft").write_text(str(command.pid))
                 (folder / "draft").rename(folder / "command")
                 command.wait()

@@ -9,7 +9,6 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
-import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -21,7 +20,7 @@ import java.util.concurrent.atomic.AtomicLong;
 public final class Child {
   public static final long SILENCE_LIMIT_MILLIS = 20_000;
 
-  /** A variable that the child's descendants inherit, by which they are found after its death. */
+  /** The variable that tells the child its {@link ProcessTag}. */
   public static final String MARK = "SUPERVISED_PROCESS_ID";
 
   /** Before its first line: a JVM on a crowded host is slow to start. */
@@ -44,8 +43,9 @@ public final class Child {
    */
   public Child(List<String> command, Path temp, LogFile log) throws IOException {
     Folders.empty(temp);
-    ProcessBuilder builder = new ProcessBuilder(command).directory(temp.toFile());
-    builder.environment().put(MARK, UUID.randomUUID().toString());
+    ProcessTag tag = ProcessTag.random();
+    ProcessBuilder builder = new ProcessBuilder(tag.onto(command)).directory(temp.toFile());
+    builder.environment().put(MARK, tag.value());
     process = builder.start();
     Threads.start("child-stdout", () -> pump(process.getInputStream(), log));
     Threads.start("child-stderr", () -> pump(process.getErrorStream(), log));

@@ -10,7 +10,7 @@ import scala.concurrent.duration._
 import scala.util.Try
 
 import carpool.link.Threads
-import carpool.node.process.Child
+import carpool.node.process.{Child, ProcessTag}
 import org.apache.spark.TaskContext
 import org.apache.spark.executor.CoarseGrainedExecutorBackend
 import org.apache.spark.rpc.RpcTimeout
@@ -37,14 +37,18 @@ private final class ExecutorLease(backend: CoarseGrainedExecutorBackend, executo
   private lazy val grants =
     backend.rpcEnv.setupEndpointRef(backend.driver.get.address, LeaseGrants.EndpointName)
 
-  /** It has a session of its own, so that it is not paused with the node's process group. */
+  /**
+   * It has a session of its own, so that it is not paused with the node's process group, and a tag of
+   * its own, so that it does not kill itself.
+   */
   private lazy val watchdog: Process = {
-    val (executor, mark) = (ProcessHandle.current.pid, s"${Child.MARK}=${sys.env(Child.MARK)}")
-    val builder = new ProcessBuilder("setsid", "/bin/sh", "-c", Watch, s"$executor", mark)
+    val (executor, tag) = (ProcessHandle.current.pid, sys.env(Child.MARK))
+    val command =
+      java.util.List.of("setsid", "/bin/sh", "-c", Watch, s"$executor", tag, ProcessTag.KILL)
+    val started = new ProcessBuilder(ProcessTag.random().onto(command))
       .redirectOutput(Redirect.DISCARD)
       .redirectError(Redirect.INHERIT)
-    builder.environment.remove(Child.MARK)
-    val started = builder.start()
+      .start()
     Threads.start("executor-lease", () => keepRenewing())
     started
   }
@@ -100,7 +104,7 @@ object ExecutorLease {
 
   /**
    * Each four bytes give the seconds in which the next must come. `timeout` takes 0 for no limit. The
-   * input ends with the executor, whose orphans are then known only by the variable in `$1`. The
+   * input ends with the executor, whose orphans are then known only by the tag in `$1`. The
    * whole tree is listed before any of it is killed, since an orphan gets another parent.
    */
   private val Watch =
@@ -112,13 +116,12 @@ object ExecutorLease {
       |  echo "$1"
       |  for child in $(grep -ls "^PPid:[[:space:]]*$1\$" /proc/[0-9]*/status | cut -d/ -f3); do tree "$child"; done
       |}
-      |marked() { grep -lsxzF "$1" /proc/[0-9]*/environ | cut -d/ -f3; }
       |case $status in
       |  0) ;;
       |  124) kill -s KILL $(tree "$0") 2>/dev/null ;;
       |  *) exit 0 ;;
       |esac
-      |for _ in 1 2 3; do kill -s KILL $(marked "$1") 2>/dev/null; done
+      |/bin/sh -c "$2" "$1" 2>/dev/null
       |[ "$status" = 0 ] || echo "The executor was killed: it had tasks that may write, and its node had lost touch with the driver." >&2
       |""".stripMargin
 
