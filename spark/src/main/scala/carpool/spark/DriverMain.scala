@@ -10,6 +10,7 @@ import carpool.metadata.spec.SharedExecutor
 import carpool.spark.common.Settings
 import carpool.spark.driver.{Driver, PodContext}
 import carpool.spark.process.Supervised
+import carpool.spark.program.protocol.JavaCalls
 import carpool.spark.task.LocalNode
 import org.apache.spark.scheduler.carpool.PinnedCluster
 import org.apache.spark.sql.SparkSession
@@ -33,6 +34,7 @@ object DriverMain {
     val attempts = pods.map(pod => pod -> pool.journal.takeOver(pod))
     // The daemons now start executors, which wait for this driver.
     attempts.foreach { case (_, attempt) => Driver.publish(site, attempt, ready = false) }
+    JavaCalls.install()
     LocalNode.serve(id => pool.spec.node(id))
     val session = SparkSession
       .builder()

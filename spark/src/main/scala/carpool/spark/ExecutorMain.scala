@@ -7,9 +7,11 @@ import carpool.metadata.spec.{PoolSpec, SharedExecutor, SparkSite}
 import carpool.spark.common.Settings
 import carpool.spark.process.{GcWatchdog, Supervised}
 import carpool.spark.program.compat.PortableEnums
+import carpool.spark.program.protocol.JavaCalls
 import carpool.spark.security.PrivateSockets
 import carpool.spark.task.LocalNode
 import org.apache.spark.carpool.{CodegenCache, ProgramEnvironment}
+import org.apache.spark.carpool.hooks.OwnShutdownHooks
 import org.apache.spark.scheduler.carpool.Tasks
 
 /** `POOLDIR NODEID|CREW DRIVERURL`: the Spark executor of a node or a crew, started by its daemon. */
@@ -18,6 +20,8 @@ object ExecutorMain {
     PortableEnums.install()
     Supervised.begin()
     ProgramEnvironment.install()
+    JavaCalls.install()
+    OwnShutdownHooks.install()
     val poolDir = Path.of(args(0))
     sys.props(Settings.PoolDirProperty) = s"$poolDir"
     // Read afresh, because a crew's executor also serves nodes that are added later.

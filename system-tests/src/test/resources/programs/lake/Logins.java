@@ -1,4 +1,7 @@
 import com.fasterxml.jackson.core.StreamReadConstraints;
+import com.fasterxml.jackson.core.StreamWriteConstraints;
+import com.ibm.icu.util.TimeZone;
+import com.ibm.icu.util.ULocale;
 import java.net.Authenticator;
 import java.net.CookieHandler;
 import java.net.CookieManager;
@@ -142,6 +145,19 @@ public class Logins {
     all.put("Jackson's limits", fresh(
         () -> StreamReadConstraints.defaults().getMaxNestingDepth() != 77,
         () -> StreamReadConstraints.overrideDefaultStreamReadConstraints(StreamReadConstraints.builder().maxNestingDepth(77).build())));
+    all.put("Jackson's limits for writing", fresh(
+        () -> StreamWriteConstraints.defaults().getMaxNestingDepth() != 77,
+        () -> StreamWriteConstraints.overrideDefaultStreamWriteConstraints(StreamWriteConstraints.builder().maxNestingDepth(77).build())));
+    var simple = org.apache.commons.lang.builder.ToStringStyle.SIMPLE_STYLE;
+    all.put("older style of text", fresh(
+        () -> org.apache.commons.lang.builder.ToStringBuilder.getDefaultStyle() != simple,
+        () -> org.apache.commons.lang.builder.ToStringBuilder.setDefaultStyle(simple)));
+    all.put("ICU's zone", fresh(
+        () -> !TimeZone.getDefault().getID().equals("Pacific/Chatham"),
+        () -> TimeZone.setDefault(TimeZone.getTimeZone("Pacific/Chatham"))));
+    all.put("ICU's locale", fresh(
+        () -> ULocale.getDefault().getKeywordValue("depot") == null && ULocale.getDefault(ULocale.Category.FORMAT).getKeywordValue("depot") == null,
+        () -> ULocale.setDefault(ULocale.getDefault().setKeywordValue("depot", name))));
     all.put("Hive's input", fresh(() -> IOContextMap.get(hadoop).isBlockPointer(), () -> IOContextMap.get(hadoop).setBlockPointer(false)));
     all.put("Hive's context", fresh(() -> MapredContext.get() == null, () -> MapredContext.init(true, new JobConf())));
     return all;

@@ -2,8 +2,10 @@ import java.io.File;
 import java.io.FileInputStream;
 import java.io.FileOutputStream;
 import java.io.RandomAccessFile;
+import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardWatchEventKinds;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -11,6 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FileSystem;
 import org.apache.spark.api.java.JavaSparkContext;
+import scala.sys.process.Process$;
 
 /** Prints what a task finds by relative paths. It needs --files rates.txt, of one byte. */
 public class RelativePaths {
@@ -28,6 +31,7 @@ public class RelativePaths {
         () -> Files.size(Path.of(NAME).toAbsolutePath()),
         () -> CompletableFuture.supplyAsync(() -> new File(NAME).length()).get(),
         () -> new ProcessBuilder("cat", NAME).start().getInputStream().readAllBytes().length,
+        () -> Process$.MODULE$.apply("cat " + NAME).$hash$bar(Process$.MODULE$.apply("wc -c")).$bang$bang().trim(),
         () -> FileSystem.getLocal(new Configuration()).getFileStatus(new org.apache.hadoop.fs.Path(NAME)).getLen(),
         () -> List.of(new File(".").list()).contains(NAME),
         () -> !new File("").exists() && !new File(NAME).isAbsolute(),
@@ -36,6 +40,11 @@ public class RelativePaths {
         () -> {
           new FileOutputStream("draft").close();
           return new File("kept").mkdir() && new File("draft").renameTo(new File("kept/all")) && Files.exists(Path.of("kept/all"));
+        },
+        () -> {
+          try (var watcher = FileSystems.getDefault().newWatchService()) {
+            return Path.of("kept").register(watcher, StandardWatchEventKinds.ENTRY_CREATE).isValid();
+          }
         });
   }
 

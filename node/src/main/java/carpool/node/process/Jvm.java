@@ -175,6 +175,7 @@ public final class Jvm {
     }
     flags.add("-XX:+ExitOnOutOfMemoryError");
     flags.add("-XX:ParallelGCThreads=4");
+    flags.add(agent());
     // Planning runs much code briefly, on many threads. Profiling it for C2 doubles its cost.
     flags.add("-XX:TieredStopAtLevel=1");
     flags.add("-Djava.io.tmpdir=" + driverTemp(site));
@@ -335,7 +336,7 @@ public final class Jvm {
     return flags;
   }
 
-  /** For a process that runs a program's code. The spark module's jar is also a Java agent. */
+  /** For a process that runs a job's code. The spark module's jar is also a Java agent. */
   private String agent() {
     try (var jars = Files.newDirectoryStream(sparkLib(), "carpool-spark-*.jar")) {
       return "-javaagent:" + jars.iterator().next();

@@ -58,7 +58,8 @@ private final class ScriptSession(
   def hasUsersCode: Boolean = {
     val (functions, context) = (session.sessionState.functionRegistry, session.sparkContext)
     val added = functions.listFunction().toSet -- FunctionRegistry.builtin.listFunction()
-    added.flatMap(functions.lookupFunction).exists(!_.getClassName.startsWith("org.apache.")) ||
+    val classes = added.flatMap(functions.lookupFunction).map(_.getClassName)
+    classes.exists(name => !name.startsWith("org.apache.") || name.contains("UDFReflect")) ||
     (context.listJars() ++ context.listFiles() ++ context.listArchives()).nonEmpty
   }
 

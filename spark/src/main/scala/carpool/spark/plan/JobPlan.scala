@@ -1,6 +1,7 @@
 package carpool.spark.plan
 
 import java.time.Instant
+import java.util.UUID
 
 import scala.collection.immutable.BitSet
 import scala.jdk.CollectionConverters._
@@ -9,7 +10,7 @@ import scala.util.Random
 import carpool.link.Digest
 import carpool.metadata.catalog.Table
 import carpool.metadata.common.UserError
-import carpool.metadata.jobs.{Decisions, Job}
+import carpool.metadata.jobs.{CodeInSql, Decisions, Job}
 import carpool.spark.expression.{KeptBrackets, SortedMaps}
 import carpool.spark.output.ParquetPart
 import carpool.spark.plan.rules.{
@@ -215,6 +216,7 @@ object JobPlan {
     session.experimental.extraStrategies = Seq(StoredTable.Strategy, CachedTables.Strategy)
     session.experimental.extraOptimizations = optimizations(revision)
     SqlSandbox.install(session, job)
+    if (CodeInSql.isAllowed(job)) session.conf.set(JobSettings.CallerKey, s"${UUID.randomUUID}")
     val script = new SqlScript(session, tables, fixed)
     job.settings.forEach(script.set(_, _))
     val isHinted = SkewedJoins.areHinted(job.text)

@@ -20,14 +20,20 @@ import org.apache.spark.sql.internal.SQLConf
 private[spark] final case class JobSettings(values: Map[String, String]) {
   def identity: Seq[(String, String)] = values.toSeq.sorted
 
-  def around(rows: RDD[InternalRow]): RDD[InternalRow] =
-    if (values.isEmpty) rows else new JobSettings.InForce(rows, values)
+  def around(rows: RDD[InternalRow], session: SparkSession): RDD[InternalRow] = {
+    val all =
+      values ++ session.conf.getOption(JobSettings.CallerKey).map(JobSettings.CallerKey -> _)
+    if (all.isEmpty) rows else new JobSettings.InForce(rows, all)
+  }
 }
 
 private[spark] object JobSettings {
 
   /** In a session, each of the job's own settings is repeated under this. */
   private val Mark = "carpool.set."
+
+  /** A random id for each run of a job that may call Java methods. It is in no stage's id. */
+  val CallerKey = "carpool.caller"
 
   def of(session: SparkSession): JobSettings = JobSettings(session.conf.getAll.collect {
     case (key, value) if key.startsWith(Mark) => key.stripPrefix(Mark) -> value

@@ -250,7 +250,7 @@ class Stage(
       }
     }
     Stage.Bound(
-      Stage.withAnInput(settings.around(rows)),
+      Stage.withAnInput(settings.around(rows, plan.session)),
       route,
       hotKeys,
       broadcasts.result(),

@@ -10,12 +10,16 @@ import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * All tasks of this pool run in one JVM. Each jar prints what it prints on a Spark cluster, where
  * it has an executor of its own. See journal/state-between-jobs.md.
  */
 class OneExecutorTest {
+  private static final String ALLOW_CODE = "--conf=spark.carpool.sql.allowCode=true";
+
   private final TestPool pool = new TestPool("one-executor");
 
   @BeforeAll
@@ -37,13 +41,32 @@ class OneExecutorTest {
     assertThat(run.succeeds().out()).isEqualTo("[oslo oslo 7]\n[oslo oslo 3]\n");
   }
 
+  /** The driver evaluates a query over VALUES. A setter returns the value that it has replaced. */
+  @ParameterizedTest
+  @CsvSource({"java_method, range(1)", "try_reflect, range(1)", "reflect, VALUES 1"})
+  void aPropertyThatSqlSetsIsSeenOnlyByItsOwnJob(String function, String source) {
+    String sql =
+        """
+        SELECT %1$s('java.lang.System', 'setProperty', '%1$s', 'oslo') AS earlier,
+          %1$s('java.lang.System', 'getProperty', '%1$s') AS own
+        FROM %2$s"""
+            .formatted(function, source);
+    for (String job : List.of("first", "second")) {
+      pool.carpool("run", ALLOW_CODE, pool.job(job, sql)).succeeds();
+
+      pool.oracle()
+          .assertAnswers(pool.get(job), "SELECT earlier, own FROM output", "SELECT 'null', 'oslo'");
+    }
+  }
+
   @Test
   void aRelativePathFindsTheJobsFilesAndNotThoseThatAnEarlierJobWrote() {
     Path jar = jar("RelativePaths");
     for (String rate : List.of("7", "8")) {
       var run = pool.carpool("run", "--files", pool.folder().write("rates.txt", rate), jar);
 
-      assertThat(run.succeeds().out()).isEqualTo("1 ".repeat(11) + "true true true true true\n");
+      assertThat(run.succeeds().out())
+          .isEqualTo("1 ".repeat(12) + "true true true true true true\n");
     }
   }
 
@@ -53,6 +76,14 @@ class OneExecutorTest {
     for (String name : List.of("LIMA", "TOKYO")) {
       assertThat(pool.carpool("run", jar, "--", name).succeeds().out()).isEqualTo("[{}]\n");
     }
+  }
+
+  @Test
+  void theShutdownHooksOfTasksHaveRunWhenTheJobIsComplete() {
+    Path file = pool.folder().root().resolve("sent.txt");
+    pool.carpool("run", jar("BufferedClient"), "--", file).succeeds();
+
+    assertThat(file).hasContent("oslo");
   }
 
   private Path jar(String name) {

@@ -109,6 +109,20 @@ class SqlGuardsTest {
     }
   }
 
+  /** Spark evaluates a query over VALUES in the script's own process. */
+  @Test
+  void aProcessIsNotHandedOnAfterCodeThatTheScriptDoesNotName() {
+    String call = "('java.lang.System', 'setProperty', 'left', 'over') AS earlier FROM VALUES 1";
+    String function = "org.apache.hadoop.hive.ql.udf.generic.GenericUDFReflect";
+    String definitions =
+        "CREATE VIEW setter AS SELECT reflect%s; CREATE FUNCTION any_method AS '%s'";
+    pool.carpool("sql", "-e", definitions.formatted(call, function)).succeeds();
+
+    for (String query : List.of("FROM setter", "SELECT any_method" + call, "FROM setter")) {
+      assertThat(pool.carpool("sql", "-e", query).succeeds().out()).isEqualTo("null\n");
+    }
+  }
+
   private void assertRefusals(int count, Outcome outcome) {
     assertThat(outcome.status()).as("%s", outcome).isEqualTo(1);
     String shown = (outcome.out() + outcome.err()).replaceAll("\\s+", " ");

@@ -33,7 +33,10 @@ class TenantsTest {
   private static final String SCHEMA =
       "<schema xmlns='http://www.w3.org/2001/XMLSchema'><element name='%s'/></schema>";
 
-  /** Its first query shows whatever an earlier script has left in its process. */
+  /**
+   * Its first query shows whatever an earlier script has left in its process. Its function is
+   * Hive's, since a process is not handed on after one that the user wrote.
+   */
   private static final String SCRIPT =
       """
       SELECT current_database(), '${left}', 1 / 0 IS NULL;
@@ -42,11 +45,11 @@ class TenantsTest {
       SET left=%1$s;
       SET spark.sql.ansi.enabled=true;
       DECLARE owner = '%1$s';
-      CREATE TEMPORARY FUNCTION own() RETURNS STRING RETURN '%1$s';
+      CREATE TEMPORARY FUNCTION own AS 'org.apache.hadoop.hive.ql.udf.generic.GenericUDFLower';
       CREATE TABLE IF NOT EXISTS scans (a STRING, b STRING) ROW FORMAT DELIMITED FIELDS TERMINATED BY ','
         LOCATION '%2$s' TBLPROPERTIES ('serialization.null.format' = '%1$s');
       CREATE GLOBAL TEMPORARY VIEW shared AS SELECT * FROM scans;
-      SELECT *, owner, own(), hour(timestamp_seconds(0)) FROM global_temp.shared;
+      SELECT *, owner, own('%1$S'), hour(timestamp_seconds(0)) FROM global_temp.shared;
       """;
 
   private static final String SEEN_BY_A_JAR =
@@ -84,8 +87,8 @@ class TenantsTest {
       List<Job> lima = jobsOf("lima", "America/Lima", "NULL\ttokyo\tlima\tlima\t19\n", metastore);
       List<Job> tokyo = jobsOf("tokyo", "Asia/Tokyo", "lima\tNULL\ttokyo\ttokyo\t9\n", metastore);
 
-      lima.forEach(this::check);
-      tokyo.forEach(this::check);
+      // A jar between the two scripts would end the process that the second is to take over.
+      Stream.of(lima.get(0), lima.get(1), tokyo.get(1), tokyo.get(0)).forEach(this::check);
 
       Stream.concat(lima.stream(), tokyo.stream())
           .map(job -> CompletableFuture.runAsync(() -> check(job), it -> new Thread(it).start()))

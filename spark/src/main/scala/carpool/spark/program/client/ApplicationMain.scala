@@ -26,7 +26,14 @@ import carpool.spark.program.compat.{
   TryLease,
   WriteRecorder
 }
-import carpool.spark.program.protocol.{LocalChild, NodeFault, Rehearsal, SparkClock, Workspace}
+import carpool.spark.program.protocol.{
+  JavaCalls,
+  LocalChild,
+  NodeFault,
+  Rehearsal,
+  SparkClock,
+  Workspace
+}
 import carpool.spark.scratch.DamagedFileException
 import carpool.spark.security.ProgramSecurity
 import org.apache.hadoop.fs.FileSystem
@@ -120,6 +127,7 @@ object ApplicationMain {
     PoolCatalog.install()
     SaveAsTable.install()
     AddedFiles.install()
+    JavaCalls.watch()
     InputFiles.install()
     ListedColumns.install()
     PartialReads.install()
@@ -172,7 +180,7 @@ object ApplicationMain {
           firstAttempt
         )
       runner.run(session)
-      !runner.mayHaveRunUsersCode
+      !runner.mayHaveRunUsersCode && !JavaCalls.wereMade
     }
   }
 

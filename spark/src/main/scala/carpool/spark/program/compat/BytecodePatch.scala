@@ -351,8 +351,18 @@ object BytecodePatch {
   )
 
   val RelativePaths: BytecodePatch = patchWhere("sun.nio.fs.UnixPath") { method =>
-    Set("getByteArrayForSysCalls", "toAbsolutePath")(method.getName) && !method.isBridge
+    Set("getByteArrayForSysCalls", "toAbsolutePath", "register")(method.getName) && !method.isBridge
   }(RelativeFiles.reason)
+
+  val ScalaPipelines: BytecodePatch =
+    patch("scala.sys.process.ProcessImpl$Spawn$$anon$1", Constructor)(
+      "Scala starts the parts of a pipeline from threads of its own, which would belong to no program."
+    )
+
+  val ShutdownHooks: BytecodePatch =
+    patchStatic("java.lang.ApplicationShutdownHooks", "add", "remove")(
+      "A client that a task's shutdown hook flushes would keep its rows until the executor ended."
+    )
 
   val FileStreams: Seq[BytecodePatch] =
     Seq("FileInputStream", "FileOutputStream", "RandomAccessFile")
@@ -371,10 +381,28 @@ object BytecodePatch {
   val LibraryDefaults: Seq[BytecodePatch] = Seq(
     patchUsers("org.joda.time.DateTimeUtils", "cMillisProvider") _,
     patchUsers("org.apache.commons.lang3.builder.ToStringBuilder", "defaultStyle") _,
-    patchUsers("com.fasterxml.jackson.core.StreamReadConstraints", "DEFAULT") _
+    patchUsers("org.apache.commons.lang.builder.ToStringBuilder", "defaultStyle") _,
+    patchUsers("com.fasterxml.jackson.core.StreamReadConstraints", "DEFAULT") _,
+    patchUsers("com.fasterxml.jackson.core.StreamWriteConstraints", "DEFAULT") _
   ).map(
     _("A task would get the clock, the style of text or the limits that another program has set.")
   )
+
+  val IcuLocale: BytecodePatch = patchUsers(
+    "com.ibm.icu.util.ULocale",
+    "defaultULocale",
+    "defaultCategoryLocales",
+    "defaultCategoryULocales"
+  )("ICU would use the locale or the calendar that another program has set.")
+
+  val IcuZone: BytecodePatch = patchUsers("com.ibm.icu.util.TimeZone", "defaultZone", "TZ_IMPL")(
+    "ICU would keep the time zone of the first program that used it."
+  )
+
+  val JavaCalls: BytecodePatch =
+    patch(s"$Sql.catalyst.expressions.CallMethodViaReflection", "evalInternal")(
+      "A setter that an SQL job calls would change the executor or the driver for all jobs."
+    )
 
   val HadoopSerializations: BytecodePatch =
     patchUsers("org.apache.hadoop.util.ReflectionUtils", "serialFactory")(

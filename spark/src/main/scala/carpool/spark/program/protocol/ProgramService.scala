@@ -25,6 +25,7 @@ import com.google.common.cache.CacheBuilder
 import org.apache.spark.broadcast.Broadcast
 import org.apache.spark.carpool.{AttachedBroadcast, Internals, PackedValue}
 import org.apache.spark.sql.SparkSession
+import org.apache.spark.util.CollectionAccumulator
 
 /**
  * Answers one application's requests, and remembers what the job's record needs. Thread-safe.
@@ -67,6 +68,9 @@ final class ProgramService(
     spec => send(newWorkspace(spec)),
     files => send(sourcesOf(files))
   )
+
+  /** Its id names this run in the executors. A node is in it once for each of its inputs. */
+  val nodesWithHooks: CollectionAccumulator[Int] = sc.collectionAccumulator[Int]
 
   val transcript = new Transcript(host.log, redactor, keepsOutput = !ApplicationSpec.isServer(job))
 
@@ -240,7 +244,7 @@ final class ProgramService(
         packed,
         tables,
         earlier,
-        Cargo(sent.workspace, sent.additions, inherited ++ keys.zip(values)),
+        Cargo(sent.workspace, sent.additions, inherited ++ keys.zip(values), nodesWithHooks),
         costs,
         saltOf(spec),
         Option.when(spec.mayReadTheDate)(Digest.of(launch.functionSalt.getBytes).low),

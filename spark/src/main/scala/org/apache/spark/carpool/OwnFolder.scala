@@ -35,7 +35,7 @@ object OwnFolder {
       bridge.change(patch)(_.insertBefore(s"$$1 = (String) $resolve($$1);"))
     bridge.change(BytecodePatch.RelativeFiles)(_.instrument(new FileSystemCalls(resolve)))
     bridge.change(BytecodePatch.RelativePaths) { method =>
-      val again = s"((${BytecodePatch.RelativePaths.className}) own).${method.getName}()"
+      val again = s"((${BytecodePatch.RelativePaths.className}) own).${method.getName}($$$$)"
       method.insertBefore(s"{ Object own = $resolve($$0); if (own != $$0) return $again; }")
     }
     bridge.change(BytecodePatch.CommandFolder)(_.instrument(new ExprEditor {
@@ -43,6 +43,15 @@ object OwnFolder {
         if (use.isReader && use.getFieldName == "directory")
           use.replace(s"$$_ = ($$r) $resolve($$proceed());")
     }))
+    Interception.change(BytecodePatch.ScalaPipelines)(
+      _.insertBefore(s"$$2 = $Self.inherited($$2);")
+    )
+  }
+
+  /** For the intercepted constructor: `body` will work for this thread's program on any thread. */
+  def inherited(body: () => Unit): () => Unit = {
+    val program = ProgramEnvironment.current
+    () => ProgramEnvironment.choosing(program)(body())
   }
 
   private final class FileSystemCalls(resolve: String) extends ExprEditor {

@@ -81,6 +81,11 @@ private object OwnRegistries {
       shared.asInstanceOf[mutable.Map[_, _]].clone()
     )
     BytecodePatch.LibraryDefaults.foreach(separateAll(_, Map.empty))
+    ownCopies(BytecodePatch.IcuLocale) {
+      case (_, byCategory: Array[AnyRef]) => byCategory.clone()
+      case (_, locale) => locale
+    }
+    separateAll(BytecodePatch.IcuZone, Map("defaultZone" -> ((_, _) => null)))
     ownCopies(BytecodePatch.HadoopSerializations)((_, _) => null)
     ownCopies(BytecodePatch.HiveInputContexts)((_, _) => new ConcurrentHashMap[AnyRef, AnyRef])
     Interception.around(BytecodePatch.Json4sClasses) { call =>

@@ -89,7 +89,7 @@ object OwnStatics {
       copies: Map[String, Copy] = Map.empty
   ): Unit = {
     val bridge = new JdkBridge(
-      patch.owner.getSimpleName.stripSuffix("$"),
+      patch.className.filter(_.isLetterOrDigit),
       names.map(name => name -> new Field(s"${patch.className}.$name", copies.get(name)))
     )
     bridge.change(patch)(_.instrument(new ExprEditor {

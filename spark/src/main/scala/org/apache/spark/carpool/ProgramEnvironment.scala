@@ -83,11 +83,12 @@ object ProgramEnvironment {
     runsTasks = true
   }
 
-  /** These patches wait for the first program, since SQL jobs need none of them. */
-  private lazy val separatePrograms: Unit = Utils.withContextClassLoader(getClass.getClassLoader) {
+  /** These patches wait for the first program, since plain SQL jobs need none of them. */
+  lazy val separatePrograms: Unit = Utils.withContextClassLoader(getClass.getClassLoader) {
     // The JDK will soon call this while it holds locks, and it must then have no classes to load.
     ofCallingCode
-    hasHadProgram = true
+    // No program's code runs in a driver, which need never search its stack for it.
+    hasHadProgram = runsTasks
     OwnStatics.install()
     OwnRegistries.install()
     OwnSecurity.install()
