@@ -40,8 +40,10 @@ To check a class after an upgrade, run `javap -p -cp 'build/lib/spark/*' CLASS |
 | `DelegatingSSLSocketFactory` †, and the JDK's trust store †, key store, security providers † and security properties † | The JVM | `OwnSecurity` |
 | The JDK's default authenticator †, proxies †, cookies †, response cache, URL handlers † and settings of HTTP connections † | The JVM | `OwnSecurity` |
 | `ReflectionUtils.serialFactory` †, `UDTRegistration` †, `WritableName` †, and the registries of `Pickler` † and `Unpickler` † | The JVM; a name | `OwnRegistries` |
-| Joda's clock †, Jackson's limits for reading †, and the default style of Commons Lang 3's `ToStringBuilder` † | The JVM | `OwnRegistries` |
+| Joda's clock †, Jackson's limits †, ICU's default zone † and locale †, and the default style of Commons Lang's `ToStringBuilder` † | The JVM | `OwnRegistries` |
 | Hive's `SessionState`, `MapredContext` † and `IOContextMap` † | The thread; the input's name | `OwnRegistries` |
+
+The Java methods that an SQL job calls get such values of their own too, in executors and in the driver (`JavaCalls`).
 
 ## In an executor: state that holds nothing of a job
 
@@ -58,17 +60,11 @@ To check a class after an upgrade, run `javap -p -cp 'build/lib/spark/*' CLASS |
 
 ## In an executor: state that is still shared
 
-A second scan listed the public static setters of most other libraries on Spark's class path. Nearly all that are not in the tables tune logging or buffers. These remain,
-and are [a known bug](../known-bugs/java-method-changes-the-executor-for-other-jobs/README.md):
-
-| State | When it matters |
-|---|---|
-| All of the first table that belongs to the JVM | An SQL job with `allowCode` calls a setter through `java_method`. Such a job is no program, so it changes the executor's own value |
-| Other defaults of those libraries, such as ICU's, and any private static field | A jar's task calls their setters, or uses reflection |
+A second scan listed the public static setters of most other libraries on Spark's class path. Nearly all that are not in the tables tune logging or buffers. The rest, such as the generator of Commons Math's `GeneticAlgorithm`, are shared, and so is any private static field that a task changes by reflection. This is [a known bug](../known-bugs/code-changes-a-librarys-static-field-for-other-jobs/README.md).
 
 ## What it costs
 
-An executor changes these classes when it meets its first program, so a pool that runs only SQL jobs pays nothing.
+An executor changes these classes when it meets its first program or call of a Java method, so a pool that runs only plain SQL jobs pays nothing.
 That takes 1.26 s of one thread's CPU (1.20 to 1.35 s in three new JVMs, on a busy host). Half of it is for the logins, the registered names and the working folder.
 
 ## Why a program has no executor of its own

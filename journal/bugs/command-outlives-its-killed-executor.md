@@ -6,11 +6,12 @@
 
 **Cause.** The watchdog of `ExecutorLease` simply ended with its executor. Nothing knew the executor's orphans.
 
-**Fix.** Each executor has a variable with an id of its own, which its descendants inherit. If the executor dies while it holds a lease, the watchdog kills every process that has that variable.
+**Fix.** Each executor has a `ProcessTag`, which its descendants inherit. If the executor dies while it holds a lease, the watchdog kills every process that has that tag.
+The first version of this fix looked for a variable, and missed a command that was started with an empty environment.
 In the same script the first command's last write came at 0.4 s, and the second's first at 0.7 s.
 
-**Test.** `PausedTaskTest.aTasksCommandEndsWithItsExecutor`. It was seen to fail with the lease switched off.
+**Test.** `PausedTaskTest.aTasksCommandEndsWithItsExecutor`. It was seen to fail with the lease switched off, and with the variable in place of the tag.
 
 **Cost.** None while the executor lives.
 
-**What it does not cover.** A command that was given an environment without that variable. The driver does not wait for the kill, so on a very busy machine the two attempts can overlap for a moment.
+**What it does not cover.** A host with a hard limit on file locks, where no tag can be set. The driver does not wait for the kill, so on a very busy machine the two attempts can overlap for a moment.

@@ -8,6 +8,6 @@
 
 **Fix.** Each program has its own (`OwnRegistries`).
 
-**Test.** `TenantsTest`.
+**Test.** `TenantsTest`. Its line about a parallel collection was seen to be wrong without the fix.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** `Assignments` splits the values of `--set`, `--conf` and `--env` at their first `=`.
 
-**Test.** `SqlGuardsTest.noCommandLetsAValueAddToTheSql`.
+**Test.** `SqlGuardsTest.noCommandLetsAValueAddToTheSql`. It was seen to fail without the fix.
 
 **Cost.** None.

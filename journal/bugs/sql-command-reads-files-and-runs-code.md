@@ -9,6 +9,7 @@
 **Fix.** `ScriptSandbox` checks each statement against a list before the first one runs, and restricts the functions as for an SQL job. It applies without a metastore, and on a lake
 with `allowCode=false`. Restricting only the session's functions is not enough, because Spark evaluates a column's default with those of the process.
 
-**Test.** `ScriptSandboxTest` has the routes, and `SqlGuardsTest` tries SECURITY.md's table through each command. Its `codeThatAnotherScriptLeftInTheLakeIsRefusedToo` was seen to fail with the sandbox turned off.
+**Test.** `ScriptSandboxTest` has the routes, and `SqlGuardsTest` tries SECURITY.md's table through each command. With `ScriptSandbox` off, its `noCommandRunsCodeOrReadsAFile` and `codeThatAnotherScriptLeftInTheLakeIsRefusedToo` were seen to fail. The first also failed with only `SqlSandbox` off.
+`noCommandLetsAValueAddToTheSql` failed when values were pasted unchecked, and `prepareAndExplainRunNoScript` when `prepare` accepted scripts.
 
 **Cost.** `carpool sql` needs `--conf spark.carpool.sql.allowCode=true` for such statements.

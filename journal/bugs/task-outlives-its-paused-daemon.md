@@ -13,6 +13,6 @@ The same happened if only the daemon's port was cut off, or if the node shared i
 With the daemon's port cut, the first attempt's last write came at 19.7 s, and the second's first at 20.3 s.
 `ExecutorMonitor` also waits for the lease's end before it drops an executor whose connection is stuck. That case comes from reading the code: a cut of 8 s did not show it.
 
-**Tests.** `LeaseGrantsTest`, and `PausedTaskTest` with a paused daemon. The second was seen to fail with the lease switched off.
+**Tests.** `LeaseGrantsTest`, and `PausedTaskTest` with a paused daemon. Both cases of the first were seen to fail when `LeaseGrants` ignored a node's silence and kept no record of its grants. The second was seen to fail with the lease switched off.
 
 **Cost.** A shared executor is killed, with all its nodes' tasks, if one of them is silent for that long while it has a task that may write. A stuck executor that lately had such a task is replaced up to 13 s later.

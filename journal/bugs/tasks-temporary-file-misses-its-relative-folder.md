@@ -8,6 +8,6 @@
 
 **Fix.** It now changes every method of that class that uses the file system.
 
-**Test.** `OneExecutorTest.aRelativePathFindsTheJobsFilesAndNotThoseThatAnEarlierJobWrote`. Only the tester's script was run without the fix.
+**Test.** `OneExecutorTest.aRelativePathFindsTheJobsFilesAndNotThoseThatAnEarlierJobWrote`. It was seen to fail when `createTempFile` alone was left unchanged.
 
 **Cost.** None.
