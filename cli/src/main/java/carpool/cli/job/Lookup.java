@@ -58,13 +58,14 @@ public record Lookup(Journal journal) {
 
   /**
    * A run id names one run, so it prevails over the name of a later night. A name such as 7 also
-   * begins one id in 16, so ids come last, and short ones do not count.
+   * begins one id in 16, so ids come after names, and short ones do not count.
    */
   static Night among(List<Night> latestFirst, String wanted) {
     return Stream.<Predicate<Night>>of(
             night -> wanted.equals(night.runId()),
             night -> !wanted.isEmpty() && night.name().equals(wanted),
-            night -> wanted.length() >= MIN_ID_CHARS && night.id().startsWith(wanted))
+            night -> wanted.length() >= MIN_ID_CHARS && night.id().startsWith(wanted),
+            night -> night.shownName().equals(wanted))
         .flatMap(isMeant -> latestFirst.stream().filter(isMeant))
         .findFirst()
         .orElseThrow(

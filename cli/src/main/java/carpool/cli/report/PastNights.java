@@ -92,7 +92,7 @@ public record PastNights(List<Entry> nights) {
       CostMetrics total = entry.total();
       table.row(
           night.id().substring(0, Math.min(SHORT_ID_CHARS, night.id().length())),
-          night.name().isEmpty() ? firstJobs(night) : night.name(),
+          night.shownName(),
           TIME.format(Instant.ofEpochMilli(night.submittedAtMillis())),
           night.deadlineMillis() == 0
               ? "-"
@@ -128,10 +128,6 @@ public record PastNights(List<Entry> nights) {
           .put("uncoded_shuffle_bytes", entry.total().uncodedShuffleBytes());
     }
     return Json.pretty(root) + "\n";
-  }
-
-  private static String firstJobs(Night night) {
-    return night.jobs().get(0).name() + (night.jobs().size() > 1 ? ", ..." : "");
   }
 
   private static String instant(long millis) {

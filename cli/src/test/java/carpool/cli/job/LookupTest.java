@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import carpool.metadata.jobs.Night;
+import carpool.metadata.jobs.StreamSpec;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -28,6 +29,16 @@ class LookupTest {
     Night first =
         new Night("a", List.of(), 0, true, false, 0, "monday", 0, null, false, "monday", null);
     assertThat(Lookup.among(List.of(night("b", "monday"), first), "monday")).isEqualTo(first);
+  }
+
+  @Test
+  void aNightWithoutANameIsFoundAsHistoryShowsIt() {
+    var job = new StreamSpec(List.of("t"), "cat", null, null, null, null).toJob("reach");
+    var unnamed = new Night("a", List.of(job), 0, true, false, 0);
+    Night named = night("b", "reach");
+
+    assertThat(Lookup.among(List.of(later, unnamed), "reach")).isEqualTo(unnamed);
+    assertThat(Lookup.among(List.of(unnamed, named), "reach")).isEqualTo(named);
   }
 
   private static Night night(String id, String name) {

@@ -132,6 +132,11 @@ public record Night(
         .toList();
   }
 
+  /** Its name, or else one that is made from its first job's. */
+  public String shownName() {
+    return name.isEmpty() ? jobs.get(0).name() + (jobs.size() > 1 ? ", ..." : "") : name;
+  }
+
   /** Whether another of its jobs needs that one. */
   public boolean isNeeded(String job) {
     return jobs.stream().anyMatch(other -> other.needs().containsValue(job));
