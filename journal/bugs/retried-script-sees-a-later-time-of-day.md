@@ -11,7 +11,7 @@
 
 **What was tried or rejected.**
 
-- Two earlier fixes refused a statement that computed with the clock on a later date. They missed the same date, a column's default, and a stamp that was saved and read back. They are deleted.
+- Two earlier fixes refused a statement that computed with the clock on a later date. They missed the same date, a column's default, and a stamp that was saved and read back. They now apply only [after a program that ran in a retry](retried-script-misses-the-rows-of-the-program-it-needs.md).
 - One time for the whole script would give its audit rows equal stamps, where Spark's differ. The first attempt's start would not do for a retry either: `WHERE stamp <= now()` would miss the rows of the finished statements.
 - Changing the statement's text and plan, as for an SQL job, would miss stored views, and would put a constant into each view that the script stores.
 

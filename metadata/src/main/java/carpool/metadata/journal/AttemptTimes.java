@@ -17,7 +17,7 @@ import java.util.stream.Collectors;
  *
  * @param night that night's id
  * @param clocks by job. A job that the night did not plan has another night's clock, or none.
- * @param endedAtMillis for each job that another needs, by the pool's clock
+ * @param endedAtMillis for each job that another needs or that has written, by the pool's clock
  */
 record AttemptTimes(
     String night,
@@ -45,7 +45,7 @@ record AttemptTimes(
             .filter(it -> it.decisions() != null && it.decisions().clock() != null)
             .collect(Collectors.toMap(it -> it.job().name(), it -> it.decisions().clock())),
         records.stream()
-            .filter(it -> needed.contains(it.job().name()))
+            .filter(it -> needed.contains(it.job().name()) || !it.program().writes().isEmpty())
             .collect(
                 Collectors.toMap(
                     it -> it.job().name(),

@@ -81,8 +81,18 @@ public final class History {
    * future.
    */
   public Optional<Instant> timeOfUnreached(String job, String runId, String firstAttempt) {
+    return timeAfter(needsOf(job), runId, firstAttempt);
+  }
+
+  /** However indirectly. */
+  Set<String> needsOf(String job) {
     Set<String> needs = Writers.withNeeds(job, store);
     needs.remove(job);
+    return needs;
+  }
+
+  /** See {@link AttemptTimes#after}. */
+  Optional<Instant> timeAfter(Set<String> needs, String runId, String firstAttempt) {
     return readNight(firstAttempt)
         .map(night -> timesOf(night, jobsOf(night, List.copyOf(needs))))
         .or(

@@ -10,6 +10,7 @@ import carpool.metadata.jobs.ApplicationSpec;
 import carpool.metadata.jobs.Decisions;
 import carpool.metadata.jobs.Job;
 import carpool.metadata.jobs.ScriptProgress;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
@@ -137,6 +138,50 @@ class ScriptRetryTest extends OneKeeper {
           .contains(clock);
       assertThat(progress()).isEqualTo(PROGRESS);
     }
+  }
+
+  @Test
+  void eachTimeThatItStartsOverItsClockIsAfterItsEarlierStamps() {
+    nights.run("tuesday").submit(daily);
+    Instant stamp = Instant.now().plusSeconds(3600);
+    planFor(nights.record(daily).night());
+    for (int retry = 0; retry < 2; retry++) {
+      nights.write(daily);
+      nights.update(daily, now -> now.withState(FAILED).withSeconds(86_400));
+      nights.run("tuesday").forgetWrites().submit(daily);
+
+      Instant start = RetriedScript.of(pool.journal(), "daily").orElseThrow().start();
+      assertThat(start).isAfter(stamp);
+      stamp = start;
+    }
+  }
+
+  @Test
+  void itFollowsTheClockOfANeededProgramOnlyIfThatRanInARetry() {
+    Job ingest = SimulatedNights.program("ingest");
+    Job mart = SimulatedNights.needing(daily, ingest);
+    for (boolean fails : List.of(true, false)) {
+      nights.run("fails " + fails).submit(ingest, mart);
+      String first = nights.record(mart).night();
+      if (fails) {
+        nights.fail(ingest);
+      } else {
+        nights.complete(ingest);
+      }
+      nights.fail(mart);
+      nights.run("fails " + fails).submit(ingest, mart);
+      nights.complete(ingest);
+      planFor(first);
+
+      assertThat(RetriedScript.of(pool.journal(), "daily").orElseThrow().followsARetriedProgram())
+          .isEqualTo(fails);
+      nights.fail(mart);
+    }
+  }
+
+  private void planFor(String firstAttempt) {
+    var clock = new Decisions.Clock(firstAttempt, 8);
+    nights.update(daily, now -> now.withDecisions(new Decisions(1, "", Map.of(), clock)));
   }
 
   private ScriptProgress progress() {

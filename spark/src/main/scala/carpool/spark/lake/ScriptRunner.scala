@@ -16,7 +16,9 @@ import org.apache.spark.sql.classic.SparkSession
  * from where an earlier try stopped. See journal/resuming-scripts.md.
  *
  * @param tell adds a note to the job's report
- * @param firstAttempt when the run began, unless this is its first try
+ * @param firstAttempt in a retry, the time with which the script starts from its first statement
+ * @param followsARetriedProgram whether it needs a program that has read the real clock since then. It
+ *   then reads that clock too, or the program's stamps would be in its future.
  */
 final class ScriptRunner(
     script: Script,
@@ -24,7 +26,8 @@ final class ScriptRunner(
     recorder: WriteRecorder,
     print: String => Unit,
     tell: String => Unit,
-    firstAttempt: Option[Instant] = None
+    firstAttempt: Option[Instant] = None,
+    followsARetriedProgram: Boolean = false
 ) {
   import ScriptRunner._
 
@@ -39,12 +42,20 @@ final class ScriptRunner(
   def run(session: SparkSession): Unit = {
     val found = recorder.state
     hasUsersCode = script.callsJava || found.script != null
-    val fromTheStart = ScriptClock.fromTheStart(firstAttempt)
+    val fromTheStart = ScriptClock.fromTheStart(firstAttempt.filterNot(_ => followsARetriedProgram))
+    def sessionWith(spark: SparkSession, clock: ScriptClock) =
+      new ScriptSession(
+        script,
+        spark,
+        print,
+        clock,
+        firstAttempt.filter(_ => followsARetriedProgram)
+      )
     Option(found.script).filterNot(_ => found.writes.isEmpty) match {
-      case None => runFrom(0, new ScriptSession(script, session, print, fromTheStart))
+      case None => runFrom(0, sessionWith(session, fromTheStart))
       case Some(progress) =>
         val clock = ScriptClock.recordedIn(Memo.decode(progress.memos)).getOrElse(fromTheStart)
-        val first = new ScriptSession(script, session, print, clock)
+        val first = sessionWith(session, clock)
         val toResuming = objectionTo(progress, first)
         // This comes after the session is rebuilt, whose settings may be needed to reach the files.
         InterruptedWrite
@@ -58,7 +69,7 @@ final class ScriptRunner(
             )
             session.sharedState.globalTempViewManager.clear()
             recorder.recordScript(_ => null)
-            runFrom(0, new ScriptSession(script, session.newSession(), print, fromTheStart))
+            runFrom(0, sessionWith(session.newSession(), fromTheStart))
           case Some(Objection(reason, advice)) =>
             val effect = Script.effectOf(progress.confirmed)
             throw new UserError(s"${script.file} cannot be resumed, since $reason\n$effect$advice")

@@ -1,5 +1,6 @@
 package carpool.spark.lake
 
+import java.time.Instant
 import java.util.{Base64, Locale}
 
 import carpool.metadata.common.UserError
@@ -28,7 +29,8 @@ private final class ScriptSession(
     script: Script,
     val session: SparkSession,
     print: String => Unit,
-    val clock: ScriptClock
+    val clock: ScriptClock,
+    mustKeepDateOf: Option[Instant]
 ) {
   import ScriptSession._
 
@@ -38,7 +40,7 @@ private final class ScriptSession(
 
   /** Runs a statement, and prints its rows as `spark-sql` does. */
   def run(index: Int): Option[Memo] = SparkClock.at(clock.timeOf(index)) {
-    val (query, changedViews) = execute(index)
+    val (query, changedViews) = execute(index, isNew = true)
     val rows =
       if (Script.isAssignment(script.parsed(index))) Nil
       else
@@ -86,8 +88,10 @@ private final class ScriptSession(
   }
 
   /** Also describes each temporary view that the statement has made, changed or dropped. */
-  private def execute(index: Int): (QueryExecution, Seq[String]) = {
+  private def execute(index: Int, isNew: Boolean = false): (QueryExecution, Seq[String]) = {
     script.prepare(session, index)
+    for (began <- mustKeepDateOf if isNew)
+      RunDate.requireSameFor(session, script.sql(index), began, clock.timeOf(index))
     val before = temporaryViews
     val query = session.sql(script.sql(index)).queryExecution
     val after = temporaryViews

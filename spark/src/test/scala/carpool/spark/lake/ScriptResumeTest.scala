@@ -31,11 +31,13 @@ class ScriptResumeTest {
 
   private var state = ProgramState.NONE
   private val timesSeen = mutable.Map.empty[String, Instant]
+  private var firstAttempt = Option.empty[Instant]
   private object Killed extends ControlThrowable
 
   @BeforeEach def startAfresh(): Unit = {
     state = ProgramState.NONE
     timesSeen.clear()
+    firstAttempt = None
     spark.sql("DROP DATABASE IF EXISTS dw CASCADE")
     spark.sql("CREATE DATABASE dw")
   }
@@ -57,7 +59,15 @@ class ScriptResumeTest {
       printed += row
       timesSeen.getOrElseUpdate(row, SparkClock.in(ZoneOffset.UTC).instant)
     }
-    new ScriptRunner(script, "daily", recorder, print, _ => ()).run(session)
+    new ScriptRunner(
+      script,
+      "daily",
+      recorder,
+      print,
+      _ => (),
+      firstAttempt,
+      followsARetriedProgram = firstAttempt.nonEmpty
+    ).run(session)
     printed.toSeq
   }
 
@@ -92,6 +102,34 @@ class ScriptResumeTest {
 
     assertEquals(Seq(2L, 3L), Seq("4", "5").map(timesSeen).map(MICROS.between(timesSeen("2"), _)))
     assertTrue(!timesSeen("2").isAfter(stopped))
+  }
+
+  @Test def afterAProgramThatRanOnALaterDateItStampsRowsButComputesNoOtherDay(): Unit = {
+    val begun =
+      "DECLARE t TIMESTAMP; CREATE TEMP VIEW stamped AS SELECT now() AS ts;" +
+        "CREATE TEMP VIEW before AS SELECT DATE 'yesterday' AS day;" +
+        s"DECLARE d = current_date(); CREATE TEMP VIEW v AS SELECT current_date AS day; $Ledger"
+    kill(begun, 6, isConfirmed = true)
+    firstAttempt = Some(java.time.Instant.parse("2020-01-04T12:00:00Z"))
+
+    Seq(
+      "INSERT INTO dw.ledger SELECT day(date_sub(current_date(), 1))",
+      "CREATE TABLE dw.days USING parquet AS SELECT * FROM v",
+      "SELECT (SELECT max(n) FROM dw.ledger WHERE n < day(now()))",
+      "SET VAR d = current_date()",
+      "WITH p AS (SELECT now() AS ts) SELECT date(b.ts) FROM p a, p b",
+      "SELECT date(ts) FROM stamped",
+      "SELECT date((SELECT now()))",
+      "SELECT date(ts) FROM (SELECT timestamp(d) AS ts UNION ALL SELECT now())",
+      "SET VAR t = now()",
+      "SELECT DATE 'yesterday'",
+      "SELECT date('today')",
+      "SELECT * FROM before",
+      "CREATE TABLE IDENTIFIER('dw.t' || date_format(now(), 'yyyy')) USING parquet AS SELECT 1"
+    ).foreach(rest => assertRefused(begun + rest, "reads the clock", "DATE '2020-01-0"))
+    val stamps = "CREATE TABLE dw.stamps USING parquet AS SELECT d, now() AS at;" +
+      "INSERT INTO IDENTIFIER('dw.stamps') SELECT d, now() UNION ALL SELECT d, ts FROM stamped; SELECT 7"
+    assertEquals(Seq("7"), run(begun + stamps)())
   }
 
   @Test def aScriptThatIsKilledAfterAnyStatementGivesTheSameRows(): Unit = {

@@ -2,17 +2,17 @@ package carpool.spark.program.client
 
 import java.io.IOException
 import java.lang.reflect.InvocationTargetException
-import java.time.Instant
-import java.time.temporal.ChronoUnit
 
 import scala.annotation.tailrec
 import scala.jdk.CollectionConverters._
+import scala.jdk.OptionConverters._
 import scala.util.Try
 
 import carpool.link.RefusedException
 import carpool.metadata.common.{UnavailableException, UserError}
 import carpool.metadata.jobs.ApplicationSpec.Form
 import carpool.metadata.jobs.{Job, Redactor}
+import carpool.metadata.journal.RetriedScript
 import carpool.node.process.ExitStatus
 import carpool.spark.common.{Settings, ZstdLibrary}
 import carpool.spark.lake.{Metastore, MetastoreCalls, Script, ScriptRunner, ScriptSandbox}
@@ -163,11 +163,7 @@ object ApplicationMain {
     SparkClock.install()
     val session = SparkSession.builder().getOrCreate()
     val basis = Metastore.current.fold("")(_.address) + launch.neededOutputs
-    val record = application.pool.journal.job(job.name).get
-    val firstAttempt =
-      Option(application.pool.journal.night(record.night).flatMap(record.clockFor).orElse(null))
-        .filter(_.night != record.firstNight || !record.program.writes.isEmpty)
-        .map(clock => Instant.EPOCH.plus(clock.micros, ChronoUnit.MICROS))
+    val retry = RetriedScript.of(application.pool.journal, job.name).toScala
     ScriptSandbox.around(job, Metastore.isInUse) { sandbox =>
       val script = new Script(session, spec.main, spec.sql, basis, Redactor.of(job), sandbox)
       val runner =
@@ -177,7 +173,8 @@ object ApplicationMain {
           WriteRecorder.current.get,
           System.out.println,
           tell,
-          firstAttempt
+          retry.map(_.start),
+          retry.exists(_.followsARetriedProgram)
         )
       runner.run(session)
       !runner.mayHaveRunUsersCode && !JavaCalls.wereMade

@@ -1,0 +1,78 @@
+package carpool.spark.lake
+
+import scala.collection.mutable
+
+import org.apache.spark.sql.catalyst.expressions._
+import org.apache.spark.sql.catalyst.plans.logical._
+import org.apache.spark.sql.types.{DateType, StringType, TimestampNTZType, TimestampType}
+
+/** Follows the present time through an analysed statement. A stamp is a column that is only that time. */
+private final class ClockUses(statement: LogicalPlan) {
+  import ClockUses._
+
+  private val operators = operatorsIn(statement)
+  private val stamps = mutable.Set.empty[ExprId]
+
+  while (operators.flatMap(stampsMadeBy).map(it => stamps.add(it.exprId)).contains(true)) ()
+
+  def areMoreThanStamps: Boolean = operators.exists {
+    // What a later statement or a script does with these values cannot be seen here.
+    case taker @ (_: SetVariable | _: ScriptTransformation)
+        if taker.children.exists(_.output.exists(isStamp)) =>
+      true
+    case operator => operator.expressions.exists(it => !isStamp(it) && it.exists(readsClock))
+  }
+
+  private def stampsMadeBy(operator: LogicalPlan): Seq[NamedExpression] = {
+    val sources: Seq[Seq[Expression]] = operator match {
+      case _: UnionBase | _: SetOperation => operator.children.map(_.output)
+      case expand: Expand => expand.projections
+      case use: CTERelationRef => outputsOfCte(use.cteId)
+      case use: UnionLoopRef => outputsOfCte(use.loopId)
+      case _ => Nil
+    }
+    sources.flatMap(_.zip(operator.output)).collect { case (from, to) if isStamp(from) => to } ++
+      operator.expressions.collect { case column: Alias if isStamp(column) => column }
+  }
+
+  private def outputsOfCte(id: Long) =
+    operators.collect { case cte: CTERelationDef if cte.id == id => cte.output }
+
+  private def isStamp(column: Expression): Boolean = column match {
+    case Alias(child, _) => isStamp(child)
+    case Cast(child, TimestampType | TimestampNTZType | StringType, _, _) => isStamp(child)
+    case named: NamedExpression => named.resolved && stamps(named.exprId)
+    case _: CurrentTimestamp | _: Now | _: LocalTimestamp => true
+    case _ => false
+  }
+
+  private def readsClock(expression: Expression): Boolean = expression match {
+    case _: CurrentDate => true
+    case subquery: SubqueryExpression => subquery.plan.output.exists(isStamp)
+    // A view's text is parsed again for each use.
+    case literal: Literal => textOf(literal).exists(TypedLiteral.matches)
+    case _ => isStamp(expression) || parsesANamedTime(expression)
+  }
+}
+
+private object ClockUses {
+  val NamedTime = """\s*(?i:now|today|yesterday|tomorrow)\s*"""
+  val TypedLiteral = raw"""(?i)\b(date|timestamp\w*)\s*['"]$NamedTime['"]""".r
+
+  private def operatorsIn(plan: LogicalPlan): Seq[LogicalPlan] =
+    (plan.children ++ plan.innerChildren)
+      .collect { case below: LogicalPlan => below }
+      .flatMap(operatorsIn) :+ plan
+
+  private def textOf(literal: Literal): Option[String] = for {
+    sql <- literal.origin.sqlText
+    start <- literal.origin.startIndex
+    stop <- literal.origin.stopIndex
+  } yield sql.slice(start, stop + 1)
+
+  private def parsesANamedTime(call: Expression): Boolean =
+    call.children.exists {
+      case Literal(text, _: StringType) => s"$text".matches(NamedTime)
+      case _ => false
+    } && Seq(DateType, TimestampType, TimestampNTZType).contains(call.dataType)
+}

@@ -1,0 +1,58 @@
+package carpool.spark.lake
+
+import java.time.{Instant, LocalDate}
+
+import scala.util.Try
+
+import carpool.metadata.common.UserError
+import org.apache.spark.sql.catalyst.plans.logical.{CompoundBody, CreateView}
+import org.apache.spark.sql.catalyst.util.DateTimeUtils
+import org.apache.spark.sql.classic.SparkSession
+import org.apache.spark.sql.execution.CommandExecutionMode
+import org.apache.spark.sql.execution.command.CreateViewCommand
+
+/**
+ * A script reads the real clock if it needs a program that ran in a retry. On a later date it would
+ * compute another day than the run is for. A statement that only stamps its rows with the present time may go on.
+ */
+private object RunDate {
+  private val ClockFunction =
+    ("""(?i)\b(current_date|curdate|current_timestamp|localtimestamp|now\s*\(|unix_timestamp\s*\(\s*\))""" +
+      s"|['\"]${ClockUses.NamedTime}['\"]").r
+  private val Identifier = """(?i)\bidentifier\s*\(""".r
+  private val TimeTravel = """(?i)\b(timestamp|system_time)\s+as\s+of\s.*""".r
+
+  /** @param began when the first attempt at the run did */
+  def requireSameFor(session: SparkSession, sql: String, began: Instant, now: Instant): Unit = {
+    val zone = DateTimeUtils.getZoneId(session.sessionState.conf.sessionLocalTimeZone)
+    val day = LocalDate.ofInstant(began, zone)
+    lazy val parsed = session.sessionState.sqlParser.parsePlan(sql)
+    def computesWithClock = StatementKinds.revealed(parsed) match {
+      case _ if earlyParts(sql).exists(ClockFunction.findFirstIn(_).nonEmpty) => true
+      case _: CreateView | _: CreateViewCommand => false
+      // To analyse these is to run them.
+      case kind if kind.isInstanceOf[CompoundBody] || StatementKinds.writesUnseen(parsed) =>
+        ClockFunction.findFirstIn(sql).nonEmpty
+      // A partition's value is no expression.
+      case _ if ClockUses.TypedLiteral.findFirstIn(sql).nonEmpty => true
+      case _ =>
+        Try(session.sessionState.executePlan(parsed, CommandExecutionMode.SKIP).analyzed).toOption
+          .exists(new ClockUses(_).areMoreThanStamps)
+    }
+    if (day != LocalDate.ofInstant(now, zone) && session.withActive(computesWithClock))
+      throw new UserError(
+        s"it was not run, because it reads the clock, and this retries a run that began on $day. " +
+          s"Write DATE '$day' or a parameter in place of the clock, and retry. To compute today, " +
+          "give a new --run-id."
+      )
+  }
+
+  /** The parts of a statement that Spark makes constants of while it analyses it. */
+  private def earlyParts(sql: String): Iterator[String] =
+    TimeTravel.findAllIn(sql) ++ Identifier.findAllMatchIn(sql).map { found =>
+      val rest = sql.drop(found.end)
+      val depths =
+        rest.iterator.map(Map('(' -> 1, ')' -> -1).withDefaultValue(0)).scanLeft(1)(_ + _)
+      rest.take(depths.takeWhile(_ > 0).size)
+    }
+}
