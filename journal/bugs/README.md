@@ -5,20 +5,28 @@ One page for each bug. [The README](../../README.md#known-issues) says how to av
 ## Open
 
 - [Open: An append doubles rows that have moved to another day and changed](append-doubles-rows-that-moved-and-changed.md)
+- [An append to an external table registers the files that a failed job of 0.4.0 left](append-to-an-external-table-registers-unmarked-files.md)
 - [Open: A cache cannot be read on another node if its constant has a field that is computed on first use](cache-of-a-constant-with-a-lazy-field-is-refused.md)
 - [Open: A cache cannot be read on another node if it refers to a singleton that differs there](cache-that-refers-to-a-lazy-table-or-a-singleton-is-refused.md)
+- [Open: A job's code can change a static field of Spark's libraries for other jobs](code-changes-a-librarys-static-field-for-other-jobs.md)
 - [A dropped copy of files breaks a notebook's lazy checkpoint of an aggregate](dropped-copy-breaks-a-lazy-checkpoint-of-an-aggregate.md)
 - [Open: `load` takes half of a line for a row if it cannot see the file's writer](half-written-line-of-an-unseen-writer-is-loaded.md)
-- [A setter that SQL calls through `java_method` changes the executor for other jobs](java-method-changes-the-executor-for-other-jobs.md)
 - [A job fails once if the pool's copy of its files has lost a chunk](job-that-meets-a-lost-chunk-of-a-copy-fails.md)
+- [Open: a job waits 90 s for the holders of a chunk](job-waits-90-seconds-for-a-chunks-holders.md)
+- [Open: A library's function that a task hands to another thread misses the job's files](library-code-on-another-thread-misses-the-jobs-files.md)
+- [Open: map tasks write beyond a node's disk budget](map-tasks-write-beyond-the-disk-budget.md)
+- [Open: a command that dies inside a mapper's own shell script goes unnoticed](mapper-that-dies-inside-a-shell-script-loses-lines.md)
 - [Open: A program fails if it changes exactly one byte of its copy of an added file](one-changed-byte-of-an-added-file-passes-for-damage.md)
 - [Open: a task on a frozen machine can write after it wakes](paused-task-writes-after-it-wakes.md)
 - [Open: A random script or function that runs only once gets no note that P1 cannot apply](random-script-that-runs-once-gets-no-note.md)
 - [Open: A restarted program maps again after `rand()` or a sample without a seed](restarted-program-maps-again-with-bad-lines-or-rand.md)
-- [A script on a lake sees a later time when it is retried](retried-script-sees-a-later-time-of-day.md)
+- [Open: A jar's tasks cannot load a native library that an earlier job has loaded](second-run-cannot-load-its-native-library.md)
+- [Open: A sink loses its files if an option of its own names an unshared folder](sink-with-a-folder-option-of-its-own-loses-files.md)
 - [Open: Small shuffles send more than 1.5 times their computed load](small-shuffles-exceed-their-load.md)
+- [Open: an LZ4 or Snappy file that is cut after a block and a line loads in part](snappy-file-that-is-cut-after-a-line-loads-in-part.md)
 - [Open: `carpool reference` fails for a program that has removed the rows which it read](some-programs-have-no-reference.md)
 - [Open: A stuck task that may have side effects is awaited for ever](stuck-task-with-side-effects-is-awaited-for-ever.md)
+- [Open: The threads and commands that a jar's tasks leave running outlive their job](threads-and-commands-of-tasks-outlive-their-job.md)
 
 ## Stated limits
 
@@ -30,6 +38,30 @@ One page for each bug. [The README](../../README.md#known-issues) says how to av
 
 ## Fixed
 
+- [A setter that SQL called through `java_method` changed the executor for other jobs](java-method-changes-the-executor-for-other-jobs.md)
+- [A Scala pipeline in a task missed the job's files](scala-pipeline-in-a-task-misses-the-jobs-files.md)
+- [The shutdown hooks of a jar's tasks did not run when the job ended](shutdown-hooks-of-tasks-never-flush.md)
+- [`--again` under a run's id computed two days at once](again-on-a-later-date-mixes-two-days.md)
+- [An append after `TRUNCATE ... PARTITION` left that day empty](append-after-truncate-partition-leaves-the-day-empty.md)
+- [An append doubled rows beside the unregistered files of its own process, or of 0.4.0](append-doubles-beside-files-of-its-own-process.md)
+- [A retry repeated an edited program whose writes Carpool cannot see](edited-program-repeats-its-unseen-writes.md)
+- [`--forget-writes` for a failed program started a script from its first statement](forget-writes-for-a-program-restarts-a-resumable-script.md)
+- [A script's retry computed another day through a column's default, dynamic SQL or `range`](late-retry-of-a-script-computes-today-through-a-default.md)
+- [A lost keeper put a stack trace in a program's log](lost-keeper-puts-a-stack-trace-in-a-programs-log.md)
+- [A task's process pool hung with `spawn` or `forkserver`](multiprocessing-spawn-hangs-in-a-task.md)
+- [A quoted CSV value lost its NUL character](quoted-csv-value-loses-a-nul.md)
+- [A lost output was not made again if its program began with `DROP DATABASE IF EXISTS`](replay-refuses-to-drop-the-database-that-it-made.md)
+- [`restart` from another shell took away the pool's environment variables](restart-forgets-the-pools-variables.md)
+- [`--restartable` for a failed program repeated a complete one](restartable-for-a-failed-program-repeats-a-complete-one.md)
+- [A script on a lake saw a later time when it was retried](retried-script-sees-a-later-time-of-day.md)
+- [A retry of a program's run that was older than its last 1,000 repeated its writes](retry-of-a-forgotten-run-repeats-its-writes.md)
+- [A script's retry after a failed `--again` had the date of another attempt](script-after-a-failed-again-has-another-attempts-date.md)
+- [`SeveralDisksTest` waited for a chunk that never came](several-disks-test-waits-for-a-chunk-that-never-comes.md)
+- [A sink lost its files if its path was relative](sink-with-a-relative-path-loses-files.md)
+- [`--skip` of a corrected statement left a script with no way to resume](skip-of-an-edited-statement-strands-the-script.md)
+- [Tests let go of the ports that they had chosen](tests-let-go-of-the-ports-that-they-chose.md)
+- [A job that the first attempt never came to had a time before the jobs that it needs](unreached-job-has-a-time-before-its-needs.md)
+- [The warning about P6 showed after a fault, and was missing for small shuffles](warning-of-p6-ignores-faults-and-small-shuffles.md)
 - [An append doubled the rows that a program had saved through a checkpoint](append-doubles-what-a-program-checkpointed.md)
 - [A checkpoint did not free the stages before it](checkpoints-do-not-free-earlier-stages.md)
 - [A task's command went on after its executor had died](command-outlives-its-killed-executor.md)

@@ -12,4 +12,4 @@
 
 **Cost.** One question to the nodes for each new local folder. A sink that takes an absolute path for something else is refused if that path begins with a writable local folder that is not shared. Give such a path a scheme.
 
-**Limits.** Other options and relative paths needed [a fix of their own](sink-with-a-relative-path-or-its-own-option-loses-files.md).
+**Limits.** Relative paths needed [a fix of their own](sink-with-a-relative-path-loses-files.md), and [other options are not checked](sink-with-a-folder-option-of-its-own-loses-files.md).

@@ -1,5 +1,7 @@
 """Saves through sinks whose tasks write the files, to a shared folder and to one that is not."""
 import sys
+import tempfile
+import time
 from pathlib import Path
 
 from pyspark.sql import SparkSession
@@ -12,7 +14,7 @@ rows = spark.range(0, 8, 1, 4)
 
 class Touch(DataSource):
     def writer(self, schema, overwrite):
-        return TouchWriter(self.options.get("path") or self.options["folder"])
+        return TouchWriter(self.options["path"])
 
 
 class TouchWriter(DataSourceWriter):
@@ -20,7 +22,14 @@ class TouchWriter(DataSourceWriter):
         self.folder = Path(path)
 
     def write(self, iterator):
-        if "no-folder" not in self.folder.parts:
+        if self.folder.name == "spooled":
+            Path("spool").touch()
+        if self.folder.name == "staged":
+            self.folder.mkdir(exist_ok=True)
+            for row in iterator:
+                with tempfile.NamedTemporaryFile(dir=self.folder):
+                    time.sleep(row.id / 10)
+        elif "no-folder" not in self.folder.parts:
             self.folder.mkdir(parents=True, exist_ok=True)
             for file in (self.folder / str(row.id) for row in iterator):
                 if not file.exists():
@@ -30,10 +39,6 @@ class TouchWriter(DataSourceWriter):
 
 def python(path: str) -> None:
     rows.write.format("Touch").mode("append").save(f"{path}/python")
-
-
-def option(path: str) -> None:
-    rows.write.format("Touch").mode("append").option("folder", f"{path}/option").save()
 
 
 def create(path: str) -> None:
@@ -47,9 +52,9 @@ def update(path: str) -> None:
 
 spark.dataSource.register(Touch)
 python("/no-folder/orders")
-option("no-folder")
-option(f"{unshared}/no-folder")
-for save in python, option, create, update:
+python("staged")
+rows.write.format("Touch").options(decimal=".", spool="spool").mode("append").save(f"{shared}/spooled")
+for save in python, create, update:
     save(shared)
     try:
         save(unshared)

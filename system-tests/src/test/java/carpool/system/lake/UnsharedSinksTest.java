@@ -48,7 +48,7 @@ class UnsharedSinksTest {
 
       assertThat(run.succeeds().out())
           .isEqualTo(
-              "python was refused\noption was refused\ncreate was refused\nupdate was refused\nrelative was refused\n");
+              "python was refused\ncreate was refused\nupdate was refused\nrelative was refused\n");
     }
   }
 }

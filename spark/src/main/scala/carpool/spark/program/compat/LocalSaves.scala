@@ -46,36 +46,26 @@ final class LocalSaves(
    * exists. A path such as /api/orders, of which no part is a folder here, may name no files at all.
    */
   def checkSinkPath(path: Path, stagingPrefix: String): Unit =
-    nearestFolder(path)
+    Iterator
+      .iterate(path)(_.getParent)
+      .takeWhile(_.getParent != null)
+      .find(Files.isDirectory(_))
       .filter(Files.isWritable)
       .foreach(requireShared(_, stagingPrefix, s"save to $path"))
 
-  /** Whether files would be lost, if a sink's tasks took this for a path and wrote there. */
-  def wouldStrandFiles(path: Path, stagingPrefix: String): Boolean =
-    !path.isAbsolute || !Files.isRegularFile(path) && (nearestFolder(path) match {
-      case Some(folder) => Files.isWritable(folder) && !isFitToSaveIn(folder, stagingPrefix)
-      // No node can see this probe, so only a pool of one machine passes.
-      case None => !isShared(path.resolve(stagingPrefix + CommitLock.randomId()))
-    })
-
-  private def nearestFolder(path: Path): Option[Path] =
-    Iterator.iterate(path)(_.getParent).takeWhile(_.getParent != null).find(Files.isDirectory(_))
-
   private def requireShared(folder: Path, stagingPrefix: String, action: String): Unit =
-    if (!isFitToSaveIn(folder, stagingPrefix)) {
-      throw new UserError(
-        s"cannot $action: that path is on one machine's disk, and the tasks that write " +
-          "the rows run on others too. Save to a file system that all nodes share, or use saveAsTable."
-      )
-    }
-
-  private def isFitToSaveIn(folder: Path, stagingPrefix: String): Boolean =
-    folder.startsWith(temp) || sharedFolders.contains(folder) || {
+    if (!folder.startsWith(temp) && !sharedFolders.contains(folder)) {
       val probe = folder.resolve(stagingPrefix + CommitLock.randomId())
       Files.createDirectories(probe)
-      try if (isShared(probe)) sharedFolders.add(folder)
+      try
+        if (!isShared(probe)) {
+          throw new UserError(
+            s"cannot $action: that path is on one machine's disk, and the tasks that write " +
+              "the rows run on others too. Save to a file system that all nodes share, or use saveAsTable."
+          )
+        }
       finally Files.deleteIfExists(probe)
-      sharedFolders.contains(folder)
+      sharedFolders.add(folder)
     }
 }
 

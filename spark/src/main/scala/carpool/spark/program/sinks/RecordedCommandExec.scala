@@ -1,5 +1,6 @@
 package carpool.spark.program.sinks
 
+import java.nio.file.Path
 import java.util.Locale
 
 import carpool.metadata.jobs.WriteLog.Write
@@ -24,19 +25,19 @@ import org.apache.spark.sql.sources.DataSourceRegister
 /**
  * Records a command that writes outside the pool, such as a JDBC write or a statement on another
  * catalog, and then runs it. The reference leaves it out.
+ *
+ * @param localPaths see [[SinkPaths]]
  */
-final case class RecordedCommandExec(write: Write, paths: SinkPaths, child: SparkPlan)
+final case class RecordedCommandExec(write: Write, localPaths: Seq[String], child: SparkPlan)
     extends UnaryExecNode {
   @transient private lazy val result: Array[InternalRow] =
     WriteRecorder.current.fold(Array.empty[InternalRow]) { recorder =>
-      def checkPaths(): Unit = for (saves <- LocalSaves.current; path <- paths.certain)
-        saves.checkSinkPath(path, recorder.stagingPrefix)
+      val (absolute, relative) = localPaths.partition(_.startsWith("/"))
+      def checkPaths(): Unit = for (saves <- LocalSaves.current; path <- absolute)
+        saves.checkSinkPath(Path.of(path), recorder.stagingPrefix)
       checkPaths()
-      val watched = paths.possible.filter { path =>
-        LocalSaves.current.exists(_.wouldStrandFiles(path, recorder.stagingPrefix))
-      }
       recorder.record(write) {
-        val rows = StrandedFiles.watching(sparkContext, watched)(child.executeCollect())
+        val rows = StrandedFiles.watching(sparkContext, relative)(child.executeCollect())
         checkPaths() // The tasks may have made the path's first folder.
         rows
       }
@@ -64,7 +65,7 @@ object RecordedCommandExec {
 
   /** @param isOurs whether a catalog or a command is the pool's, which record their own writes */
   def around(plan: SparkPlan, isOurs: AnyRef => Boolean): SparkPlan =
-    writeOf(plan, isOurs).fold(plan)(RecordedCommandExec(_, SinkPaths.of(plan), plan))
+    writeOf(plan, isOurs).fold(plan)(RecordedCommandExec(_, SinkPaths.localOf(plan), plan))
 
   private def writeOf(plan: SparkPlan, isOurs: AnyRef => Boolean): Option[Write] = plan match {
     case ExecutedCommandExec(command) => Option.unless(isOurs(command))(command).flatMap(ofV1)

@@ -4,25 +4,33 @@ import java.io.File
 import java.nio.file.{Files, Path}
 import java.util.UUID
 
-import scala.collection.concurrent.TrieMap
+import scala.collection.mutable
 
 import carpool.metadata.common.UserError
 import carpool.spark.program.compat.LocalProperties.WatchedPaths
 import org.apache.spark.{SparkContext, TaskContext}
 
 /**
- * Fails a sink's task that leaves files where no reader would find them: in its working folder, or
- * on a disk that only its machine has. An option such as `orders` or `/srv/orders` need not name a
- * folder at all, so a task fails only if files have really appeared there.
+ * Fails a sink's write if it leaves files at its relative path, in the tasks' working folders, where
+ * no reader would find them. A path such as `orders` may as well name a table or a topic, so the
+ * write fails only if files have really appeared there.
  */
 object StrandedFiles {
   private val Separator = "\u0000"
 
-  /** By the write's id. A retried task may pass over the files that exist, and must still fail. */
-  private val refusedPaths = TrieMap.empty[String, String]
+  private final class Watch(val before: Set[(File, Long, Long)]) {
+    var runningTasks = 0
+    var isRefused = false
+  }
+
+  /**
+   * By the write's id and the path. A refused write keeps its entry, because a retried task may
+   * pass over the files that exist, and must still fail.
+   */
+  private val watches = mutable.Map.empty[(String, Path), Watch]
 
   /** Has the tasks of `write` watch these paths. */
-  def watching[T](context: SparkContext, paths: Seq[Path])(write: => T): T = {
+  def watching[T](context: SparkContext, paths: Seq[String])(write: => T): T = {
     val before = context.getLocalProperty(WatchedPaths)
     if (paths.nonEmpty) {
       val outer = Option(before).getOrElse(s"${UUID.randomUUID}")
@@ -35,14 +43,24 @@ object StrandedFiles {
   /** Call it before a task runs the program's code. The task's completion then checks the paths. */
   def watchIn(task: TaskContext, workingFolder: Path): Unit =
     for {
-      words <- Option(task.getLocalProperty(WatchedPaths)).map(_.split(Separator))
+      words <- Option(task.getLocalProperty(WatchedPaths)).map(_.split(Separator, -1))
       path <- words.tail
     } {
-      def files = filesAt(workingFolder.resolve(path).toFile).toSet
-      val (id, before) = (words.head, files)
+      val folder = workingFolder.resolve(path)
+      val key = (words.head, folder)
+      def files = filesAt(folder.toFile).toSet
+      watches.synchronized(watches.getOrElseUpdate(key, new Watch(files)).runningTasks += 1)
       task.addTaskCompletionListener[Unit] { _ =>
-        if (!files.subsetOf(before)) refusedPaths(id) = path
-        if (refusedPaths.get(id).contains(path)) throw refusal(path)
+        watches.synchronized {
+          val watch = watches(key)
+          watch.runningTasks -= 1
+          // A task that still runs may yet move its files away.
+          if (watch.runningTasks == 0) {
+            if (!files.subsetOf(watch.before)) watch.isRefused = true
+            if (!watch.isRefused) watches -= key
+          }
+          if (watch.isRefused) throw refusal(path)
+        }
       }
     }
 
@@ -55,13 +73,8 @@ object StrandedFiles {
         .filterNot(child => child.getName == "__pycache__" || Files.isSymbolicLink(child.toPath))
         .flatMap(filesAt)
 
-  private def refusal(path: String): UserError = {
-    val reason =
-      if (path.startsWith("/")) "that path is on one machine's disk, and tasks run on others too"
-      else "a task's relative path lies in its working folder, which does not outlast the job"
-    new UserError(
-      s"cannot save to $path: $reason. Give the full path of a folder that all nodes share, " +
-        "or use saveAsTable."
-    )
-  }
+  private def refusal(path: String): UserError = new UserError(
+    s"cannot save to ./$path: a task's relative path lies in its working folder, which does not " +
+      "outlast the job. Give the full path of a folder that all nodes share, or use saveAsTable."
+  )
 }
