@@ -87,3 +87,5 @@ A process serves another job only after an SQL script that has succeeded and has
 | System properties | They are set back |
 | `SparkHadoopUtil`, `HiveConf`'s site file, `UserGroupInformation`, `InMemoryRelation.ser`, `ObjectStore`, and all service loaders | They follow from what `ProcessKind` compares |
 | Whatever a user's code can set | Such a process is not reused |
+
+The second script of `TenantsTest` was seen to fail when the first one's context was not stopped. An earlier form of that test passed even then, because its scripts never shared a process.

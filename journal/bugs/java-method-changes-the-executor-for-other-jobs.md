@@ -10,6 +10,6 @@ A script's process was handed on after such a call, if a view or a permanent Hiv
 **Fix.** `JavaCalls` runs each call of `java_method`, `reflect` or `try_reflect` with its job's own values and working folder. Spark's own functions keep the pool's values, so the job can still share scans.
 In a script's process it notes the call, and that process then serves no other job. `OwnRegistries` separates those libraries' defaults. [Other static fields](code-changes-a-librarys-static-field-for-other-jobs.md) are still shared.
 
-**Tests.** `OneExecutorTest.aPropertyThatSqlSetsIsSeenOnlyByItsOwnJob` and `noLoginOrRegisteredNameReachesTheNextJob`, and `SqlGuardsTest.aProcessIsNotHandedOnAfterCodeThatTheScriptDoesNotName`. The second was seen to fail without the fix.
+**Tests.** `OneExecutorTest.aPropertyThatSqlSetsIsSeenOnlyByItsOwnJob` and `noLoginOrRegisteredNameReachesTheNextJob`, and `SqlGuardsTest.aProcessIsNotHandedOnAfterCodeThatTheScriptDoesNotName`. The first two were seen to fail without the fix.
 
 **Cost.** A driver now starts with the Java agent. The first such call in a process makes the changes that a first program makes, which take over a second. A process keeps the values of the 256 jobs that called last.
