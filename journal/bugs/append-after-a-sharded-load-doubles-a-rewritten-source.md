@@ -8,7 +8,7 @@
 
 **Fix.** `RecordedRoots` presumes that the same path is the same folder, whichever shard or host read it. The exception is shown by a load itself: if two shards were each given all of one path and had different files, each machine has its own folder there, and the table records that.
 
-**Test.** `ShardedAppendTest`: `aSourceThatIsMadeAnewAfterALoadInShardsIsNotAddedAgain` and `machinesThatHaveTheirOwnFilesAtOnePathAreOtherSources`. Also `SafeAppendTest.aSourceThatAnotherHostHasReadIsTheSameSource`, and `depots` in `tools/load-sequences`.
+**Test.** `ShardedAppendTest`: `aSourceThatIsMadeAnewAfterALoadInShardsIsNotAddedAgain` and `machinesThatHaveTheirOwnFilesAtOnePathAreOtherSources`. Also `SafeAppendTest.aSourceThatAnotherHostHasReadIsTheSameSource`, and `depots` in `tools/load-sequences`. The first and the third were seen to fail on the code of 0.4.0, which left every row in the table twice. The second passes there, and guards only the exception.
 
 **Tried or rejected.** Without the exception, every nightly append in shards from each machine's own plain folder would be refused. Differing inodes are no evidence, since a folder that is made anew has another too.
 

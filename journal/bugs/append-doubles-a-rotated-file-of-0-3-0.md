@@ -8,6 +8,6 @@
 
 **Fix.** An append asks for `--confirm-new` if a file that such a load listed in a new file's folder is gone, has another size, or was written after that load. The same goes for the partitions of earlier releases that no append has seen.
 
-**Test.** `EarlierTablesTest`: `aFileOfVersion3ThatGrewAndWasRenamedIsNotAddedAgain` and `aDayOfVersion2IsNeitherDoubledNorRemovedThoughNoAppendHasSeenIt`.
+**Test.** `EarlierTablesTest`: `aFileOfVersion3ThatGrewAndWasRenamedIsNotAddedAgain` and `aDayOfVersion2IsNeitherDoubledNorRemovedThoughNoAppendHasSeenIt`. Both were seen to fail on the code of 0.4.0. In the first, the old row was there twice. The second stopped before its append of the renamed file, because a sync from another folder removed the day's row.
 
 **Cost.** The table has no place to note the answer for such a file, so appends from that folder ask until it is synced or loaded again.

@@ -8,7 +8,7 @@
 
 **Fix.** Plain folders now have the rule of partitions. An append is refused if a file that the table had from that folder has changed or gone, however the new files are named. That includes an export which gets a new name each night, and a glob whose earlier folder has gone.
 
-**Test.** `SafeAppendTest`: `aFixedNameBringsNewRowsOnlyIfTheyAreConfirmed` and `aFileThatWasRenamedAndChangedInEveryRowIsRefusedHoweverItIsNamed`.
+**Test.** `SafeAppendTest`: `aFixedNameBringsNewRowsOnlyIfTheyAreConfirmed` and `aFileThatWasRenamedAndChangedInEveryRowIsRefusedHoweverItIsNamed`. Both were seen to fail on the code of 0.4.0, which added the changed file's rows to the old ones without asking.
 
 **Tried or rejected.** A hash for each column of a sample would be one more guess: it misses an export whose rows were corrected.
 

@@ -8,6 +8,6 @@
 
 **Fix.** It compares only values that differ in nothing but their digits, and that are a short padded number or begin with a year. Any other is refused, such as `Mar` or `01032026`.
 
-**Test.** `PartitionDropTest.stringsAreComparedOnlyWhereTheirOrderIsKnown`.
+**Test.** `PartitionDropTest.stringsAreComparedOnlyWhereTheirOrderIsKnown`. It was seen to fail on the code of 0.4.0, which dropped `2026-Apr` with `2026-Feb`.
 
 **Cost.** Other strings must be dropped with `--partition`, even where their order as text was the one meant.

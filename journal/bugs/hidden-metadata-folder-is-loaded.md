@@ -8,6 +8,6 @@
 
 **Fix.** `ListedFileIndex` gives Spark only the files that `Listing` has found, before any partition is worked out.
 
-**Test.** `ListedValuesTest.hiddenFoldersAreNotReadThoughSparkListsThem`.
+**Test.** `ListedValuesTest.hiddenFoldersAreNotReadThoughSparkListsThem`. It was seen to fail on the code of 0.4.0, which loaded three rows instead of one.
 
 **Cost.** None.

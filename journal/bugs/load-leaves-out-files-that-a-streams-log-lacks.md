@@ -8,6 +8,6 @@
 
 **Fix.** The loader's own listing decides. The log is only compared with it, by names and sizes, so a copy loads. Any difference is refused.
 
-**Test.** `ListedValuesTest.aStreamsFolderMustHaveExactlyTheFilesOfItsLog`.
+**Test.** `ListedValuesTest.aStreamsFolderMustHaveExactlyTheFilesOfItsLog`. It was seen to fail on the code of 0.4.0, where the append of the folder's copy added no row.
 
 **Cost.** A folder with the remains of a failed task, or in which a batch is being written, is refused. Those files cannot be told from a batch job's.

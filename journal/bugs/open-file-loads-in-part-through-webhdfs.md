@@ -8,6 +8,6 @@
 
 **Fix.** The loader asks for each file's checksum, which HDFS refuses for a file that is under construction.
 
-**Test.** `TablesTest.aFileThatIsStillOpenInHdfsIsRefused`. The failure was seen without the fix.
+**Test.** `TablesTest.aFileThatIsStillOpenInHdfsIsRefused`. It was seen to fail with 0.4.0, whose load of the open file through WebHDFS ended with status 0.
 
 **Cost.** Each load through WebHDFS makes one more request for each file of its source.

@@ -8,7 +8,7 @@
 
 **Fix.** A file that names no calendar and is not from the Java writer is refused if it has a date or a time before 1582-10-15, at any depth.
 
-**Test.** `OrcLoadTest.earlyDatesAreRefusedUnlessTheirCalendarIsKnown`.
+**Test.** `OrcLoadTest.earlyDatesAreRefusedUnlessTheirCalendarIsKnown`. It was seen to fail on the code of 0.4.0, which did not refuse Arrow's early dates.
 
 **Tried or rejected.** ORC's setting for a Gregorian default holds for a whole load, and would shift the dates of old Java files beside them.
 

@@ -8,6 +8,6 @@
 
 **Fix.** `FolderNames` decodes escapes above `%7F` as UTF-8, for `load` and `drop`, and refuses those that are not. `ListedFileIndex` shows Spark the decoded names. An append or a sync is refused if the table has a partition under the old spelling, since it would get that partition twice.
 
-**Test.** `ListedValuesTest.escapesInFoldersAreUtf8` and `EarlierTablesTest.aPartitionThatVersion4MisspeltIsNotAddedAgain`.
+**Test.** `ListedValuesTest.escapesInFoldersAreUtf8` and `EarlierTablesTest.aPartitionThatVersion4MisspeltIsNotAddedAgain`. Both were seen to fail on the code of 0.4.0. The first got `MalmÃ¶` for `Malmö`, and in the second the sync added the row again.
 
 **Cost.** Tables with misspelt partitions must be loaded again.

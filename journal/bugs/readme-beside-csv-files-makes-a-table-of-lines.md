@@ -8,6 +8,6 @@
 
 **Fix.** Without `--format`, files whose endings name different formats are refused. Text is chosen only if every file has such an ending.
 
-**Test.** `ListedValuesTest.filesOfSeveralFormatsAreRefused`.
+**Test.** `ListedValuesTest.filesOfSeveralFormatsAreRefused`. It was seen to fail on the code of 0.4.0, which replaced the table with three rows in one column, `value`.
 
 **Cost.** A folder of text files of which some have no such ending needs `--format text`.

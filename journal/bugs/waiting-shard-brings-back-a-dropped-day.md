@@ -8,6 +8,6 @@
 
 **Fix.** The commit checks every shard against them, and names those to run again. A shard now leaves out a dropped partition and says so even if it is given just that folder, because it cannot take `--again`. A sync checks for dropped partitions in its commit too.
 
-**Test.** `ShardedAppendTest.aWaitingShardDoesNotBringBackADroppedDay` and `SyncTest.aSyncDoesNotBringBackADayThatIsDroppedMeanwhile`.
+**Test.** `ShardedAppendTest.aWaitingShardDoesNotBringBackADroppedDay` and `SyncTest.aSyncDoesNotBringBackADayThatIsDroppedMeanwhile`. Both were seen to fail on the code of 0.4.0, where the dropped day came back with only the late file's row.
 
 **Cost.** Those shards run again.

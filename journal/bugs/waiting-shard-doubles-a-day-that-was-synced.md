@@ -8,7 +8,7 @@
 
 **Fix.** Each shard stores a `ShardBasis`, with a hash of the table's files in its partitions that came from the same path or from a copy of it. The commit takes that hash again, and names the shards for which it differs.
 
-**Test.** `ShardedAppendTest`: `aWaitingShardRunsAgainIfItsSourceWasMadeAnewAndSynced` and `aWaitingShardRunsAgainIfItsSourceWasMovedAndSynced`.
+**Test.** `ShardedAppendTest`: `aWaitingShardRunsAgainIfItsSourceWasMadeAnewAndSynced` and `aWaitingShardRunsAgainIfItsSourceWasMovedAndSynced`. Both were seen to fail on the code of 0.4.0, whose last shard completed the load and left both versions of the day in the table.
 
 **Tried or rejected.** Refusing after any change to the table is simpler, but another day or another depot would then make terabytes load again.
 
