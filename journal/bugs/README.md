@@ -38,6 +38,9 @@ One page for each bug. [The README](../../README.md#known-issues) says how to av
 
 ## Fixed
 
+- [`report NAME` did not know a name that `history` showed](report-does-not-know-a-name-from-history.md)
+- [In a retry, a script missed the rows of the program that it needs](retried-script-misses-the-rows-of-the-program-it-needs.md)
+- [A script that started over had a time before its own earlier stamps](script-that-starts-over-turns-its-clock-back.md)
 - [A setter that SQL called through `java_method` changed the executor for other jobs](java-method-changes-the-executor-for-other-jobs.md)
 - [A Scala pipeline in a task missed the job's files](scala-pipeline-in-a-task-misses-the-jobs-files.md)
 - [The shutdown hooks of a jar's tasks did not run when the job ended](shutdown-hooks-of-tasks-never-flush.md)

@@ -24,8 +24,8 @@ class TouchWriter(DataSourceWriter):
     def write(self, iterator):
         if self.folder.name == "spooled":
             Path("spool").touch()
-        if self.folder.name == "staged":
-            self.folder.mkdir(exist_ok=True)
+        if "staged" in self.folder.parts:
+            self.folder.mkdir(parents=True, exist_ok=True)
             for row in iterator:
                 with tempfile.NamedTemporaryFile(dir=self.folder):
                     time.sleep(row.id / 10)

@@ -19,7 +19,7 @@ class InterruptedWriteTest extends InterruptedWrites {
     String begun =
         """
         CREATE TABLE stamps (at TIMESTAMP, depot STRING) USING parquet PARTITIONED BY (depot);
-        CREATE VIEW clock AS SELECT now() AS at, DATE 'today' AS day;
+        CREATE VIEW clock AS SELECT now() AS at, datediff(DATE 'today', now()) AS drift;
         INSERT INTO stamps SELECT now(), 'oslo';
         """;
     Path script = pool.job("stamps", begun);
@@ -42,7 +42,7 @@ class InterruptedWriteTest extends InterruptedWrites {
         EXECUTE IMMEDIATE 'INSERT INTO defaults (n) VALUES (1)';
         SELECT day FROM days%<d
         UNION SELECT day FROM defaults
-        UNION SELECT day FROM clock
+        UNION SELECT date(at) + drift FROM clock
         UNION SELECT date(timestamp(length(depot) || ':30')) FROM stamps
         UNION SELECT date_from_unix_date(int(id)) FROM range(unix_date(curdate()), unix_date(date(localtimestamp())) + 1);
         """;
