@@ -16,6 +16,7 @@ One page for each bug. [The README](../../README.md#known-issues) says how to av
 - [Open: A library's function that a task hands to another thread misses the job's files](library-code-on-another-thread-misses-the-jobs-files.md)
 - [Open: map tasks write beyond a node's disk budget](map-tasks-write-beyond-the-disk-budget.md)
 - [Open: a command that dies inside a mapper's own shell script goes unnoticed](mapper-that-dies-inside-a-shell-script-loses-lines.md)
+- [Open: The functions of two notebooks share their working folder](notebook-sessions-share-their-working-folder.md)
 - [Open: A program fails if it changes exactly one byte of its copy of an added file](one-changed-byte-of-an-added-file-passes-for-damage.md)
 - [Open: a task on a frozen machine can write after it wakes](paused-task-writes-after-it-wakes.md)
 - [Open: A random script or function that runs only once gets no note that P1 cannot apply](random-script-that-runs-once-gets-no-note.md)
