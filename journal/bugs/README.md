@@ -39,6 +39,7 @@ One page for each bug. [The README](../../README.md#known-issues) says how to av
 
 ## Fixed
 
+- [A daemon ended at its start if the Spark module's jar was missing](daemon-ends-without-the-spark-jar.md)
 - [`report NAME` did not know a name that `history` showed](report-does-not-know-a-name-from-history.md)
 - [In a retry, a script missed the rows of the program that it needs](retried-script-misses-the-rows-of-the-program-it-needs.md)
 - [A script that started over had a time before its own earlier stamps](script-that-starts-over-turns-its-clock-back.md)

@@ -6,6 +6,7 @@ import carpool.metadata.spec.PoolSpec;
 import carpool.node.process.Child;
 import carpool.node.process.ExitStatus;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.function.BooleanSupplier;
 import java.util.function.ToIntFunction;
 import org.slf4j.Logger;
@@ -115,7 +116,7 @@ final class DriverSupervisor {
     LOG.info("this node leads its pod: starting the driver");
     try {
       child = launcher.launch();
-    } catch (IOException e) {
+    } catch (IOException | UncheckedIOException e) {
       resign("cannot be started: " + e);
     }
   }

@@ -63,7 +63,7 @@ public final class Supervision implements AutoCloseable {
         self.pod(),
         candidacy,
         delayMillis,
-        jvm.driver(poolDir, self),
+        () -> jvm.driver(poolDir, self),
         files,
         (url, its) -> jvm.executor(poolDir, self, url, its));
   }
@@ -75,7 +75,7 @@ public final class Supervision implements AutoCloseable {
         crew.pods().get(0),
         Election.UNOPPOSED,
         0,
-        jvm.driver(poolDir, crew),
+        () -> jvm.driver(poolDir, crew),
         () -> Optional.of(ExecutorFiles.inFolderOf(crew)),
         (url, its) -> jvm.executor(poolDir, crew, url, its));
   }
@@ -86,7 +86,7 @@ public final class Supervision implements AutoCloseable {
       int pod,
       Election candidacy,
       long delayMillis,
-      List<String> driverCommand,
+      Supplier<List<String>> driverCommand,
       Supplier<Optional<ExecutorFiles>> wantedFiles,
       BiFunction<String, ExecutorFiles, List<String>> executorCommand) {
     this.wantedFiles = wantedFiles;
@@ -98,7 +98,7 @@ public final class Supervision implements AutoCloseable {
             candidacy,
             delayMillis,
             () -> !(self instanceof NodeSpec node) || pool.spec().takesWork(node.id()),
-            () -> new Child(driverCommand, Jvm.driverTemp(self), driverLog),
+            () -> new Child(driverCommand.get(), Jvm.driverTemp(self), driverLog),
             (pid, strikes) -> noteDeath(pool, CrashMarkers.driver(self, pid), strikes));
     executor =
         new ExecutorSupervisor(
