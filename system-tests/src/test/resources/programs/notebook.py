@@ -19,6 +19,17 @@ def answer_after_a_restart(client):
         return str(refusal)
 
 
+def answer_to_another_setting() -> str:
+    """The first line of a second command, which wants a setting that the running server lacks."""
+    options = ["--port", str(reserve_port()), "--conf", "spark.sql.session.timeZone=Asia/Tokyo"]
+    words = [sys.argv[1], "connect", "--dir", sys.argv[2], *options]
+    with subprocess.Popen(words, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True) as second:
+        assert second.stdout
+        line = next((line for line in second.stdout if "sc://" in line or "--conf" in line), "")
+        second.terminate()
+        return line
+
+
 port = str(reserve_port())
 command = [sys.argv[1], "connect", "--dir", sys.argv[2], "--port", port, "--python", sys.executable]
 with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as connect:
@@ -29,6 +40,7 @@ with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as connect:
         print(len(spark.table("parcels").where(odd("id")).toPandas()), "odd rows")
         assert "may or may not have run" in answer_after_a_restart(spark.client)
         spark.stop()
+        print(answer_to_another_setting())
         try:
             SparkSession.builder.remote(address.split(";")[0]).create().range(1).count()
         except Exception as refusal:

@@ -281,7 +281,8 @@ class ProgramsTest {
     Outcome notebook =
         Python.run(PROGRAMS.resolve("notebook.py"), Host.ROOT.resolve("carpool"), poolDir);
 
-    assertThat(notebook.succeeds().out()).contains(ROWS / 2 + " odd rows", "UNAUTHENTICATED");
+    assertThat(notebook.succeeds().out())
+        .contains(ROWS / 2 + " odd rows", "was started without this --conf", "UNAUTHENTICATED");
   }
 
   /** Kills a node while the script waits at its gate. The node is back when this returns. */

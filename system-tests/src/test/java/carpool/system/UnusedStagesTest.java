@@ -152,6 +152,7 @@ class UnusedStagesTest {
 
   @Test
   void aNotebookReadsTheFilesOnceTheirCopiesHaveBeenDropped() {
+    pool.carpool("cancel", "--all").succeeds(); // Another test's server would lack its setting.
     Outcome notebook =
         Python.run(
             Path.of("src/test/resources/programs/dropped_copies.py").toAbsolutePath(),

@@ -126,7 +126,9 @@ public final class ConnectCommand extends PoolCommand {
             "--again", night.again());
     holds.forEach(
         (option, isInForce) -> {
-          if (isGiven(option) && !isInForce) {
+          // Picocli does not record an option that has a parameter consumer, as --conf has.
+          boolean isWanted = isGiven(option) || option.equals("--conf");
+          if (isWanted && !isInForce) {
             throw new UserError(
                 "the pool's notebook server is running already, and was started without this %s. Leave it out, or end the server for everyone with `carpool cancel connect`."
                     .formatted(option));
