@@ -3,6 +3,7 @@
 The server is `carpool connect`, or stock Spark's `spark-submit`. Either is given a file to ship.
 """
 
+import contextlib
 import os
 import pathlib
 import subprocess
@@ -29,6 +30,23 @@ def rate(_):
     return rules.RATE
 
 
+def fetched(session: SparkSession, number: int) -> set[int]:
+    """What a function finds that keeps the number in its working folder, unless one is there already."""
+
+    def fetch_once(_: int) -> int:
+        with contextlib.suppress(FileExistsError):
+            os.symlink(str(number), "fetched")
+        return int(os.readlink("fetched"))
+
+    return {row[0] for row in session.range(0, 6, 1, 6).select(F.udf(fetch_once, "int")("id")).collect()}
+
+
+def working_folders(session: SparkSession) -> set[str]:
+    """Every session's query has the same shuffle. Each executor's folders have a parent of their own."""
+    here = F.udf(lambda _: os.getcwd())
+    return {row[0] for row in session.range(0, 6, 1, 6).select(here("id")).repartition(2).collect()}
+
+
 port = str(reserve_port())
 is_stock = sys.argv[2].endswith("spark-submit")
 command = [*sys.argv[2:], "--files", written("shipped/rates.txt", "5")]
@@ -43,8 +61,13 @@ with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as connect:
     try:
         address = f"sc://127.0.0.1:{port}" if is_stock else connect.stdout.readline().strip()
         sessions = [SparkSession.builder.remote(address).create() for _ in range(3)]
+        print([fetched(session, number) for number, session in enumerate(sessions)])
+        first, second = map(working_folders, sessions[:2])
+        print("shared folders:", len(first & second))
         for number in (0, 1):
             sessions[number].addArtifacts(written(f"{number}/rules.py", f"RATE = {number}"), pyfile=True)
+        first |= working_folders(sessions[0])
+        print("replaced folders:", len(first) - len(set(map(os.path.dirname, first))))
         for session in sessions[:2]:
             # The two queries have the same shuffle, but for the module.
             rates = session.range(1).select(F.udf(rate, "int")("id").alias("rate")).repartition(2)

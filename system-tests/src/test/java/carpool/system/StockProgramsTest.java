@@ -251,7 +251,8 @@ class StockProgramsTest {
 
     String expected = stock.join().succeeds().out();
     assertThat(notebooks.succeeds().out())
-        .isEqualTo("0\n1\n[2, 2, 2]\npatch\n7 3\n")
+        .isEqualTo(
+            "[{0}, {1}, {2}]\nshared folders: 0\nreplaced folders: 0\n0\n1\n[2, 2, 2]\npatch\n7 3\n")
         .isEqualTo(expected);
   }
 

@@ -184,7 +184,9 @@ private final class Actions(application: Application) extends Internals.Elsewher
 
   private def shipped(stage: Stage, changes: Changes): Shipped = {
     val sc = stage.plan.session.sparkContext
-    val key = (stage.id, LocalProperties.of(sc).own, AddedFiles.of(sc), changes)
+    val session =
+      AddedFiles.isolatedSession(sc).filter(_ => stage.lineage.exists(UserFunctions.areIn))
+    val key = (stage.id, LocalProperties.of(sc).own, AddedFiles.of(sc), changes, session)
     // A long query outlasts `recent`, and a second run of the stage could give it other rows.
     stage.runFor(key) {
       Option(recent.get(key)).getOrElse {
@@ -237,8 +239,11 @@ private final class Actions(application: Application) extends Internals.Elsewher
 
 private object Actions {
 
-  /** A stage's id, and the local properties, added files and changed files that its tasks are given. */
-  private type Key = (Digest, Seq[(String, String)], Seq[(String, Path)], Changes)
+  /**
+   * A stage's id, the local properties, added files and changed files that its tasks are given, and
+   * the notebook's session in whose working folder its functions run.
+   */
+  private type Key = (Digest, Seq[(String, String)], Seq[(String, Path)], Changes, Option[String])
 
   private val MaxRecentStages = 32
   private val IdleNanos = 5000000000L

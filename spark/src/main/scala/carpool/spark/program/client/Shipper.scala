@@ -167,6 +167,7 @@ private final class Shipper(host: HostLine, job: Job, standIns: () => RDD[_] => 
     val router = pack(bound.router)
     val contextSettings = ProgramSettings.forTasks(bound.rows.context.getConf.getAll.toSeq)
     val added = handFiles(AddedFiles.of(bound.rows.context))
+    val session = AddedFiles.isolatedSession(bound.rows.context)
 
     val isAction = bound.rows.isInstanceOf[ResultRDD[_, _]]
     val id = Digest.hasher().putDigest(pack.digest).putString(salt).putString(schema.json)
@@ -183,6 +184,7 @@ private final class Shipper(host: HostLine, job: Job, standIns: () => RDD[_] => 
     if (holdsFunctions || pack.holdsUserCode) {
       for ((key, value) <- contextSettings if !ProgramSettings.Labels(key))
         id.putString(key).putString(value)
+      session.foreach(id.putString)
     }
     // Outside data may have changed, unless its versions say otherwise.
     lineage.outsideRdds.foreach { rdd =>
@@ -227,9 +229,7 @@ private final class Shipper(host: HostLine, job: Job, standIns: () => RDD[_] => 
       added.toMap,
       nodeJars,
       contextSettings,
-      bound.rows.context.applicationId + AddedFiles
-        .sessionWithOwnFiles(bound.rows.context)
-        .mkString,
+      bound.rows.context.applicationId + session.mkString,
       properties.labels,
       isSpreadOnPurpose,
       keepsPartitions = bound.router == Router.ByExpression(inputs.size, SparkPartitionID()),

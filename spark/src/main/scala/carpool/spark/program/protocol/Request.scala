@@ -205,7 +205,7 @@ final case class ReplayInputs(
  * @param addedFiles by name, those that the program added while it ran
  * @param settings those of the Spark context that its tasks see
  * @param context names the Spark context, for each numbers its broadcasts from zero, and the session if
- *   that has added files of its own
+ *   that is a notebook's
  * @param labels local properties for its tasks that are not part of its id
  * @param isSpreadOnPurpose see [[carpool.spark.plan.Stage]]
  * @param keepsPartitions whether each input's rows all go to the partition of the same number

@@ -47,7 +47,7 @@ private final class SentWorkspaces(
 
 private object SentWorkspaces {
 
-  /** A notebook server has one for each session that has added files, and may run for days. */
+  /** A notebook server has one for each session, and may run for days. */
   private val MaxKept = 16L
 
   /** The name and the digests of each added file. */

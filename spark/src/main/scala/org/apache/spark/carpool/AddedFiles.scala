@@ -120,11 +120,12 @@ object AddedFiles {
     Seq(root, own).distinct.flatMap(it => filesIn(it) ++ originalsOf(it)).toMap.toSeq.sortBy(_._1)
   }
 
-  /** The id of the calling thread's session, if it has files that other sessions must not see. */
-  def sessionWithOwnFiles(sc: SparkContext): Option[String] =
-    JobArtifactSet.getActiveOrDefault(sc).state.map(_.uuid).filter { id =>
-      filesIn(root.resolve(id)).nonEmpty || originalsOf(root.resolve(id)).nonEmpty
-    }
+  /**
+   * The id of the calling thread's session, if that is a notebook's. Other sessions must see neither
+   * its artifacts nor what its functions leave in their working folder.
+   */
+  def isolatedSession(sc: SparkContext): Option[String] =
+    JobArtifactSet.getActiveOrDefault(sc).state.map(_.uuid)
 
   def folderOf(session: SparkSession): Path =
     Path.of(SparkFiles.getRootDirectory(), s"${FieldUtils.readField(session, "sessionUUID", true)}")
