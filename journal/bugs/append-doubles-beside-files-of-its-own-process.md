@@ -12,4 +12,4 @@
 
 **Cost.** Some appends that Spark allows need an `ALTER TABLE ... ADD PARTITION` first: one beside files that were saved by path into a managed table, and one to an external partition that a job which still runs has written, and that was then dropped. Of two appends to one new partition, the second fails if the first takes over 20 s to register it.
 
-**What it does not cover.** [Files without a mark in an external table](append-to-an-external-table-registers-unmarked-files.md).
+[A later fix](append-to-an-external-table-registers-unmarked-files.md) covers files without a mark in an external table.

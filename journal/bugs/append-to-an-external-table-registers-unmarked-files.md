@@ -1,9 +1,15 @@
-# An append to an external table registers the files that a failed job of 0.4.0 left
+# An append to an external table registered the files that a failed job of 0.4.0 left
 
 **Found by** reading the limits that earlier fixes had recorded.
 
-**State.** Open, with [a script](../../known-bugs/append-to-an-external-table-registers-unmarked-files/README.md) that writes such a file by hand. [Managed tables are safe](append-doubles-beside-files-of-its-own-process.md).
+**How it showed.** A job of release 0.4.0 or of another pool appended to a new partition, and stopped before it had registered it. The append was given again, and the table had each row twice. [Managed tables were safe](append-doubles-beside-files-of-its-own-process.md).
 
-**Cause.** Release 0.4.0 names its files as Spark does. So they look like those that a Spark job has saved to the partition's path, or that a dropped partition has kept. Spark lets such files join the table.
+**Cause.** In an external table, only files with the mark of one of this pool's tries counted as left over.
 
-**What was considered.** Refusing every file, as in a managed table, would stop the nights that append beside another tool's deliveries. The failed job's log of writes names the table, but not its partitions or files, and `--forget-writes` clears it before the append is repeated.
+**Fix.** A file also counts if it is named as Spark names an insert's. Stock Spark was run with tables of each format: an insert's counter is `.c000`, or, through a Hive SerDe, `-c000` with no format after it. A save to the partition's own path gives `-c000.csv` or the like, and other tools have other names. Those are deliveries, and still join the table.
+
+**Not chosen.** Refusing every file, as in a managed table, would stop the nights that append beside another tool's deliveries. A mark of a complete job proves nothing, since a program may have caught the failure.
+
+**Test.** `UnregisteredFilesTest.norDoesTheProcessThatLeftThemAndAManagedTableNeedsNoMarks`, with its table `fines`, which had 8 rows for 4 without the fix. `InsertedFileNamesTest` has the names.
+
+**Cost.** A dropped partition's files have the same names, as do those of a save with `partitionBy` and of `INSERT OVERWRITE DIRECTORY` in Hive's formats. An append beside them is refused after 20 s, until the partition is added or they are deleted. Spark would make them part of the table. What a failed job of another engine, such as Hive, has left still counts as a delivery.

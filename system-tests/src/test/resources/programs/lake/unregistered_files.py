@@ -20,11 +20,11 @@ def append(table: str) -> None:
     print(table, "has", len(spark.table(table).collect()))
 
 
-def leave_unmarked_file(table: Path) -> None:
-    """Its name is one that release 0.4.0, or Spark itself, would give it."""
+def leave_unmarked_file(table: Path, counter: str) -> None:
+    """Release 0.4.0, or Spark itself, numbers a file .c000 in an insert, and -c000 in a save to the partition's path."""
     (table / "day=1").mkdir(parents=True)
     rows = next(folder.glob("fares/day=1/part-*")).read_bytes()
-    (table / "day=1/part-00000-5f0c2a1e-7b3d-4c58-9e46-0a1b2c3d4e5f.c000.snappy.parquet").write_bytes(rows)
+    (table / f"day=1/part-00000-5f0c2a1e-7b3d-4c58-9e46-0a1b2c3d4e5f{counter}.snappy.parquet").write_bytes(rows)
 
 
 spark.sql(CREATE.format("fares", f"LOCATION '{folder}/fares'"))
@@ -38,9 +38,13 @@ finally:
 append("fares")
 
 spark.sql(CREATE.format("fees", ""))
-leave_unmarked_file(folder / "warehouse/fees")
+leave_unmarked_file(folder / "warehouse/fees", "-c000")
 append("fees")
 
 spark.sql(CREATE.format("dues", f"LOCATION '{folder}/dues'"))
-leave_unmarked_file(folder / "dues")
+leave_unmarked_file(folder / "dues", "-c000")
 append("dues")
+
+spark.sql(CREATE.format("fines", f"LOCATION '{folder}/fines'"))
+leave_unmarked_file(folder / "fines", ".c000")
+append("fines")

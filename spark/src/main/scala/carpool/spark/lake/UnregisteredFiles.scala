@@ -25,9 +25,20 @@ private object UnregisteredFiles {
   private val PollMillis = 250L
 
   /**
+   * Spark puts a point before a file's counter if it chooses the partition's folder itself.
+   * Otherwise it puts a dash, and then only an insert through a Hive SerDe names no format.
+   */
+  private val InsertedFile =
+    """(\d+_0_)?part-\d+-[-0-9a-f]{36}(_\d+)?(\.c\d+.*|-c\d+(\.(gz|bz2|deflate|lz4|snappy|zst))?)""".r
+
+  /** Whether Spark may give this name to a file that it inserts into a partitioned table. */
+  def isNamedAsByAnInsert(name: String): Boolean = InsertedFile.matches(name)
+
+  /**
    * Throws if an append would bring to light the files of a write that did not complete, of any job.
-   * In a managed table any file counts as such. An external table may have those of other tools, or
-   * of a dropped partition, and they join it as in Spark.
+   * In a managed table any file counts as such. In an external table one without a known mark does
+   * if it is named as an insert's are, for release 0.4.0, another pool or Spark may have left it.
+   * What other tools have delivered, or Spark has saved to the partition's own path, joins the table.
    *
    * @param folders those that the append has files for, relative to the table's
    */
@@ -52,7 +63,8 @@ private object UnregisteredFiles {
         staysUnregistered(partition)
       })
     def mayBeLeftOver(file: Path) =
-      table.tableType == CatalogTableType.MANAGED || running.exists(file.getName.contains)
+      table.tableType == CatalogTableType.MANAGED || isNamedAsByAnInsert(file.getName) ||
+        running.exists(file.getName.contains)
 
     for {
       relative <- folders
@@ -78,7 +90,7 @@ private object UnregisteredFiles {
     val values = table.partitionColumnNames
       .map(column => s"${quoteIfNeeded(column)} = ${Literal(partition(column)).sql}")
       .mkString(", ")
-    s"A write that did not complete has left files that no query shows, such as $file. " +
+    s"An unfinished write or a dropped partition has left files that no query shows, such as $file. " +
       s"Delete them, or keep their rows with ALTER TABLE $name ADD PARTITION ($values)."
   }
 }

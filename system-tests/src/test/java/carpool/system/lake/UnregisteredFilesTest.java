@@ -60,7 +60,16 @@ class UnregisteredFilesTest extends InterruptedWrites {
         pool.carpool("run", metastore.options(), program, "--", pool.folder().root(), holds.root());
 
     assertThat(run.succeeds().out())
-        .isEqualTo("fares was refused\nfares has 4\nfees was refused\nfees has 4\ndues has 8\n");
+        .isEqualTo(
+            """
+            fares was refused
+            fares has 4
+            fees was refused
+            fees has 4
+            dues has 8
+            fines was refused
+            fines has 4
+            """);
   }
 
   @Test
