@@ -2,4 +2,16 @@
 
 **Found by** a review of the limits that the guides state.
 
-**State.** Open, with [a script](../../known-bugs/snappy-file-that-is-cut-after-a-line-loads-in-part/README.md). It is what [the fix for cuts within a line](cut-lz4-or-snappy-file-loads-in-part.md) does not cover, and that page says why no reader can tell.
+**State.** Open, with [a script](../../known-bugs/snappy-file-that-is-cut-after-a-line-loads-in-part/README.md). No fix is possible that still loads every whole file.
+
+**Why.** Each block's declared lengths are checked, but they say nothing of the blocks after it. So the cut file has exactly the bytes that Hadoop writes for the shorter text. `CutFilesTest` shows both halves of that: it cuts a file of each kind at every byte, and only those cuts are read that equal a file which a writer has finished.
+
+| Format | Cuts that no reader can tell from a whole file |
+|---|---|
+| LZ4 and Snappy in Hadoop's blocks, Snappy in frames | After any block. `load` [refuses those within a line](cut-lz4-or-snappy-file-loads-in-part.md), unless `wholeText` makes the file one value |
+| gzip, deflate, bzip2, zstd, LZ4 in frames | None in a file of one stream. In a file of several, as from `pbzip2`, `pzstd` or `cat`, those between two streams |
+| Not compressed | Any, unless the rest is a malformed record |
+
+**What the search did find.** Other cuts loaded in part, and are now refused: [within a frame](cut-zstd-or-framed-file-loads-in-part.md), and [before the first byte](compressed-file-that-is-cut-to-nothing-loads-as-no-rows.md).
+
+**Not chosen.** A killed writer's last block is usually full, but so is that of some whole files, and a writer may end a block early. `bgzip` ends a file with an empty stream, which gzip does not require and `load` does not look for.

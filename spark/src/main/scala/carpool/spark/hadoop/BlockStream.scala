@@ -79,7 +79,7 @@ private[spark] object BlockStream {
   def lz4(file: InputStream): InputStream = {
     val in = new BufferedInputStream(file)
     if (startsWith(in, FramedLZ4CompressorInputStream.matches))
-      new FramedLZ4CompressorInputStream(in, true)
+      WholeFrames.lz4(in)
     else
       new BlockStream(
         in,
@@ -94,7 +94,7 @@ private[spark] object BlockStream {
   def snappy(file: InputStream): InputStream = {
     val in = new BufferedInputStream(file)
     if (startsWith(in, FramedSnappyCompressorInputStream.matches))
-      new FramedSnappyCompressorInputStream(in)
+      WholeFrames.snappy(in)
     else
       new BlockStream(
         in,

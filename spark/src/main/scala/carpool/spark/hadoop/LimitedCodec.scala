@@ -106,7 +106,7 @@ object LimitedCodec {
     override def createDecompressor(): Decompressor = null
 
     override def createInputStream(in: InputStream): CompressionInputStream =
-      limited(new ZstdInputStreamNoFinalizer(in))
+      limited(if (isStrict) WholeFrames.zstd(in) else new ZstdInputStreamNoFinalizer(in))
 
     override def createInputStream(in: InputStream, state: Decompressor): CompressionInputStream =
       createInputStream(in)

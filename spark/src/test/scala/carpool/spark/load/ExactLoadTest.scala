@@ -158,6 +158,19 @@ class ExactLoadTest {
     }
   }
 
+  @Test def aZstdFileThatWasCutInItsSecondFrameIsRefused(): Unit = {
+    val frames = Seq("id\n10\n", "20\n30\n").flatMap(text => loads.packed("a.zst", text.getBytes))
+    folderOf("a.csv.zst" -> frames.toArray).gives("10", "20", "30")
+    folderOf("a.csv.zst" -> frames.dropRight(2).toArray).isRefused("a.csv.zst")
+  }
+
+  @Test def aCompressedFileThatWasCutToNothingIsRefused(): Unit =
+    for (ending <- Seq("gz", "bz2", "zst", "deflate", "lz4", "snappy")) {
+      val (name, other) = (s"a.log.$ending", "b.log" -> "one\n".getBytes)
+      folderOf(name -> loads.packed(name, Array.emptyByteArray), other).gives("one")
+      folderOf(name -> Array.emptyByteArray, other).isRefused(name, "cut short")
+    }
+
   @Test def aPipeIsRefused(): Unit = {
     val logs = folder("a.log" -> "one\n", "empty.log" -> "")
     logs.gives("one")

@@ -10,6 +10,7 @@ import org.apache.hadoop.conf.Configuration
 import org.apache.hadoop.fs.{FileStatus, GlobPattern, LeaseRecoverable, LocalFileSystem, Path}
 import org.apache.hadoop.fs.viewfs.ViewFileSystem
 import org.apache.hadoop.hdfs.web.WebHdfsFileSystem
+import org.apache.hadoop.io.compress.CompressionCodecFactory
 import org.apache.spark.sql.SparkSession
 import org.apache.spark.sql.execution.datasources.{DataSource, PartitionDirectory}
 import org.apache.spark.sql.execution.streaming.sinks.{FileStreamSink, FileStreamSinkLog}
@@ -46,6 +47,7 @@ private[load] final class Listing(name: String, fileGlob: Option[String], conf: 
     throw new UserError(s"${ReadErrors.shown(name)} does not exist; check the path")
   FileSystems.explaining("open", name)(new TableFormats(files, isGlob).requirePlainFiles(matches))
   FileSystems.explaining("open", name)(requireRegularFiles())
+  requireNoBlankCompressedFile()
 
   // Spark passes over such a file even if the path spells out its name.
   for (file <- matches.find(it => it.isFile && counts(it) && isHidden(it.getPath.getName)))
@@ -263,6 +265,16 @@ private[load] final class Listing(name: String, fileGlob: Option[String], conf: 
             "each file more than once; write what it gives to a file, and load that"
         )
     case _ =>
+  }
+
+  /** Even an empty text has some bytes once it is compressed. Spark would pass over such a file. */
+  private def requireNoBlankCompressedFile(): Unit = {
+    lazy val codecs = new CompressionCodecFactory(conf)
+    for (file <- named.find(file => file.getLen == 0 && codecs.getCodec(file.getPath) != null))
+      throw new UserError(
+        s"${ReadErrors.shown(file.getPath.toString)} has no bytes, but is named as a compressed " +
+          "file, so it may have been cut short; copy it again, or delete it if it is meant to be empty"
+      )
   }
 
   /** The files whose names count, in their order. */
