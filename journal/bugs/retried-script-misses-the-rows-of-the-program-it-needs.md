@@ -12,4 +12,4 @@
 
 **Cost.** A retried script reads the records of the jobs that it needs.
 
-**Limits.** That refusal misses a column's default, dynamic SQL, `range`, and a stamp that is saved and read back. An SQL job without a metastore keeps the first attempt's time after such a program.
+**Limits.** [Such a script's windows move](script-after-a-retried-program-has-a-later-time.md). [An SQL job without a metastore](sql-in-a-retry-misses-the-stamps-of-its-program.md) keeps the first attempt's time after such a program.

@@ -16,6 +16,6 @@ Four cases of `RunIdTest` were seen to fail without the check for later writes. 
 
 **Not chosen.** Refusing every changed restartable program is simpler, but stops the ordinary retry in which a needed query has seen late rows.
 
-**Limit.** Nothing records the state of a path or a database. A restartable program whose code or needed outputs have changed still writes there again, as its user has allowed.
+**Limit.** Nothing records the state of a path or a database. So a retry [asks before it writes there again](changed-restartable-program-runs-over-a-corrected-path.md).
 
 **Cost.** More retries are refused until someone gives `--keep`, `--forget-writes` or a new id. A submission reads each table that its complete programs changed.

@@ -10,4 +10,4 @@
 
 **Test.** `ScriptRetryTest.eachTimeThatItStartsOverItsClockIsAfterItsEarlierStamps`.
 
-**Cost.** If the first attempt itself ran past midnight, a script that starts over has the later date.
+**Cost.** If the first attempt itself ran past midnight, a script that starts over has the later date, and [may not compute with it](script-that-starts-over-after-midnight-computes-another-day.md).

@@ -91,6 +91,14 @@ public final class History {
     return needs;
   }
 
+  /** False if the job may have written in that night, or the night is forgotten. */
+  boolean wroteNothingIn(String job, String night) {
+    return readNight(night).stream()
+        .flatMap(it -> jobsOf(it, List.of(job)).stream())
+        .anyMatch(
+            it -> it.state().finished() && !it.takenOver() && it.program().writes().isEmpty());
+  }
+
   /** See {@link AttemptTimes#after}. */
   Optional<Instant> timeAfter(Set<String> needs, String runId, String firstAttempt) {
     return readNight(firstAttempt)

@@ -28,16 +28,27 @@ public record RetriedScript(Instant start, boolean followsARetriedProgram) {
         .map(clock -> of(journal, script, night, clock));
   }
 
+  /** When the run's first attempt came to the script. This is also known within that attempt. */
+  public static Optional<Instant> beginningOf(Journal journal, String job) {
+    JobRecord script = journal.job(job).orElseThrow();
+    return journal.night(script.night()).flatMap(script::clockFor).map(RetriedScript::timeOf);
+  }
+
+  private static Instant timeOf(Decisions.Clock clock) {
+    return Instant.EPOCH.plus(clock.micros(), ChronoUnit.MICROS);
+  }
+
   private static RetriedScript of(
       Journal journal, JobRecord script, Night night, Decisions.Clock clock) {
     String name = script.job().name();
     Set<String> needs = journal.history().needsOf(name);
-    Instant began = Instant.EPOCH.plus(clock.micros(), ChronoUnit.MICROS);
+    Instant began = timeOf(clock);
     Instant stopped =
         journal
             .history()
             .timeAfter(Set.of(name), night.effectiveRunId(), clock.night())
             .filter(began::isBefore)
+            .filter(end -> !journal.history().wroteNothingIn(name, clock.night()))
             .orElse(began);
     // Each retry's stamps come after those of the retries before it.
     long laterMillis = (long) script.identity().nights().size() * night.jobs().size();

@@ -1,5 +1,6 @@
 package carpool.metadata.journal;
 
+import carpool.metadata.catalog.CatalogWrites;
 import carpool.metadata.common.UserError;
 import carpool.metadata.jobs.ApplicationSpec;
 import carpool.metadata.jobs.EarlierRun;
@@ -60,7 +61,7 @@ final class RetryMessages {
     String remedy = night.again() ? "leave out --again" : "give --keep " + job.name();
     String risk =
         job.laterWrites().isEmpty()
-            ? ""
+            ? riskOutsideThePool(run.writes())
             : "Another run could undo %s. ".formatted(String.join(" and ", job.laterWrites()));
     return new UserError(
         "nothing was submitted, because %s has completed under this run id, and %s. %s%sTo keep that run, %s. %s"
@@ -102,13 +103,24 @@ final class RetryMessages {
   }
 
   static String inputChangedAfterWriting(JobRecord program) {
+    WriteLog writes = program.program().writes();
     String result =
         program.identity().ranInAnEarlierRelease()
             ? "may have another result since the upgrade"
             : "now has another result";
-    return "it was not started, because it has completed under this run id, and a job that it needs %s. %sTo finish the night with what it did, give --keep %s. %s"
+    return "it was not started, because it has completed under this run id, and a job that it needs %s. %s%sTo finish the night with what it did, give --keep %s. %s"
         .formatted(
-            result, describe(program.program().writes()), program.job().name(), HOW_TO_REPEAT);
+            result,
+            riskOutsideThePool(writes),
+            describe(writes),
+            program.job().name(),
+            HOW_TO_REPEAT);
+  }
+
+  private static String riskOutsideThePool(WriteLog writes) {
+    return CatalogWrites.areAllOf(writes)
+        ? ""
+        : "Another run could undo later changes to what it wrote outside the pool's tables. ";
   }
 
   static UserError savedRowsWereReplaced(String name, List<String> tables, EarlierRun run) {

@@ -1,5 +1,6 @@
 package carpool.metadata.journal;
 
+import carpool.metadata.catalog.CatalogWrites;
 import carpool.metadata.common.UserError;
 import carpool.metadata.jobs.ApplicationSpec;
 import carpool.metadata.jobs.EarlierRun;
@@ -320,7 +321,15 @@ public final class RetryRules {
 
   /** A restartable program is safe to repeat over its own writes, but not over those of others. */
   private boolean isSafeToRepeat(SubmittedJob job, EarlierRun complete) {
-    return isMeantToBeRestartable(job, complete) && job.laterWrites().isEmpty();
+    return isMeantToBeRestartable(job, complete)
+        && job.laterWrites().isEmpty()
+        && !mayUndoUnseenChanges(job, complete);
+  }
+
+  /** Only the user knows whether others have changed a path or a database since. */
+  private boolean mayUndoUnseenChanges(SubmittedJob job, EarlierRun complete) {
+    boolean isAllowed = options.forgetWrites() && !optionIsMeantForAnother(job);
+    return job.isRetry() && !isAllowed && !CatalogWrites.areAllOf(complete.writes());
   }
 
   private boolean isMeantToBeRestartable(SubmittedJob job, EarlierRun complete) {

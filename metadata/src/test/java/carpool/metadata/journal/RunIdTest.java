@@ -240,6 +240,44 @@ class RunIdTest extends OneKeeper {
   }
 
   @Test
+  void anEditedRestartableProgramRunsAgainOverAPathOnlyOnRequest() {
+    nights.run("monday").restartable("billing").submit(billing);
+    saveToAPathAndComplete(billing);
+
+    assertThatThrownBy(() -> nights.run("monday").restartable("billing").submit(edited(billing)))
+        .hasMessageContainingAll("outside the pool's tables", "file:/exports", "--forget-writes");
+    assertThat(nights.run("monday").restartable("billing").submit(billing))
+        .containsExactly(COMPLETE);
+    assertThat(nights.run("monday").restartable("billing").forgetWrites().submit(edited(billing)))
+        .containsExactly(QUEUED);
+  }
+
+  @Test
+  void aRestartableProgramWhoseInputHasChangedRunsAgainOverAPathOnlyOnRequest() {
+    Job writer = needing(billing, query);
+    nights.run("monday").restartable("billing").submit(query, writer);
+    nights.complete(query);
+    saveToAPathAndComplete(writer);
+
+    nights.run("monday").restartable("billing").submit(query, writer);
+    nights.complete(query, "other rows");
+    assertThat(nights.resolve(writer)).isEqualTo(FAILED);
+    assertThat(nights.record(writer).error()).contains("outside the pool's", "--keep billing");
+
+    nights.run("monday").restartable("billing").forgetWrites().submit(query, writer);
+    nights.complete(query, "other rows");
+    assertThat(nights.resolve(writer)).isEqualTo(QUEUED);
+  }
+
+  private void saveToAPathAndComplete(Job job) {
+    var save = new Write("write to", "file:/exports");
+    nights.start(job);
+    nights.update(
+        job, now -> now.withProgram(now.program().withWrites(it -> it.begin(save).confirm(save))));
+    nights.complete(job);
+  }
+
+  @Test
   void aRetryOfAnOlderRunDoesNotRepeatARestartableProgramOverALaterRun() {
     for (String day : List.of("monday", "tuesday")) {
       nights.run(day).restartable("billing").submit(billing);

@@ -157,6 +157,20 @@ class ScriptRetryTest extends OneKeeper {
   }
 
   @Test
+  void ifItHadWrittenNothingItStartsOverAtTheTimeAtWhichItBegan() {
+    Job after = SimulatedNights.needing(SimulatedNights.program("after"), daily);
+    nights.run("tuesday").submit(daily, after);
+    planFor(nights.record(daily).night());
+    nights.update(daily, now -> now.withState(FAILED).withSeconds(86_400));
+    nights.fail(after);
+    nights.run("tuesday").submit(daily, after);
+
+    Instant began = RetriedScript.beginningOf(pool.journal(), "daily").orElseThrow();
+    assertThat(RetriedScript.of(pool.journal(), "daily").orElseThrow().start())
+        .isBetween(began, began.plusSeconds(1));
+  }
+
+  @Test
   void itFollowsTheClockOfANeededProgramOnlyIfThatRanInARetry() {
     Job ingest = SimulatedNights.program("ingest");
     Job mart = SimulatedNights.needing(daily, ingest);

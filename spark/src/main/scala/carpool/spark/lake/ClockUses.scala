@@ -1,9 +1,11 @@
 package carpool.spark.lake
 
 import scala.collection.mutable
+import scala.util.Try
 
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.plans.logical._
+import org.apache.spark.sql.classic.SparkSession
 import org.apache.spark.sql.types.{DateType, StringType, TimestampNTZType, TimestampType}
 
 /** Follows the present time through an analysed statement. A stamp is a column that is only that time. */
@@ -49,6 +51,9 @@ private final class ClockUses(statement: LogicalPlan) {
   private def readsClock(expression: Expression): Boolean = expression match {
     case _: CurrentDate => true
     case subquery: SubqueryExpression => subquery.plan.output.exists(isStamp)
+    // Spark has made a constant of a column's default.
+    case date @ Literal(_: Int, DateType) if textOf(date).exists(InText.findFirstIn(_).nonEmpty) =>
+      true
     // A view's text is parsed again for each use.
     case literal: Literal => textOf(literal).exists(TypedLiteral.matches)
     case _ => isStamp(expression) || parsesANamedTime(expression)
@@ -59,10 +64,21 @@ private object ClockUses {
   val NamedTime = """\s*(?i:now|today|yesterday|tomorrow)\s*"""
   val TypedLiteral = raw"""(?i)\b(date|timestamp\w*)\s*['"]$NamedTime['"]""".r
 
-  private def operatorsIn(plan: LogicalPlan): Seq[LogicalPlan] =
+  /** Matches the words with which SQL may read the clock. */
+  val InText =
+    ("""(?i)\b(current_date|curdate|current_timestamp|localtimestamp|now\s*\(|unix_timestamp\s*\(\s*\))""" +
+      s"|['\"]$NamedTime['\"]").r
+
+  def operatorsIn(plan: LogicalPlan): Seq[LogicalPlan] =
     (plan.children ++ plan.innerChildren)
       .collect { case below: LogicalPlan => below }
       .flatMap(operatorsIn) :+ plan
+
+  /** The value of a parsed expression. A failure is left to the statement that has it. */
+  def valueOf(session: SparkSession, constant: Expression): Option[Any] = Try {
+    val query = Project(Seq(Alias(constant, "value")()), OneRowRelation())
+    session.sessionState.executePlan(query).executedPlan.executeCollectPublic().head.get(0)
+  }.toOption
 
   private def textOf(literal: Literal): Option[String] = for {
     sql <- literal.origin.sqlText

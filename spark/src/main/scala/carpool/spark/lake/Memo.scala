@@ -32,7 +32,7 @@ private object Memo {
   /** It is not finished, and writes to the table that the values name: see [[InterruptedWrite]]. */
   val Target = "target"
 
-  /** It is the next to run, and the value is the time that it sees: see [[ScriptClock]]. */
+  /** It is the next to run, and the values are the times of its clock: see [[ScriptClock]]. */
   val Time = "time"
 
   /** It is the next to run, and the value is [[Script.digestAround]] it. */

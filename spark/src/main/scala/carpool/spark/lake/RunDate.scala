@@ -5,6 +5,7 @@ import java.time.{Instant, LocalDate}
 import scala.util.Try
 
 import carpool.metadata.common.UserError
+import org.apache.spark.sql.catalyst.analysis.UnresolvedExecuteImmediate
 import org.apache.spark.sql.catalyst.plans.logical.{CompoundBody, CreateView}
 import org.apache.spark.sql.catalyst.util.DateTimeUtils
 import org.apache.spark.sql.classic.SparkSession
@@ -12,15 +13,13 @@ import org.apache.spark.sql.execution.CommandExecutionMode
 import org.apache.spark.sql.execution.command.CreateViewCommand
 
 /**
- * A script reads the real clock if it needs a program that ran in a retry. On a later date it would
- * compute another day than the run is for. A statement that only stamps its rows with the present time may go on.
+ * A script's clock can have a later date than its run: if it needs a program that ran in a retry, or
+ * starts over after a try that ran past midnight. It would then compute another day than the run is
+ * for. A statement that only stamps its rows with the present time may go on.
  */
 private object RunDate {
-  private val ClockFunction =
-    ("""(?i)\b(current_date|curdate|current_timestamp|localtimestamp|now\s*\(|unix_timestamp\s*\(\s*\))""" +
-      s"|['\"]${ClockUses.NamedTime}['\"]").r
-  private val Identifier = """(?i)\bidentifier\s*\(""".r
-  private val TimeTravel = """(?i)\b(timestamp|system_time)\s+as\s+of\s.*""".r
+  private val EarlyCall = """(?i)\b(identifier|range)\s*\(""".r
+  private val AsOf = """(?i)\b(timestamp|system_time)\s+as\s+of\s.*""".r
 
   /** @param began when the first attempt at the run did */
   def requireSameFor(session: SparkSession, sql: String, began: Instant, now: Instant): Unit = {
@@ -28,11 +27,14 @@ private object RunDate {
     val day = LocalDate.ofInstant(began, zone)
     lazy val parsed = session.sessionState.sqlParser.parsePlan(sql)
     def computesWithClock = StatementKinds.revealed(parsed) match {
-      case _ if earlyParts(sql).exists(ClockFunction.findFirstIn(_).nonEmpty) => true
+      case _ if earlyParts(sql).exists(ClockUses.InText.findFirstIn(_).nonEmpty) => true
       case _: CreateView | _: CreateViewCommand => false
+      case dynamic: UnresolvedExecuteImmediate =>
+        val text = ClockUses.valueOf(session, dynamic.sqlStmtStr)
+        ClockUses.InText.findFirstIn(s"$sql ${text.getOrElse("")}").nonEmpty
       // To analyse these is to run them.
       case kind if kind.isInstanceOf[CompoundBody] || StatementKinds.writesUnseen(parsed) =>
-        ClockFunction.findFirstIn(sql).nonEmpty
+        ClockUses.InText.findFirstIn(sql).nonEmpty
       // A partition's value is no expression.
       case _ if ClockUses.TypedLiteral.findFirstIn(sql).nonEmpty => true
       case _ =>
@@ -49,7 +51,7 @@ private object RunDate {
 
   /** The parts of a statement that Spark makes constants of while it analyses it. */
   private def earlyParts(sql: String): Iterator[String] =
-    TimeTravel.findAllIn(sql) ++ Identifier.findAllMatchIn(sql).map { found =>
+    AsOf.findAllIn(sql) ++ EarlyCall.findAllMatchIn(sql).map { found =>
       val rest = sql.drop(found.end)
       val depths =
         rest.iterator.map(Map('(' -> 1, ')' -> -1).withDefaultValue(0)).scanLeft(1)(_ + _)

@@ -11,8 +11,13 @@ import scala.collection.mutable
  * for each statement, so that the statements' stamps keep their order.
  *
  * @param stopped for a later try, a statement's index and its time
+ * @param mustKeepDateOf when the run began, if the script has started over. If it has done so on a
+ *   later date, no statement may compute with the clock: see [[RunDate]].
  */
-private final class ScriptClock(stopped: Option[(Int, Instant)]) {
+private final class ScriptClock(
+    stopped: Option[(Int, Instant)],
+    val mustKeepDateOf: Option[Instant]
+) {
   private val times = mutable.Map.empty[Int, Instant]
 
   def timeOf(index: Int): Instant = stopped match {
@@ -20,16 +25,21 @@ private final class ScriptClock(stopped: Option[(Int, Instant)]) {
     case None => times.getOrElseUpdate(index, Instant.now)
   }
 
-  def memoOf(index: Int): Memo = Memo(index, Memo.Time, Seq(s"${timeOf(index)}"))
+  def standsAt: Option[Instant] = stopped.map(_._2)
+
+  def memoOf(index: Int): Memo =
+    Memo(index, Memo.Time, (timeOf(index) +: mustKeepDateOf.toSeq).map(_.toString))
 }
 
 private object ScriptClock {
 
-  /** @param began when the run did, unless this is its first try */
-  def fromTheStart(began: Option[Instant]): ScriptClock = new ScriptClock(began.map(0 -> _))
+  /** @param time that of the first statement, unless the script reads the real clock */
+  def fromTheStart(time: Option[Instant], mustKeepDateOf: Option[Instant]): ScriptClock =
+    new ScriptClock(time.map(0 -> _), mustKeepDateOf)
 
   /** Release 0.4.0 recorded none. */
   def recordedIn(memos: Seq[Memo]): Option[ScriptClock] = memos.collectFirst {
-    case Memo(index, Memo.Time, Seq(time)) => new ScriptClock(Some(index -> Instant.parse(time)))
+    case Memo(index, Memo.Time, time +: began) =>
+      new ScriptClock(Some(index -> Instant.parse(time)), began.headOption.map(Instant.parse))
   }
 }

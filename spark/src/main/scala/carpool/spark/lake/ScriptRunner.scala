@@ -19,6 +19,7 @@ import org.apache.spark.sql.classic.SparkSession
  * @param firstAttempt in a retry, the time with which the script starts from its first statement
  * @param followsARetriedProgram whether it needs a program that has read the real clock since then. It
  *   then reads that clock too, or the program's stamps would be in its future.
+ * @param began when the run's first attempt came to the script
  */
 final class ScriptRunner(
     script: Script,
@@ -27,7 +28,8 @@ final class ScriptRunner(
     print: String => Unit,
     tell: String => Unit,
     firstAttempt: Option[Instant] = None,
-    followsARetriedProgram: Boolean = false
+    followsARetriedProgram: Boolean = false,
+    began: Option[Instant] = None
 ) {
   import ScriptRunner._
 
@@ -42,7 +44,10 @@ final class ScriptRunner(
   def run(session: SparkSession): Unit = {
     val found = recorder.state
     hasUsersCode = script.callsJava || found.script != null
-    val fromTheStart = ScriptClock.fromTheStart(firstAttempt.filterNot(_ => followsARetriedProgram))
+    val fromTheStart = ScriptClock.fromTheStart(
+      firstAttempt.filterNot(_ => followsARetriedProgram),
+      began.filter(_ => firstAttempt.nonEmpty || found.script != null)
+    )
     def sessionWith(spark: SparkSession, clock: ScriptClock) =
       new ScriptSession(
         script,

@@ -90,8 +90,7 @@ private final class ScriptSession(
   /** Also describes each temporary view that the statement has made, changed or dropped. */
   private def execute(index: Int, isNew: Boolean = false): (QueryExecution, Seq[String]) = {
     script.prepare(session, index)
-    for (began <- mustKeepDateOf if isNew)
-      RunDate.requireSameFor(session, script.sql(index), began, clock.timeOf(index))
+    if (isNew) requireSoundClock(index)
     val before = temporaryViews
     val query = session.sql(script.sql(index)).queryExecution
     val after = temporaryViews
@@ -100,6 +99,13 @@ private final class ScriptSession(
         Script.digestOf(name + after.get(name).map(shapeOf)).take(16)
     }
     query -> changed
+  }
+
+  private def requireSoundClock(index: Int): Unit = {
+    val sql = script.sql(index)
+    clock.mustKeepDateOf.foreach(RunDate.requireSameFor(session, sql, _, clock.timeOf(0)))
+    mustKeepDateOf.foreach(RunDate.requireSameFor(session, sql, _, clock.timeOf(index)))
+    clock.standsAt.foreach(TimeTravel.requireBefore(session, sql, _))
   }
 
   private def temporaryViews: Map[String, TemporaryViewRelation] = {

@@ -32,12 +32,16 @@ class ScriptResumeTest {
   private var state = ProgramState.NONE
   private val timesSeen = mutable.Map.empty[String, Instant]
   private var firstAttempt = Option.empty[Instant]
+  private var began = Option.empty[Instant]
+  private var followsAProgram = true
   private object Killed extends ControlThrowable
 
   @BeforeEach def startAfresh(): Unit = {
     state = ProgramState.NONE
     timesSeen.clear()
     firstAttempt = None
+    began = None
+    followsAProgram = true
     spark.sql("DROP DATABASE IF EXISTS dw CASCADE")
     spark.sql("CREATE DATABASE dw")
   }
@@ -66,7 +70,8 @@ class ScriptResumeTest {
       print,
       _ => (),
       firstAttempt,
-      followsARetriedProgram = firstAttempt.nonEmpty
+      followsARetriedProgram = firstAttempt.nonEmpty && followsAProgram,
+      began
     ).run(session)
     printed.toSeq
   }
@@ -130,6 +135,77 @@ class ScriptResumeTest {
     val stamps = "CREATE TABLE dw.stamps USING parquet AS SELECT d, now() AS at;" +
       "INSERT INTO IDENTIFIER('dw.stamps') SELECT d, now() UNION ALL SELECT d, ts FROM stamped; SELECT 7"
     assertEquals(Seq("7"), run(begun + stamps)())
+  }
+
+  @Test def onALaterDateTheClockIsNotReadThroughRangeDynamicSqlOrADefault(): Unit = {
+    val begun = "DECLARE late = 'SELECT current_' || 'date()'; DECLARE plain = 'SELECT 7';" +
+      "CREATE TABLE dw.days (n INT, day DATE DEFAULT current_date(), paid DATE, at TIMESTAMP) USING parquet;"
+    kill(begun, 3, isConfirmed = true)
+    firstAttempt = Some(Instant.parse("2020-01-04T12:00:00Z"))
+
+    Seq(
+      "SELECT id FROM range(unix_date(curdate()), unix_date(curdate()) + 1)",
+      "INSERT INTO dw.days (n) VALUES (1)",
+      "EXECUTE IMMEDIATE late"
+    ).foreach { rest =>
+      val before = state
+      assertRefused(begun + rest, "reads the clock")
+      state = before
+    }
+    val rest =
+      "INSERT INTO dw.days (day, at) SELECT DATE '2020-01-04', now() FROM range(1); EXECUTE IMMEDIATE plain"
+    assertEquals(Seq("7"), run(begun + rest)())
+  }
+
+  @Test def aRetryThatStartsOverAfterMidnightComputesNoOtherDayHoweverOftenItIsResumed(): Unit = {
+    val begun = s"SET TIME ZONE 'UTC'; $Ledger SELECT now();"
+    followsAProgram = false
+    began = Some(Instant.parse("2020-01-04T23:50:00Z"))
+    firstAttempt = Some(Instant.parse("2020-01-05T00:10:00Z"))
+    assertRefused(begun + "SELECT current_date()", "reads the clock", "DATE '2020-01-04'")
+    state = state.withWrites(_.begin(new Write("change", "the lake")))
+    assertRefused(begun + "SELECT current_date()", "reads the clock", "DATE '2020-01-04'")
+    assertEquals("2020-01-04", run(begun + "SELECT DATE '2020-01-04'")().last)
+
+    state = ProgramState.NONE
+    firstAttempt = Some(Instant.parse("2020-01-04T23:55:00Z"))
+    assertEquals(
+      Seq("true"),
+      run("SET TIME ZONE 'UTC'; SELECT current_date() > '2000'")().takeRight(1)
+    )
+  }
+
+  @Test def onlyAFirstTryOrAResumedOneMayComputeALaterDayThanItsRunBeganOn(): Unit = {
+    val text = "CREATE TABLE IF NOT EXISTS dw.ledger (n INT) USING parquet;" +
+      "INSERT INTO dw.ledger VALUES (1); SELECT current_date() > '2000'"
+    began = Some(Instant.parse("2020-01-04T12:00:00Z"))
+    kill(text, 1, isConfirmed = true)
+    assertEquals(Seq("true"), run(text)())
+
+    startAfresh()
+    began = Some(Instant.parse("2020-01-04T12:00:00Z"))
+    kill(text, 2)
+    state = state.withRestartable(true)
+    assertRefused(text, "reads the clock")
+  }
+
+  /** A Parquet table has no snapshots, so Spark's own error shows that a statement was let through. */
+  @Test def aLaterTryDoesNotReadATableAsOfItsStandingClock(): Unit = {
+    val travel = "dw.ledger TIMESTAMP AS OF"
+    // Spark is not patched here, so the text names the time at which the clock stands.
+    val now = "least(now(), TIMESTAMP '2020-01-04 12:00:00Z')"
+    val (refused, letThrough) = ("as of now", "TIME_TRAVEL")
+    run(Ledger)()
+    assertRefused(s"SELECT * FROM $travel $now", letThrough)
+    followsAProgram = false
+    firstAttempt = Some(Instant.parse("2020-01-04T12:00:00Z"))
+
+    assertRefused(s"SELECT * FROM $travel $now", refused)
+    assertRefused(s"WITH l AS (SELECT * FROM $travel $now) SELECT * FROM l", refused)
+    assertRefused(s"INSERT INTO dw.ledger SELECT (SELECT max(n) FROM $travel $now)", refused)
+    assertRefused(s"CREATE TABLE dw.copy USING parquet AS SELECT * FROM $travel $now", refused)
+    assertRefused(s"SELECT * FROM $travel $now - INTERVAL 1 HOUR", letThrough)
+    assertRefused(s"SELECT * FROM $travel '2020-01-05'", letThrough)
   }
 
   @Test def aScriptThatIsKilledAfterAnyStatementGivesTheSameRows(): Unit = {

@@ -174,7 +174,8 @@ object ApplicationMain {
           System.out.println,
           tell,
           retry.map(_.start),
-          retry.exists(_.followsARetriedProgram)
+          retry.exists(_.followsARetriedProgram),
+          RetriedScript.beginningOf(application.pool.journal, job.name).toScala
         )
       runner.run(session)
       !runner.mayHaveRunUsersCode && !JavaCalls.wereMade
