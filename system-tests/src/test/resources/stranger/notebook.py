@@ -6,17 +6,16 @@ import select
 import socket
 import subprocess
 import sys
+from pathlib import Path
 
 import grpc
 from holds import hold
 from pyspark.sql import SparkSession
 
+sys.path.append(str(Path(__file__).resolve().parents[1] / "programs"))
+from ports import reserve_port
+
 carpool, pool, holds = sys.argv[1:]
-
-
-def free_port():
-    with socket.create_server(("127.0.0.1", 0)) as free:
-        return free.getsockname()[1]
 
 
 @contextlib.contextmanager
@@ -43,7 +42,7 @@ def opens(address, port):
     return True
 
 
-first, second = free_port(), free_port()
+first, second = reserve_port(), reserve_port()
 squatters = []
 with contextlib.suppress(OSError):
     squatters.append(socket.create_server(("::1", first), family=socket.AF_INET6))

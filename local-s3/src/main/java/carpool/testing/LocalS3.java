@@ -4,8 +4,9 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.net.HttpURLConnection;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.Proxy;
-import java.net.ServerSocket;
+import java.net.Socket;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -30,6 +31,9 @@ public final class LocalS3 implements AutoCloseable {
   private static final Pattern CLIENT_JARS =
       Pattern.compile("/(hadoop-aws|software/amazon|httpcomponents|reactivestreams)/");
 
+  /** Keeps the port from all who ask for any free one. The server, which names it, can listen. */
+  private final Socket reservation = new Socket();
+
   private final Path folder;
   private final String endpoint;
   private final String bucket;
@@ -41,10 +45,9 @@ public final class LocalS3 implements AutoCloseable {
   public LocalS3(Path folder) throws IOException, InterruptedException {
     this.folder = Files.createDirectories(folder);
     System.setProperty("aws.disableEc2Metadata", "true");
-    int port;
-    try (var probe = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      port = probe.getLocalPort();
-    }
+    reservation.setReuseAddress(true);
+    reservation.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
+    int port = reservation.getLocalPort();
     endpoint = "http://127.0.0.1:" + port;
     // Hadoop caches a client for each bucket's name, so two servers must not share a name.
     bucket = "lake-" + port;
@@ -96,6 +99,7 @@ public final class LocalS3 implements AutoCloseable {
   public void close() throws IOException {
     server.getOutputStream().close();
     server.onExit().join();
+    reservation.close();
   }
 
   private Process start() throws IOException {

@@ -52,8 +52,11 @@ def visit(connect):
     return 1
 
 
-with socket.create_server(("127.0.0.1", 0)) as free:
-    port = str(free.getsockname()[1])
+# Keeps the port from all who ask for any free one. The command, which names it, can listen.
+reservation = socket.socket()
+reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+reservation.bind(("127.0.0.1", 0))
+port = str(reservation.getsockname()[1])
 # It must end with this process, however that ends, or it would keep the server for ever.
 command = ["setpriv", "--pdeathsig", "KILL", *carpool, "connect", "--port", port, "--python", sys.executable]
 # At a normal exit, a lost session would spend ten minutes calling a server that has gone.

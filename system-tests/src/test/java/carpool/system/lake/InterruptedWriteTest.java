@@ -98,7 +98,7 @@ class InterruptedWriteTest extends InterruptedWrites {
   @Test
   void soDoesAnOverwriteThatStartsAfresh() {
     for (String depot : List.of("PARTITION (Depot = 'oslo') SELECT id", "SELECT id, 'oslo'")) {
-      String table = "days" + depot.length();
+      String table = "afresh" + depot.length();
       String insert = "INSERT OVERWRITE %s %s FROM range(0, 4, 1, 2)".formatted(table, depot);
       Path script = interrupted(table, "STORED AS TEXTFILE", insert);
 
