@@ -160,7 +160,11 @@ public final class Session implements Closeable {
   }
 
   public Op createEphemeral(String path) {
-    return Op.create(absolute(path), EMPTY, acl, CreateMode.EPHEMERAL);
+    return createEphemeral(path, EMPTY);
+  }
+
+  Op createEphemeral(String path, byte[] data) {
+    return Op.create(absolute(path), data, acl, CreateMode.EPHEMERAL);
   }
 
   Op set(String path, byte[] data, int version) {

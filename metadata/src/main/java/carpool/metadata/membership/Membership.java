@@ -56,8 +56,29 @@ public final class Membership {
    * its session was lost.
    */
   public Subscription join(NodeSpec node) {
+    return join(node, "");
+  }
+
+  /** Like the other {@code join}, for a node that tells those after it which Java it runs. */
+  public Subscription join(NodeSpec node, String java) {
     return Presence.establish(
-        session, documents, watches, ZnodePaths.of(ZnodePaths.LIVE, node.id()));
+        session, documents, watches, ZnodePaths.of(ZnodePaths.LIVE, node.id()), java);
+  }
+
+  /**
+   * By node, the Java of the members that joined before this one, which may not have joined yet.
+   */
+  public Map<Integer, String> javasBefore(int node) {
+    Map<Integer, String> javas = new TreeMap<>();
+    Presence.labelsBefore(session, ZnodePaths.LIVE, ZnodePaths.of(ZnodePaths.LIVE, node))
+        .forEach((path, java) -> javas.put(Integer.valueOf(ZnodePaths.nameOf(path)), java));
+    javas.values().removeIf(String::isEmpty);
+    return javas;
+  }
+
+  /** Watches that one node join, leave and come back. */
+  public Subscription watchMember(int node, Runnable listener) {
+    return watches.on(ZnodePaths.of(ZnodePaths.LIVE, node)).subscribe(listener);
   }
 
   /**

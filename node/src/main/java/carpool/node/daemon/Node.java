@@ -97,6 +97,7 @@ public final class Node implements AutoCloseable {
    *
    * @throws WrongCatalogException if the catalog is empty, old or another pool's
    * @throws OtherReleaseException if the catalog or a running node is another release's
+   * @throws UserError if a running node has another version of Java
    */
   public Pool join() throws InterruptedException {
     Pool pool = resources.add(Pool.open(poolDir));
@@ -106,6 +107,8 @@ public final class Node implements AutoCloseable {
     resources.add(
         new PeriodicTask("keepers", ZooKeeperGossip.PERIOD_MILLIS, () -> gossip(gossip, pool)));
     upgradeCatalog(new ReleaseCheck(pool, calls));
+    JavaCheck java = new JavaCheck(pool, self);
+    java.awaitAgreement();
     StoreMaintenance.awaitZooKeeper(
         () -> {
           guard.join(pool);
@@ -124,7 +127,12 @@ public final class Node implements AutoCloseable {
     if (spec.changes().awaited().contains(self.id())) {
       StoreMaintenance.awaitZooKeeper(() -> pool.specStore().markJoined(self.id()));
     }
-    resources.add(StoreMaintenance.awaitZooKeeper(() -> pool.membership().join(self)));
+    resources.add(
+        StoreMaintenance.awaitZooKeeper(() -> pool.membership().join(self, JavaCheck.OWN)));
+    // Another node may have joined since the check, or may do so while this one is cut off.
+    resources.add(
+        pool.membership()
+            .watchMember(self.id(), () -> java.conflict().ifPresent(refusal::complete)));
     return pool;
   }
 

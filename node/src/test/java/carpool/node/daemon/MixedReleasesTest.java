@@ -141,6 +141,28 @@ class MixedReleasesTest {
     assertThatThrownBy(nodes.serve(1)::join).hasMessageContaining("later release");
   }
 
+  @Test
+  void aNodeDoesNotJoinBesideOneWithAnotherJava() throws Exception {
+    nodes.start(0);
+    Pool other = resources.add(Pool.connect(dir));
+    resources.add(other.membership().join(nodes.spec.node(1), "11"));
+
+    assertThatThrownBy(nodes.serve(2)::join).hasMessageContaining("n1 runs on Java 11");
+    assertThat(other.membership().live()).doesNotContain(2);
+  }
+
+  @Test
+  void aNodeThatComesBackAfterOneWithAnotherJavaHasJoinedStops() throws Exception {
+    Node node = nodes.serve(0);
+    node.join();
+    resources.add(resources.add(Pool.connect(dir)).membership().join(nodes.spec.node(1), "11"));
+    Session session = session();
+
+    session.retrying(it -> it.multi(List.of(session.delete("/live/0", -1))));
+
+    assertThat(node.refusal().get(60, TimeUnit.SECONDS)).hasMessageContaining("n1 runs on Java 11");
+  }
+
   private static CompletableFuture<Pool> joinInBackground(Node node) {
     CompletableFuture<Pool> joined = new CompletableFuture<>();
     Threads.start(

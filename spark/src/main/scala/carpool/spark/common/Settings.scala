@@ -14,9 +14,10 @@ object Settings {
 
   /**
    * Raise it when a fix makes earlier builds' map outputs, kept runs and outputs unfit for reuse. It
-   * is part of every fingerprint too, but leaves their recorded plans valid.
+   * is part of every fingerprint too, but leaves their recorded plans valid. It names the
+   * Java, since another version prints some floats and matches some patterns differently.
    */
-  val StageGeneration = "generation 3"
+  val StageGeneration = s"generation 3 on Java ${Runtime.version.feature}"
 
   val TimeZoneKey = "spark.sql.session.timeZone"
 

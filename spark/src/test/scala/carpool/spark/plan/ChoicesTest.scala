@@ -38,6 +38,7 @@ class ChoicesTest {
     assertTrue(isNamedWith(Settings.StageGeneration))
     assertFalse(isNamedWith())
     assertFalse(isNamedWith("generation 2"))
+    assertTrue(Settings.StageGeneration.endsWith(s"Java ${Runtime.version.feature}"))
   }
 
   @Test def aKeyThatIsCutInsideAnEmojiEqualsItsStoredForm(): Unit = {
