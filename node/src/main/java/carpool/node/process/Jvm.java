@@ -141,7 +141,7 @@ public final class Jvm {
         "-Dio.netty.jfr.enabled=false",
         "-Dio.netty.leakDetection.level=disabled");
     flags.addAll(classArchive("node.jsa"));
-    if (hasFlag("TrimNativeHeapInterval")) {
+    if (otherJava().isEmpty() && hasFlag("TrimNativeHeapInterval")) {
       // Gives back the 20 MB or so that the compilers leave in malloc's hands.
       flags.add("-XX:TrimNativeHeapInterval=5000");
     }
@@ -353,7 +353,23 @@ public final class Jvm {
         : List.of();
   }
 
-  /** Children run on this JVM's installation, and an unknown flag would stop them. */
+  /**
+   * The Java of an environment whose {@code JAVA_HOME} is not this process's, as when a restarted
+   * node keeps the pool's. All other children run on this JVM's installation.
+   */
+  private Optional<Path> otherJava() {
+    return Variable.JAVA_HOME
+        .valueIn(environment)
+        .filter(folder -> !Variable.JAVA_HOME.value().equals(Optional.of(folder)))
+        .map(Jvm::javaIn)
+        .filter(Files::isExecutable);
+  }
+
+  private static Path javaIn(String javaHome) {
+    return Path.of(javaHome, "bin", "java");
+  }
+
+  /** Whether this JVM's installation has it. An unknown flag would stop a child. */
   private static boolean hasFlag(String name) {
     try {
       ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class).getVMOption(name);
@@ -375,7 +391,7 @@ public final class Jvm {
       String mainClass,
       List<String> arguments) {
     List<String> command = new ArrayList<>();
-    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.add(otherJava().orElse(javaIn(System.getProperty("java.home"))).toString());
     command.addAll(flags);
     // A memory-mapped statistics file can stall every safepoint behind a busy disk.
     command.add("-XX:+PerfDisableSharedMem");
