@@ -9,7 +9,7 @@
 
 **Fix.** A node's entry among the live ones names its Java's feature version. A node that finds another version there does not join (`JavaCheck`). It first waits 18 s, since the entries of killed nodes outlast them.
 It compares again whenever its entry is made, and stops if an older entry differs. That covers two nodes that join at once, and one that was cut off while the others changed their Java.
-The version is also part of each stage's name, so a job that resumes after all nodes have changed does not mix their map outputs.
+Map outputs from before a change of all nodes are [not reused](retry-on-a-new-java-joins-old-map-outputs.md).
 
 **Not covered.** The second comparison runs beside the node's work, so a node that comes back runs for a moment before it stops. Patch releases and their time zone rules are not compared,
 so that machines can still be patched one at a time. `carpool reference` runs on its own machine's Java.

@@ -1,5 +1,6 @@
 package carpool.spark.common
 
+import java.time.zone.ZoneRulesProvider
 import java.util.{HexFormat, TimeZone}
 
 import carpool.link.PoolSecret
@@ -15,9 +16,10 @@ object Settings {
   /**
    * Raise it when a fix makes earlier builds' map outputs, kept runs and outputs unfit for reuse. It
    * is part of every fingerprint too, but leaves their recorded plans valid. It names the
-   * Java, since another version prints some floats and matches some patterns differently.
+   * Java and its time zone rules, since the functions on text and times follow them.
    */
-  val StageGeneration = s"generation 3 on Java ${Runtime.version.feature}"
+  val StageGeneration: String = s"generation 3 on Java ${Runtime.version.feature}, " +
+    ZoneRulesProvider.getVersions("UTC").lastKey
 
   val TimeZoneKey = "spark.sql.session.timeZone"
 

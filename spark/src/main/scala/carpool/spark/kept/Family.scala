@@ -1,7 +1,5 @@
 package carpool.spark.kept
 
-import java.time.zone.ZoneRulesProvider
-
 import scala.jdk.CollectionConverters._
 
 import carpool.link.Digest
@@ -29,12 +27,8 @@ final case class NamedChunk(digest: Digest, name: Digest, rows: Long, origin: An
 
 object Family {
 
-  /** A new build may have fixed a function, and those on text and times follow the JVM's tables. */
-  private val Software = Seq(
-    Machine.ownBuild,
-    Runtime.version.feature,
-    ZoneRulesProvider.getVersions("UTC").lastKey
-  )
+  /** A new build may have fixed a function. Every name of a stage already covers the Java. */
+  private val Build = Machine.ownBuild
 
   /**
    * It takes a second for a table of a million chunks.
@@ -54,7 +48,7 @@ object Family {
     val scan = stage.scans.head
     val tests = new FolderTests(stage.plan, scan)
     def contents(of: Stage) = s"${of.schema.catalogString} ${Digest.of(fetched(of))}"
-    val name = stage.nameWith(tests.plan, Seq(Software, scope, sortedBy, router)) {
+    val name = stage.nameWith(tests.plan, Seq(Build, scope, sortedBy, router)) {
       case ChunkScan(snapshot, columns, _) =>
         s"table ${snapshot.table.name} ${snapshot.table.schemaJson} ${columns.mkString(",")}"
       case StageBroadcast(from, _, _) => s"broadcast ${contents(from)}"

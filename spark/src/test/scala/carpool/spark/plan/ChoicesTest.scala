@@ -1,6 +1,7 @@
 package carpool.spark.plan
 
 import java.nio.charset.StandardCharsets.UTF_8
+import java.time.zone.ZoneRulesProvider
 
 import scala.util.Using
 
@@ -38,7 +39,8 @@ class ChoicesTest {
     assertTrue(isNamedWith(Settings.StageGeneration))
     assertFalse(isNamedWith())
     assertFalse(isNamedWith("generation 2"))
-    assertTrue(Settings.StageGeneration.endsWith(s"Java ${Runtime.version.feature}"))
+    val zoneRules = ZoneRulesProvider.getVersions("UTC").lastKey
+    assertTrue(Settings.StageGeneration.endsWith(s"Java ${Runtime.version.feature}, $zoneRules"))
   }
 
   @Test def aKeyThatIsCutInsideAnEmojiEqualsItsStoredForm(): Unit = {
