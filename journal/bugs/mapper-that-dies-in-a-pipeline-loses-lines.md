@@ -15,6 +15,6 @@ A command in a list fails the try only if a signal killed it, since lists are ho
 **Not chosen.** `pipefail` fails `grep nothing | sort` and `yes | head`, and older versions of dash lack it. Excusing statuses 1 and 141 would pass a Python script that dies of an exception, and Python also exits with 1 before `head`.
 Running every command in Bash would change what `echo` prints.
 
-**Limit.** A pipeline inside `$(...)`, `sh -c` or a shipped shell script is that script's own business, and so is a command in the background.
+**Limit.** A command in the background is not watched. Those inside `$(...)`, `sh -c` and shell scripts have [a page of their own](mapper-that-dies-inside-a-shell-script-loses-lines.md).
 
 **Cost.** Two more subshells for each pipe. A pipeline that relied on a failure being ignored now fails, and its error names the command.

@@ -6,9 +6,9 @@
 
 **Cause.** The shared executor outlives the job.
 
-**Fix.** `OwnShutdownHooks` notes each hook that a program's own classes add, directly or through Scala or Guava. Tasks tell the driver which nodes have any. When the program has succeeded, the driver has them run there before the job is complete, and waits up to 30 s for those of each executor.
-As in Spark, the job does not fail if a hook throws or its executor is lost. [Some hooks still do not run](../../known-bugs/threads-and-commands-of-tasks-outlive-their-job/README.md).
+**Fix.** `OwnShutdownHooks` notes each hook that a program's own classes add, directly or through Scala or Guava. When the program has ended, the driver [has them run](hooks-are-skipped-on-a-busy-pool.md) before the job is complete, and waits up to 30 s for those of each executor.
+As in Spark, the job does not fail if a hook throws or [its executor is lost](hooks-are-lost-with-their-executor.md). [Some hooks still do not run](../../known-bugs/threads-and-commands-of-tasks-outlive-their-job/README.md).
 
 **Test.** `OneExecutorTest.theShutdownHooksOfTasksHaveRunWhenTheJobIsComplete`. It was seen to fail without the fix.
 
-**Cost.** Each task of a program carries one more accumulator. A program whose libraries add hooks runs one more task on each of those nodes, and waits up to a minute for a node that has no free core.
+**Cost.** Each task of a program carries one more accumulator.

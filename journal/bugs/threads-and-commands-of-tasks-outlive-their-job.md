@@ -1,7 +1,24 @@
-# Open: The threads and commands that a jar's tasks leave running outlive their job
+# Partly open: the threads and commands that a jar's tasks left running outlived their job
 
 **Found by** the testing of clients and connectors.
 
-**How it shows.** A task starts a `Timer` that writes a client's state to a file every second. Monday's job completes, and its timer goes on writing over what Tuesday's job writes there, until the executor ends.
+**How it showed.** A task started a `Timer` that wrote a client's state to a file every second. Monday's job completed, and its timer went on writing over what Tuesday's job wrote there.
 
-**Test.** `known-bugs/run threads-and-commands-of-tasks-outlive-their-job` is expected to fail. [Its folder](../../known-bugs/threads-and-commands-of-tasks-outlive-their-job/README.md) gives the cause, and says what has been tried.
+**Cause.** All jobs share an executor, and nothing there ended what a program had started.
+
+**Fix.** After a program's shutdown hooks, `ProgramEnd` ends what is certainly that program's own. It stops no thread.
+
+- `OwnTimers` cancels the work of a `Timer` or a scheduled executor if the class of that work is the program's. Other work on the same timer goes on.
+- `OwnCommands` closes the input of each command that the program's own classes started, and waits up to 10 s. It then stops those that are left, with their descendants, and the job's log says so.
+- From then on an exception in one of the program's threads, which may have been reading such a command, no longer ends the executor.
+
+**Test.** `OneExecutorTest.theTimersAndCommandsOfTasksEndWithTheirJob`.
+
+**Failed attempt.** A trial outside the pool interrupted threads that wrote five times a second. One that returns on `InterruptedException` stopped, and one that ignores it went on.
+One that restores its flag, as is often advised, no longer slept and wrote without pause. That takes a core from other jobs, so threads are not interrupted.
+
+**Not built.** Making the JDK's calls fail for an ended program could break a shared class that is being initialised. Replacing the executor would follow most programs that use S3 or Iceberg, whose libraries leave idle threads too.
+
+**Still open** for plain threads and the other cases that [its folder](../../known-bugs/threads-and-commands-of-tasks-outlive-their-job/README.md) lists. Its script is expected to fail.
+
+**Cost.** A program that leaves a command running ends up to 14 s later. As in Spark, rows that only a later tick of a timer would have sent are not sent: flush them in the task or in a hook.

@@ -11,7 +11,7 @@ import carpool.spark.program.protocol.JavaCalls
 import carpool.spark.security.PrivateSockets
 import carpool.spark.task.LocalNode
 import org.apache.spark.carpool.{CodegenCache, ProgramEnvironment}
-import org.apache.spark.carpool.hooks.OwnShutdownHooks
+import org.apache.spark.carpool.hooks.ProgramEnd
 import org.apache.spark.scheduler.carpool.Tasks
 
 /** `POOLDIR NODEID|CREW DRIVERURL`: the Spark executor of a node or a crew, started by its daemon. */
@@ -21,7 +21,7 @@ object ExecutorMain {
     Supervised.begin()
     ProgramEnvironment.install()
     JavaCalls.install()
-    OwnShutdownHooks.install()
+    ProgramEnd.install()
     val poolDir = Path.of(args(0))
     sys.props(Settings.PoolDirProperty) = s"$poolDir"
     // Read afresh, because a crew's executor also serves nodes that are added later.

@@ -28,7 +28,6 @@ import carpool.spark.program.protocol.{
   ProgramService
 }
 import carpool.spark.stage.{ReplicaLocator, StageOptions, StageRuns}
-import org.apache.spark.carpool.hooks.OwnShutdownHooks
 import org.apache.spark.scheduler.carpool.PinnedCluster
 
 /** One try at an application: from the start of its process to an output that is fit to commit. */
@@ -199,10 +198,12 @@ private[spark] final class ApplicationRun(
         if (ApplicationSpec.of(job).form != ApplicationSpec.Form.SQL)
           kind.foreach(processes.startSpare)
         process.run(job, programService, unwanted = output.failed)
-        // Other scripts may still be running the stages that a script has shared with them.
-        if (ApplicationSpec.of(job).form != ApplicationSpec.Form.SQL) runShutdownHooks()
         repair
-      } finally letGo()
+      } finally {
+        letGo()
+        // Other scripts may still be running the stages that a script has shared with them.
+        if (ApplicationSpec.of(job).form != ApplicationSpec.Form.SQL) endWhatTasksLeft()
+      }
     } finally {
       tries.undoUnfinishedSaves(record.job, tryId)
       if (!podContext.pool.journal.under(mandate).end()) throw new ProgramTries.Superseded
@@ -210,19 +211,11 @@ private[spark] final class ApplicationRun(
   }
 
   /** As in Spark, the job does not fail for an executor that was lost with its hooks. */
-  private def runShutdownHooks(): Unit = {
-    val (run, nodes) = (programService.nodesWithHooks.id, programService.nodesWithHooks.value)
-    for (node <- nodes.asScala.distinct)
-      try {
-        if (!podContext.nodesWithExecutors.exists(_ == node)) throw new IOException("it is lost")
-        new ExecutorPoll(podContext).runOn(node, OwnShutdownHooks.Limit * 2)(() =>
-          OwnShutdownHooks.runAll(run)
-        )
-      } catch {
-        case e: IOException =>
-          val place = podContext.pool.spec.node(node).name
-          host.log(s"the shutdown hooks of its tasks may not have run on $place: ${e.getMessage}")
-      }
+  private def endWhatTasksLeft(): Unit = {
+    val known = programService.executorsWithHooks
+    val lines =
+      TaskLeftovers.end(podContext.session.sparkContext, known.id, known.value.asScala.toSet)
+    Try(lines.foreach(host.log)) // That must not hide why the program failed.
   }
 
   private def confirm(repair: OutputRepair, printed: Option[StoredFile]): Seq[StoredFile] =

@@ -4,14 +4,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import carpool.system.harness.Host;
 import carpool.system.harness.Jars;
+import carpool.system.harness.Meanwhile;
 import carpool.system.harness.TestPool;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * All tasks of this pool run in one JVM. Each jar prints what it prints on a Spark cluster, where
@@ -84,6 +88,49 @@ class OneExecutorTest {
     pool.carpool("run", jar("BufferedClient"), "--", file).succeeds();
 
     assertThat(file).hasContent("oslo");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"caught", "thrown"})
+  void theHooksOfATaskThatFailedRunToo(String failure) {
+    Path file = pool.folder().root().resolve(failure + ".txt");
+    var run = pool.carpool("run", jar("FailingClient"), "--", file, failure);
+
+    assertThat(run.status()).as(run.err()).isEqualTo(failure.equals("caught") ? 0 : 1);
+    Meanwhile.await("the hook", () -> file.toFile().length() > 0);
+    assertThat(file).hasContent("oslo");
+  }
+
+  @Test
+  void theTimersAndCommandsOfTasksEndWithTheirJob() {
+    Path jar = jar("Leftovers");
+    Path file = pool.folder().root().resolve("piped.txt");
+
+    // The second job finds what the first has left, and a task sees only its own two children.
+    assertThat(pool.carpool("run", jar, "--", "start", file).succeeds().out()).isEqualTo("[2]\n");
+    assertThat(file).hasContent("oslo");
+    assertThat(pool.carpool("run", jar, "--", "look", file).succeeds().out())
+        .isEqualTo("[timer false, scheduled false, command false, others true]\n");
+  }
+
+  /** Otherwise the command would last until its worker had been idle for a minute. */
+  @Test
+  void theCommandsOfPythonTasksEndWithTheirJob() {
+    String program =
+        """
+        import subprocess
+        from pyspark import SparkContext
+        rows = SparkContext.getOrCreate().parallelize(["600"], 1)
+        print(rows.map(lambda seconds: subprocess.Popen(["sleep", seconds]).pid).collect()[0])
+        """;
+    var run = pool.carpool("run", pool.folder().write("sleeper.py", program)).succeeds();
+    long command = Long.parseLong(run.out().strip());
+    long deadlineNanos = System.nanoTime() + Duration.ofSeconds(40).toNanos();
+    BooleanSupplier hasEnded =
+        () -> ProcessHandle.of(command).flatMap(it -> it.info().command()).isEmpty();
+
+    Meanwhile.await("its end", () -> hasEnded.getAsBoolean() || System.nanoTime() > deadlineNanos);
+    assertThat(hasEnded.getAsBoolean()).isTrue();
   }
 
   private Path jar(String name) {

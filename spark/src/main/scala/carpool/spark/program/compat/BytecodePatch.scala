@@ -364,6 +364,24 @@ object BytecodePatch {
       "A client that a task's shutdown hook flushes would keep its rows until the executor ended."
     )
 
+  val TimerTasks: BytecodePatch = patch("java.util.Timer", "sched")(
+    "A timer that a task has started would go on after its job, and could write over later results."
+  )
+
+  val ScheduledTasks: BytecodePatch =
+    patchWhere("java.util.concurrent.ScheduledThreadPoolExecutor")(
+      _.getName.startsWith("schedule")
+    )(TimerTasks.reason)
+
+  val StartedCommands: BytecodePatch = patchStatic("java.lang.ProcessImpl", "start")(
+    "A command that a task has started would go on after its job."
+  )
+
+  val ChildProcesses: BytecodePatch =
+    patch("java.lang.ProcessHandleImpl", "children", "descendants")(
+      "A program that ends all its commands would end those of other jobs and of the executor."
+    )
+
   val FileStreams: Seq[BytecodePatch] =
     Seq("FileInputStream", "FileOutputStream", "RandomAccessFile")
       .map(name => patch(s"java.io.$name", "open")(RelativeFiles.reason))

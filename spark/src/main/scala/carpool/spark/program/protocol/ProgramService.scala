@@ -69,8 +69,8 @@ final class ProgramService(
     files => send(sourcesOf(files))
   )
 
-  /** Its id names this run in the executors. A node is in it once for each of its inputs. */
-  val nodesWithHooks: CollectionAccumulator[Int] = sc.collectionAccumulator[Int]
+  /** Its id names this run in the executors. An executor is in it once for each of its inputs. */
+  val executorsWithHooks: CollectionAccumulator[String] = sc.collectionAccumulator[String]
 
   val transcript = new Transcript(host.log, redactor, keepsOutput = !ApplicationSpec.isServer(job))
 
@@ -244,7 +244,7 @@ final class ProgramService(
         packed,
         tables,
         earlier,
-        Cargo(sent.workspace, sent.additions, inherited ++ keys.zip(values), nodesWithHooks),
+        Cargo(sent.workspace, sent.additions, inherited ++ keys.zip(values), executorsWithHooks),
         costs,
         saltOf(spec),
         Option.when(spec.mayReadTheDate)(Digest.of(launch.functionSalt.getBytes).low),

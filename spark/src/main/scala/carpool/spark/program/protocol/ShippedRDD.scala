@@ -25,7 +25,7 @@ import carpool.spark.task.{
   RowsWithMemo,
   TaskNotes
 }
-import org.apache.spark.{Partition, SparkContext, TaskContext, TaskKilledException}
+import org.apache.spark.{Partition, SparkContext, SparkEnv, TaskContext, TaskKilledException}
 import org.apache.spark.broadcast.Broadcast
 import org.apache.spark.carpool.{
   AttachedBroadcast,
@@ -36,7 +36,7 @@ import org.apache.spark.carpool.{
   PackedValue,
   Unpacker
 }
-import org.apache.spark.carpool.hooks.OwnShutdownHooks
+import org.apache.spark.carpool.hooks.ProgramEnd
 import org.apache.spark.rdd.RDD
 import org.apache.spark.scheduler.carpool.{ExecutorLease, InputMetrics, Subtask}
 import org.apache.spark.sql.catalyst.InternalRow
@@ -59,13 +59,13 @@ final case class SplitWithFiles(partition: Partition, files: LocalInputs.Own)
  *
  * @param additions the files that the program added after its workspace was sent
  * @param values by their keys, its own broadcasts and any that the records of earlier stages may hold
- * @param nodesWithHooks those on which the program's tasks have added shutdown hooks
+ * @param executorsWithHooks those in which the program's tasks have left hooks, timers or commands
  */
 final case class Cargo(
     workspace: Broadcast[Workspace],
     additions: Seq[Broadcast[Workspace.Added]],
     values: Map[String, Broadcast[PackedValue]],
-    nodesWithHooks: CollectionAccumulator[Int]
+    executorsWithHooks: CollectionAccumulator[String]
 ) {
 
   /** A task keeps to one copy of the program's files, even if another task finds it damaged. */
@@ -103,6 +103,7 @@ private final class ShippedRDD(
     OwnFileSystems.inTasks
     OwnJdbcDrivers.inTasks
     cargo.current.nodeJars.locate()
+    ProgramEnd.expect(cargo.executorsWithHooks.id, cargo.current.classLoader)
     val unpack = cargo.unpacker(input.sources)
     val (thread, before) = (Thread.currentThread, Thread.currentThread.getContextClassLoader)
     task.addTaskCompletionListener[Unit](_ => thread.setContextClassLoader(before))
@@ -145,8 +146,8 @@ private final class ShippedRDD(
         cargo.current.verify()
         cargo.current.nodeJars.locate() // One may have been replaced while the task ran.
         memo.foreach(bytes => reported.add(input.index -> bytes))
-        if (OwnShutdownHooks.keepFor(cargo.nodesWithHooks.id, cargo.current.classLoader))
-          cargo.nodesWithHooks.add(LocalNode.current.spec.id)
+        if (ProgramEnd.hasWorkFor(cargo.executorsWithHooks.id))
+          cargo.executorsWithHooks.add(SparkEnv.get.executorId)
         // A Python worker's time can't be asked for, but this thread waited that long.
         if (unpack.usesPython) TaskNotes.spentOutside(ShippedRDD.idleNanos - startNanos)
         hasEnded = true

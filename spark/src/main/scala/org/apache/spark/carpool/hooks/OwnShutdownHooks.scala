@@ -4,29 +4,24 @@ import java.util.function.Consumer
 
 import scala.collection.concurrent.TrieMap
 import scala.concurrent.duration._
-import scala.jdk.OptionConverters._
 
-import carpool.spark.program.compat.{BytecodePatch, ProgramClassLoader}
+import carpool.spark.program.compat.BytecodePatch
 import org.apache.spark.carpool.JdkBridge
 
 /**
  * Runs the shutdown hooks of a program's tasks when that program ends, as its own executors would on a
  * Spark cluster. Such a hook often flushes a client. Thread-safe.
  */
-object OwnShutdownHooks {
+private object OwnShutdownHooks {
 
   /** What Hadoop allows one of its hooks. */
-  val Limit: FiniteDuration = 30.seconds
-
-  /** These only pass on their caller's hook. */
-  private val Relays = Seq("java.", "scala.", "com.google.common.", getClass.getPackageName)
+  private val Limit = 30.seconds
 
   private val owners = TrieMap.empty[Thread, ClassLoader]
-  private val runs = TrieMap.empty[ClassLoader, Long]
 
   /** For an executor. */
   def install(): Unit = {
-    val note: Consumer[Thread] = hook => callersLoader.foreach(owners(hook) = _)
+    val note: Consumer[Thread] = hook => CallingProgram.loader.foreach(owners(hook) = _)
     val forget: Consumer[Thread] = hook => owners -= hook
     val bridge = new JdkBridge("Hooks", Seq("add" -> note, "remove" -> forget))
     bridge.change(BytecodePatch.ShutdownHooks) { method =>
@@ -34,14 +29,11 @@ object OwnShutdownHooks {
     }
   }
 
-  /** Whether that loader's classes have added any. If so, [[runAll]] will find them by `run`. */
-  def keepFor(run: Long, loader: ClassLoader): Boolean =
-    owners.valuesIterator.contains(loader) && { runs(loader) = run; true }
+  def hasAny(loader: ClassLoader): Boolean = owners.valuesIterator.contains(loader)
 
   /** Returns when they have ended, or after [[Limit]]. */
-  def runAll(run: Long): Unit = {
-    val own = owners.toSeq.collect { case (hook, loader) if runs.get(loader).contains(run) => hook }
-    runs.filterInPlace((_, other) => other != run)
+  def runAll(loaders: Seq[ClassLoader]): Unit = {
+    val own = owners.toSeq.collect { case (hook, loader) if loaders.contains(loader) => hook }
     val (hooks, deadline) = (own.filter(Runtime.getRuntime.removeShutdownHook), Limit.fromNow)
     for (hook <- hooks) {
       // Spark's own handler would end the executor.
@@ -50,15 +42,4 @@ object OwnShutdownHooks {
     }
     hooks.foreach(_.join(deadline.timeLeft.toMillis.max(1)))
   }
-
-  /** None for the hook of a library that all jobs share, even if a program made it add that. */
-  private def callersLoader: Option[ClassLoader] = StackWalker
-    .getInstance(StackWalker.Option.RETAIN_CLASS_REFERENCE)
-    .walk[Option[ClassLoader]] {
-      _.filter(frame => !Relays.exists(frame.getClassName.startsWith))
-        .findFirst()
-        .toScala
-        .map(_.getDeclaringClass.getClassLoader)
-    }
-    .filter(_.isInstanceOf[ProgramClassLoader])
 }

@@ -31,6 +31,7 @@ private final class ExecutorLease(backend: CoarseGrainedExecutorBackend, executo
   /** The node of each task that holds the lease. An executor may serve several nodes. */
   private val holders = mutable.Buffer.empty[Int]
   private var isWatched = false
+  private var watchdog = Option.empty[Process]
 
   @volatile private var endNanos = System.nanoTime()
 
@@ -41,16 +42,14 @@ private final class ExecutorLease(backend: CoarseGrainedExecutorBackend, executo
    * It has a session of its own, so that it is not paused with the node's process group, and a tag of
    * its own, so that it does not kill itself.
    */
-  private lazy val watchdog: Process = {
+  private def startWatchdog(): Process = {
     val (executor, tag) = (ProcessHandle.current.pid, sys.env(Child.MARK))
     val command =
       java.util.List.of("setsid", "/bin/sh", "-c", Watch, s"$executor", tag, ProcessTag.KILL)
-    val started = new ProcessBuilder(ProcessTag.random().onto(command))
+    new ProcessBuilder(ProcessTag.random().onto(command))
       .redirectOutput(Redirect.DISCARD)
       .redirectError(Redirect.INHERIT)
       .start()
-    Threads.start("executor-lease", () => keepRenewing())
-    started
   }
 
   def holdFor(task: TaskContext, node: Int): Unit = {
@@ -91,8 +90,13 @@ private final class ExecutorLease(backend: CoarseGrainedExecutorBackend, executo
 
   private def tellWatchdog(limit: Option[FiniteDuration]): Unit = {
     val seconds = limit.fold(0.0)(_.toUnit(SECONDS).max(0.1))
-    watchdog.getOutputStream.write("%04.1f".formatLocal(Locale.ROOT, seconds).getBytes(US_ASCII))
-    watchdog.getOutputStream.flush()
+    if (watchdog.isEmpty) {
+      watchdog = Some(startWatchdog())
+      Threads.start("executor-lease", () => keepRenewing())
+    } else if (!watchdog.get.isAlive) watchdog = Some(startWatchdog())
+    val input = watchdog.get.getOutputStream
+    input.write("%04.1f".formatLocal(Locale.ROOT, seconds).getBytes(US_ASCII))
+    input.flush()
     isWatched = limit.nonEmpty
   }
 }

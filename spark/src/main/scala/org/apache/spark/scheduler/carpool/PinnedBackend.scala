@@ -68,6 +68,9 @@ private class PinnedBackend(scheduler: TaskSchedulerImpl, env: RpcEnv)
     endpoint <- endpoints.get(id)
   } yield new NodeExecutor(id, node, endpoint, this)
 
+  def calls: Seq[ExecutorCall] =
+    getExecutorIds().flatMap(id => endpoints.get(id).map(new ExecutorCall(id, _)))
+
   def echo(): Future[Any] =
     driverEndpoint.ask[Any](IsExecutorAlive(""), new RpcTimeout(10.minutes, "the scheduler's echo"))
 

@@ -3,6 +3,7 @@ package org.apache.spark.scheduler.carpool
 import org.apache.spark.{SparkEnv, TaskContext}
 import org.apache.spark.executor.CoarseGrainedExecutorBackend
 import org.apache.spark.memory.MemoryMode
+import org.apache.spark.rpc.RpcCallContext
 
 /** What an executor needs of Spark's internals. */
 object Tasks {
@@ -46,7 +47,12 @@ object Tasks {
           env,
           None,
           profile
-        )
+        ) {
+          override protected def logName: String = classOf[CoarseGrainedExecutorBackend].getName
+
+          override def receiveAndReply(call: RpcCallContext): PartialFunction[Any, Unit] =
+            ExecutorCall.answer(call).orElse(super.receiveAndReply(call))
+        }
         ExitingTasks.reportAtShutdown(backend, id)
         ExecutorLease.install(backend, id)
         FullHeap.endExecutorAfter(backend, id)(awaitThrashing)
