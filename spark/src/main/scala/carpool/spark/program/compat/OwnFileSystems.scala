@@ -7,7 +7,7 @@ import scala.util.Try
 
 import org.apache.commons.lang3.reflect.FieldUtils
 import org.apache.hadoop.conf.Configuration
-import org.apache.hadoop.fs.FileSystem
+import org.apache.hadoop.fs.{FileSystem, FilterFileSystem}
 import org.apache.hadoop.metrics2.lib.DefaultMetricsSystem
 import org.apache.hadoop.util.ReflectionUtils
 
@@ -18,11 +18,28 @@ final class OwnFileSystems(loader: ClassLoader) {
   private val number = OwnFileSystems.numbers.decrementAndGet()
   private val opened = ConcurrentHashMap.newKeySet[FileSystem]()
 
+  /**
+   * It may be long since the program ended, and a later job may have written to the paths that were
+   * given to `deleteOnExit`. So those are left as they are.
+   */
   def close(): Unit = {
-    opened.forEach(fs => Try(fs.close()))
+    opened.forEach(fs => Try { cancelDeletions(fs); fs.close() })
     // Hadoop never empties these two, which would keep the program's classes in memory.
     classOf[FileSystem].synchronized(removeOwnClasses(classOf[FileSystem], "statisticsTable"))
     removeOwnClasses(classOf[ReflectionUtils], "CONSTRUCTOR_CACHE")
+  }
+
+  /** Hadoop has no list of them. S3A keeps its own, in a second field of the same name. */
+  private def cancelDeletions(fs: FileSystem): Unit = {
+    for (field <- FieldUtils.getAllFields(fs.getClass) if field.getName == "deleteOnExit")
+      FieldUtils.readField(field, fs, true) match {
+        case paths: java.util.Collection[_] => paths.synchronized(paths.clear())
+        case _ =>
+      }
+    Some(fs)
+      .collect { case it: FilterFileSystem => Option(it.getRawFileSystem) }
+      .flatten
+      .foreach(cancelDeletions)
   }
 
   private def removeOwnClasses(owner: Class[_], field: String): Unit = FieldUtils
