@@ -76,6 +76,19 @@ class ObjectStoreTest {
   }
 
   @Test
+  void aJobsTasksCloseOnlyItsOwnFileSystems() throws IOException {
+    FileTree folder = pool.folder().resolve("closing");
+    Path marked = folder.write("marked", "");
+    Path jar = Jars.build(PROGRAM.resolveSibling("Closing.java"), folder);
+    pool.carpool("run", jar, "--", "mark", marked).succeeds();
+
+    Outcome closing = pool.carpool("run", jar, "--", "close", folder.root().resolve("own"));
+
+    assertThat(closing.succeeds().out()).isEqualTo("own left open: 0\n");
+    assertThat(marked).exists();
+  }
+
+  @Test
   void aJobsTasksUseItsOwnJdbcDriver() throws IOException {
     String source = Files.readString(PROGRAM.resolveSibling("VersionedDriver.java"));
     for (int version = 1; version <= 2; version++) {

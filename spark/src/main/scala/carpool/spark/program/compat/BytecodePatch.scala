@@ -248,8 +248,14 @@ object BytecodePatch {
       "A broadcast that the pool's driver wrote would be read with a program's serializer."
     )
 
-  val FileSystemCache: BytecodePatch = patch("org.apache.hadoop.fs.FileSystem$Cache", "get")(
-    "A task would reach a file system with the address and the credentials of an earlier program."
+  val FileSystemCache: BytecodePatch = patch(
+    "org.apache.hadoop.fs.FileSystem$Cache",
+    "get",
+    "getUnique",
+    "closeAll"
+  )(
+    "A task would reach a file system with the address and the credentials of an earlier program, " +
+      "and would close those of other programs along with its own."
   )
 
   val StorageStatistics: BytecodePatch =

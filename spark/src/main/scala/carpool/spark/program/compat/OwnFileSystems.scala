@@ -1,10 +1,12 @@
 package carpool.spark.program.compat
 
-import java.util.concurrent.ConcurrentHashMap
 import java.util.concurrent.atomic.AtomicLong
 
+import scala.jdk.CollectionConverters._
 import scala.util.Try
 
+import com.google.common.collect.MapMaker
+import javassist.expr.{ExprEditor, MethodCall}
 import org.apache.commons.lang3.reflect.FieldUtils
 import org.apache.hadoop.conf.Configuration
 import org.apache.hadoop.fs.{FileSystem, FilterFileSystem}
@@ -16,7 +18,11 @@ final class OwnFileSystems(loader: ClassLoader) {
 
   /** Hadoop's own numbers, for file systems that it does not share, are positive. */
   private val number = OwnFileSystems.numbers.decrementAndGet()
-  private val opened = ConcurrentHashMap.newKeySet[FileSystem]()
+
+  /** Hadoop's cache holds each of them until it is closed. */
+  private val opened = java.util.Collections.newSetFromMap(
+    new MapMaker().weakKeys.makeMap[FileSystem, java.lang.Boolean]()
+  )
 
   /**
    * It may be long since the program ended, and a later job may have written to the paths that were
@@ -62,12 +68,17 @@ object OwnFileSystems {
   lazy val inTasks: Unit = {
     // Each program's S3 classes number their metrics from 1, and Hadoop would refuse a name twice.
     DefaultMetricsSystem.setMiniClusterMode(true)
-    Interception.change(BytecodePatch.FileSystemCache) {
-      val key = s"new ${BytecodePatch.FileSystemCache.className}$$Key($$1, $$2, number)"
-      _.insertBefore(
-        s"{ long number = $Self.numberOf($$2); " +
-          s"if (number != 0L) return $Self.noted($$2, getInternal($$1, $$2, $key)); }"
-      )
+    Interception.change(BytecodePatch.FileSystemCache) { method =>
+      method.getName match {
+        case "get" =>
+          val key = s"new ${BytecodePatch.FileSystemCache.className}$$Key($$1, $$2, number)"
+          method.insertBefore(
+            s"{ long number = $Self.numberOf($$2); " +
+              s"if (number != 0L) return $Self.noted($$2, getInternal($$1, $$2, $key)); }"
+          )
+        case "getUnique" => method.insertAfter(s"$Self.noted($$2, $$_);")
+        case _ => method.instrument(ListingOnlyOwn)
+      }
     }
     Interception.change(BytecodePatch.StorageStatistics) {
       val ofAProgram = classOf[ProgramClassLoader].getName
@@ -84,6 +95,20 @@ object OwnFileSystems {
   def noted(settings: Configuration, fs: FileSystem): FileSystem = {
     of(settings).foreach(_.opened.add(fs))
     fs
+  }
+
+  /** For the intercepted methods: the entries of Hadoop's cache that the calling code may close. */
+  def closable(cache: java.util.Map[AnyRef, FileSystem]): java.util.Map[AnyRef, FileSystem] =
+    ProgramClassLoader.current match {
+      case Some(loader: ProgramClassLoader) =>
+        cache.asScala.filter { case (_, fs) => loader.fileSystems.opened.contains(fs) }.asJava
+      case _ => cache
+    }
+
+  private object ListingOnlyOwn extends ExprEditor {
+    override def edit(call: MethodCall): Unit =
+      if (Set("keySet", "entrySet")(call.getMethodName))
+        call.replace(s"$$_ = $Self.closable($$0).${call.getMethodName}();")
   }
 
   private def of(settings: Configuration): Option[OwnFileSystems] =

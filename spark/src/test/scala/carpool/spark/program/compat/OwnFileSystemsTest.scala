@@ -1,5 +1,6 @@
 package carpool.spark.program.compat
 
+import java.lang.ref.Reference
 import java.net.URI
 import java.nio.file.{Files, Path}
 
@@ -28,6 +29,7 @@ class OwnFileSystemsTest {
     }
 
     program.fileSystems.close()
+    Reference.reachabilityFence(local) // As Hadoop's cache would hold it.
 
     assertTrue(isClosed)
     assertEquals(saved, saved.filter(Files.exists(_)))
