@@ -31,6 +31,13 @@ private[load] final class MovedRows(loaded: LoadedFiles, fresh: Source, missing:
   def requireNoneOf(lost: Seq[MissingFile]): Unit = for (first <- lost.headOption)
     throw refusal(lost, addedByDate(PartitionTimes.dateOf(first.partition)))
 
+  /** The lost files, of any date, each with a new one that has its very content. */
+  lazy val unchangedFiles: Seq[(MissingFile, FileIdentity)] = missing.movedTo(added)
+
+  /** @param moves some of [[unchangedFiles]] */
+  def requireNoneMoved(moves: Seq[(MissingFile, FileIdentity)]): Unit =
+    if (moves.nonEmpty) throw refusal(moves.map(_._1), moves.map(_._2))
+
   /**
    * Old days are deleted all the time, so a lost file of any date counts only if the new files have
    * its sampled rows. Even that shows nothing in a table whose rows recur, as daily snapshots do.

@@ -161,13 +161,15 @@ private[load] final class SyncPlan(loaded: LoadedFiles, source: Source, deletes:
     val moved = new MovedRows(loaded, fresh, missing)
     // A partition that still has files is put right by its own sync.
     val lost = moved.lostOnSameDate.filter(it => !changes(it.partition) && missing.isEmptied(it))
+    val renamed = moved.unchangedFiles.filter { case (old, _) => !changes(old.partition) }
     if (!isConfirmed) {
       for (doubt <- missing.doubtAboutCopies if !deletes)
         throw new UserError(s"nothing was changed, because $doubt")
       moved.requireNoneOf(lost)
+      moved.requireNoneMoved(renamed)
       moved.requireNoneRepeated(!changes(_))
     }
-    missing.retiring(lost)
+    missing.retiring(lost ++ renamed.map(_._1))
   }
 
   /** @param origin completes "the table has rows ..." */

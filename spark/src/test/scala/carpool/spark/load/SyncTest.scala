@@ -84,6 +84,22 @@ class SyncTest extends SourceChanges {
     assertIds(1, 2, 3, 4)
   }
 
+  /** Days 1 and 2 have a row in common, so sampled rows prove nothing. */
+  @Test def aRenamedDayIsKnownByItsFileAndIsAskedAboutOnce(): Unit = {
+    for (day <- 1 to 2) write(s"stock/day=$day/a.csv", 1 to day: _*)
+    sync("stock")
+    move("stock/day=2", "stock/day=3")
+    assertRefused(sync("stock"), "day=2/a.csv", "day=3/a.csv", "--delete")
+    sync("stock", "--delete")
+    assertIds(1, 1, 2)
+
+    move("stock/day=3", "stock/day=4")
+    sync("stock", "--confirm-new")
+    write("stock/day=5/a.csv", 1, 2)
+    sync("stock")
+    assertIds(1, 1, 1, 1, 2, 2, 2)
+  }
+
   @Test def rewrittenPartitionsCanBeSyncedOneByOne(): Unit = {
     for (hub <- 1 to 2) write(s"logs/hub=$hub/a.csv", hub)
     sync("logs")
