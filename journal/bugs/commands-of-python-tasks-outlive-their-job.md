@@ -8,6 +8,6 @@
 
 **Fix.** `ProgramEnd` stops the program's daemons, which signal their workers and the workers' commands, as at the end of a Spark application.
 
-**Test.** `OneExecutorTest.theCommandsOfPythonTasksEndWithTheirJob`.
+**Test.** `OneExecutorTest.theCommandsOfPythonTasksEndWithTheirJob`. It was seen to fail without the fix.
 
 **Cost.** None. No other program could use those workers.

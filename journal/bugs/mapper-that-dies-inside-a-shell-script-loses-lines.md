@@ -10,8 +10,8 @@
 A command fails the try if a signal kills it and the script ignores its status. So does an interpreter that fails while it feeds a pipe whose reader is still there. Scripts rely on other statuses being ignored, so those pass.
 `ShellScript` says where the checks could change what a script does, as when it reads its own text or has data at its end. Such a script is left alone, and so is one whose new text no shell can parse.
 
-**Tests.** `WatchedCommandTest.aCommandThatDiesWithinAScriptIsFound` and `StreamTest.aCommandThatDiesWithinAShippedScriptFailsItsJob`. `WatchedCommandTest.aSoundScriptGivesItsOwnLinesAndStatus` compares about 40 scripts with and without the checks, in dash and in Bash.
-Of 692 shell scripts on a Debian host, 488 got checks, and none made the parser fail. Those were not run.
+**Tests.** `WatchedCommandTest.aCommandThatDiesWithinAScriptIsFound` and `StreamTest.aCommandThatDiesWithinAShippedScriptFailsItsJob`. The loss was seen without the fix by a script with the same case. `WatchedCommandTest.aSoundScriptGivesItsOwnLinesAndStatus` compares about 40 scripts with and without the checks, in dash and in Bash.
+Of 692 shell scripts on a Debian host, 488 got checks, and none made the parser fail. Bash's own parser found none of about 3,900 checks within quoted text. Those scripts were not run.
 
 **Failed attempt.** Commands were run with `SHELLOPTS=pipefail` in their environment. It misses the loss in Debian's `/bin/sh`, and breaks sound scripts in Bash:
 

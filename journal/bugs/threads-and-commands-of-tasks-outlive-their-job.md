@@ -12,7 +12,7 @@
 - `OwnCommands` closes the input of each command that the program's own classes started, and waits up to 10 s. It then stops those that are left, with their descendants, and the job's log says so.
 - From then on an exception in one of the program's threads, which may have been reading such a command, no longer ends the executor.
 
-**Test.** `OneExecutorTest.theTimersAndCommandsOfTasksEndWithTheirJob`.
+**Test.** `OneExecutorTest.theTimersAndCommandsOfTasksEndWithTheirJob`. Without the fix it was seen to fail at its first check, the count of descendants.
 
 **Failed attempt.** A trial outside the pool interrupted threads that wrote five times a second. One that returns on `InterruptedException` stopped, and one that ignores it went on.
 One that restores its flag, as is often advised, no longer slept and wrote without pause. That takes a core from other jobs, so threads are not interrupted.

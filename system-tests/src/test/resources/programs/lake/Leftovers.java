@@ -9,6 +9,7 @@ import java.util.logging.Handler;
 import java.util.logging.Logger;
 import java.util.logging.StreamHandler;
 import org.apache.spark.api.java.JavaSparkContext;
+import org.apache.spark.util.CollectionAccumulator;
 
 /** start|look FILE: one run's task leaves timers and commands, and the next run's looks at them. */
 public class Leftovers {
@@ -60,10 +61,11 @@ public class Leftovers {
   }
 
   public static void main(String[] arguments) {
-    System.out.println(
-        new JavaSparkContext()
-            .parallelize(List.of(arguments[0]), 1)
-            .map(step -> step.equals("start") ? start(arguments[1]) : look())
-            .collect());
+    var sc = new JavaSparkContext();
+    CollectionAccumulator<String> seen = sc.sc().collectionAccumulator();
+    // The task of a foreach never runs twice.
+    sc.parallelize(List.of(arguments[0]), 1)
+        .foreach(step -> seen.add(step.equals("start") ? start(arguments[1]) : look()));
+    System.out.println(seen.value());
   }
 }
