@@ -10,8 +10,6 @@ a job [split one value into two groups](node-on-another-java-splits-groups.md).
 **Fix.** `Jvm` starts a process on the `JAVA_HOME` of the environment that it gets, if that is not the command's own. If the folder has gone, the command's Java is used.
 A node that still ends up on another version, as when only the `PATH` differs, is refused when it joins.
 
-**Not changed.** `rotate-secret` stops the whole pool and starts it with `up`, so all nodes then have that command's environment and Java.
-
 **Test.** `JvmTest.aDaemonRunsOnTheJavaThatItsEnvironmentNames`, which was seen to fail without the fix.
 
 **Cost.** Such a daemon does not get `-XX:TrimNativeHeapInterval`, which its Java may lack, and so keeps about 20 MB more.

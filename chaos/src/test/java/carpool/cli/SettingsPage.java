@@ -41,7 +41,7 @@ final class SettingsPage {
     paragraph("## Environment variables");
     paragraph(
         "A pool's processes have the environment of the `up` or `node` that started them."
-            + " A node that `restart`, `add` or `replace` starts on this host keeps the pool's variables,"
+            + " A node that `restart`, `add`, `replace` or `rotate-secret` starts on this host keeps the pool's variables,"
             + " apart from those that the command's own environment sets. Set one to an empty value to get its default back.");
     table("Variable", Arrays.stream(Variable.values()).map(v -> row(v.name(), v.meaning())));
   }

@@ -9,6 +9,7 @@ import carpool.system.harness.TestPool;
 import carpool.system.stranger.Survey;
 import carpool.system.stranger.Survey.Kind;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** An external ZooKeeper, and a rotation that was killed, are in pool's SecretRotationTest. */
@@ -25,7 +26,7 @@ class RotateSecretTest {
 
   private static void rotate(String name, Object... up) {
     try (var pool = new TestPool(name)) {
-      pool.carpool(up).succeeds();
+      pool.carpoolUnder(List.of("env", "DEPOTS_CURRENCY=NOK"), up).succeeds();
       pool.load(Parcels.table(pool.oracle(), "parcels", 20_000, 0), 2);
       Path job = pool.job("kept", Parcels.job("parcels"));
       pool.run(2, job);
@@ -43,6 +44,15 @@ class RotateSecretTest {
 
       pool.carpool("rotate-secret").succeeds();
 
+      assertThat(pool.nodes())
+          .allSatisfy(
+              node ->
+                  assertThat(
+                          Outcome.ofShell(
+                                  "grep -qz ^DEPOTS_CURRENCY=NOK /proc/%d/environ"
+                                      .formatted(node.pgid()))
+                              .status())
+                      .isZero());
       var survey = new Survey(poolDir, stolen);
       survey.tryNewSockets();
       assertThat(survey.failures()).isEmpty();

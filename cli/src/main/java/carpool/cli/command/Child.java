@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import picocli.CommandLine.ExitCode;
 
@@ -27,7 +28,12 @@ public final class Child {
 
   /** The same for a child that has a temporary folder, which is deleted as this process ends. */
   private static int run(List<String> command, Path temp) throws IOException, InterruptedException {
-    Process child = new ProcessBuilder(command).inheritIO().start();
+    return run(new ProcessBuilder(command), temp);
+  }
+
+  private static int run(ProcessBuilder builder, Path temp)
+      throws IOException, InterruptedException {
+    Process child = builder.inheritIO().start();
     Runnable tidyUp =
         () -> {
           end(child);
@@ -48,14 +54,27 @@ public final class Child {
    */
   public static int runCarpool(List<String> wrapper, List<String> arguments)
       throws IOException, InterruptedException {
+    return runCarpool(wrapper, arguments, Map.of());
+  }
+
+  /**
+   * @param inherited variables that the child gets unless this process has its own values for them
+   */
+  public static int runCarpool(
+      List<String> wrapper, List<String> arguments, Map<String, String> inherited)
+      throws IOException, InterruptedException {
+    var builder = new ProcessBuilder(new ArrayList<>(wrapper));
+    inherited.forEach(builder.environment()::putIfAbsent);
     Path temp = Files.createTempDirectory("carpool-command");
     Path file = Files.writeString(temp.resolve("arguments"), ArgumentFiles.quote(arguments));
-    List<String> command = new ArrayList<>(wrapper);
     List<String> java = carpool(List.of("@" + file));
+    if (!inherited.isEmpty()) {
+      java.set(0, Jvm.installed(builder.environment()).java().toString());
+    }
     // In the link's user namespace every account is called root.
     java.add(1, "-Duser.name=" + System.getProperty("user.name"));
-    command.addAll(ParentCommand.tiedToThisProcess(java));
-    return run(command, temp);
+    builder.command().addAll(ParentCommand.tiedToThisProcess(java));
+    return run(builder, temp);
   }
 
   /** Not with {@code onExit}, which after the child's end waits for whoever has its id by then. */

@@ -205,6 +205,16 @@ public final class Journal {
         reason);
   }
 
+  /** For a catalog that has gone back in time, and so cannot tell which programs have run. */
+  public void failUnfinishedPrograms() {
+    end(
+        jobs().stream().map(record -> record.job().name()).toList(),
+        record -> record.job().isProgram(),
+        JobRecord.State.FAILED,
+        "an older catalog was accepted, so it may have run, or written more than is on record."
+            + " Check what it wrote before you run it again");
+  }
+
   private List<JobRecord> end(
       List<String> names, Predicate<JobRecord> isMeant, JobRecord.State state, String reason) {
     List<JobRecord> ended =

@@ -96,6 +96,11 @@ public final class Jvm {
     return new Jvm(home, environment, Stream.concat(settings.stream(), jars.stream()).toList());
   }
 
+  /** The executable that starts the processes. */
+  public Path java() {
+    return otherJava().orElse(javaIn(System.getProperty("java.home")));
+  }
+
   /** The folder of Spark's jars, against which a user's jar is compiled. */
   public Path sparkLib() {
     return home.resolve("lib/spark");
@@ -391,7 +396,7 @@ public final class Jvm {
       String mainClass,
       List<String> arguments) {
     List<String> command = new ArrayList<>();
-    command.add(otherJava().orElse(javaIn(System.getProperty("java.home"))).toString());
+    command.add(java().toString());
     command.addAll(flags);
     // A memory-mapped statistics file can stall every safepoint behind a busy disk.
     command.add("-XX:+PerfDisableSharedMem");

@@ -120,6 +120,9 @@ public final class CatalogGuard {
       readUnknownBlobs();
       if (Files.exists(folder.acceptCatalogFile())) {
         LOG.warn("joining whatever catalog ZooKeeper has, as the operator asked");
+        if (!knowsAllStamps(pool)) {
+          pool.journal().failUnfinishedPrograms();
+        }
         raise(pool, Occasion.ADOPTION);
         Files.deleteIfExists(folder.acceptCatalogFile());
       } else {
@@ -129,6 +132,15 @@ public final class CatalogGuard {
       throw new UncheckedIOException(e);
     }
     blobsAtStart.clear();
+  }
+
+  private boolean knowsAllStamps(Pool pool) {
+    try {
+      require(labels(), pool.identity().stampOf(self.id()), Label::stamp);
+      return true;
+    } catch (WrongCatalogException e) {
+      return false;
+    }
   }
 
   private void joinIfItFits(Pool pool) throws IOException {

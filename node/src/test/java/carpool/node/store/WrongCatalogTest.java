@@ -11,6 +11,7 @@ import carpool.metadata.catalog.Table;
 import carpool.metadata.client.CatalogIdentity;
 import carpool.metadata.common.UserError;
 import carpool.metadata.common.WrongCatalogException;
+import carpool.metadata.jobs.ApplicationSpec;
 import carpool.metadata.jobs.Job;
 import carpool.metadata.jobs.JobAssignment;
 import carpool.metadata.jobs.JobRecord;
@@ -121,6 +122,38 @@ class WrongCatalogTest {
     Eventually.holds(() -> assertThat(copies(later)).noneMatch(Files::exists));
     assertThat(copies(earlier)).allMatch(Files::exists);
     assertThat(new NodeFolder(nodes.spec.node(1)).acceptCatalogFile()).doesNotExist();
+  }
+
+  @Test
+  void theProgramsThatAnAcceptedBackupListsAsUnfinishedAreNotRun() throws Exception {
+    nodes.start(0);
+    var program =
+        new ApplicationSpec(ApplicationSpec.Form.PYTHON, "p.py", List.of(), "python", "/");
+    List<Job> jobs =
+        List.of(program.toJob("invoice", Map.of()), new Job("sums", Job.SQL, "SELECT 1"));
+    try (Pool pool = Pool.connect(nodes.dir)) {
+      pool.journal().submit(new Night("monday", jobs, 0, true, false, 0));
+    }
+    nodes.stop(0);
+    assertThat(statesOnceAccepted()).containsExactly("QUEUED", "QUEUED");
+    copy(zooKeeper(), dir.resolve("backup"));
+    statesOnceAccepted(); // Raises the node's stamp beyond the backup's.
+    Folders.delete(zooKeeper());
+    copy(dir.resolve("backup"), zooKeeper());
+
+    assertThat(statesOnceAccepted()).containsExactly("FAILED", "QUEUED");
+  }
+
+  private List<String> statesOnceAccepted() throws Exception {
+    Files.createFile(new NodeFolder(nodes.spec.node(0)).acceptCatalogFile());
+    nodes.start(0);
+    try (Pool pool = Pool.connect(nodes.dir)) {
+      return Stream.of("invoice", "sums")
+          .map(name -> pool.journal().job(name).orElseThrow().state().name())
+          .toList();
+    } finally {
+      nodes.stop(0);
+    }
   }
 
   @Test

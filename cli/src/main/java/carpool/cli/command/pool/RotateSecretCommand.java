@@ -10,6 +10,7 @@ import carpool.metadata.spec.NodeSpec;
 import carpool.metadata.spec.PoolSpec;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -36,11 +37,13 @@ public final class RotateSecretCommand implements Callable<Integer> {
     local.requireFoldersAnswer(spec.nodes());
     boolean isLocal = spec.nodes().stream().allMatch(NodeSpec::isOnLoopback);
     boolean wasRunning;
+    Map<String, String> variables;
     try (var lock = local.lock()) {
       if (!isLocal) {
         requireStopped(spec);
       }
       wasRunning = local.hasRunningNodes();
+      variables = local.environmentFor(spec.nodes().get(0));
       rotation.prepare();
       local.stop();
       rotation.commit();
@@ -52,7 +55,7 @@ public final class RotateSecretCommand implements Callable<Integer> {
           "Now copy %s to every other machine and client, in place of theirs, and start the nodes.%n",
           PoolSpec.secretDir(local.dir()));
     } else if (wasRunning) {
-      return Child.runCarpool(List.of(), List.of("up", "--dir", local.dir().toString()));
+      return Child.runCarpool(List.of(), List.of("up", "--dir", local.dir().toString()), variables);
     } else {
       System.out.println("Start the pool with `carpool up`.");
     }
