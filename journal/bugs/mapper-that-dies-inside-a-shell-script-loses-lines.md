@@ -13,6 +13,9 @@ A command fails the try if a signal kills it and the script ignores its status. 
 **Tests.** `WatchedCommandTest.aCommandThatDiesWithinAScriptIsFound` and `StreamTest.aCommandThatDiesWithinAShippedScriptFailsItsJob`. The loss was seen without the fix by a script with the same case. `WatchedCommandTest.aSoundScriptGivesItsOwnLinesAndStatus` compares about 40 scripts with and without the checks, in dash and in Bash.
 Of 692 shell scripts on a Debian host, 488 got checks, and none made the parser fail. Bash's own parser found none of about 3,900 checks within quoted text. Those scripts were not run.
 
+**Bugs of the fix.** The testing of its first version found two losses in sound Bash scripts. A loop that read from `< <(...)` was misread and skipped, and `jobs` saw no jobs within a check's subshell.
+The first is now parsed, and a script is left alone if it uses `jobs`, or if anything unexpected follows one of its commands. The test above has both cases.
+
 **Failed attempt.** Commands were run with `SHELLOPTS=pipefail` in their environment. It misses the loss in Debian's `/bin/sh`, and breaks sound scripts in Bash:
 
 | Status of | dash 0.5.12 | Bash 5.2 |

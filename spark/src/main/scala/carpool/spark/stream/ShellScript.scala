@@ -64,8 +64,13 @@ private[stream] final class ShellScript(val text: String) {
       OwnName.matches(second.text) && !BeforeOwnName.matches(first.text) ||
       first.text == "(" && second.text == "(" && first.end == second.start
     }
-    parts.nonEmpty && !kills && !looksAtItself && !hasDataAtItsEnd &&
+    parts.nonEmpty && parts.forall(endsCleanly) && !kills && !looksAtItself && !hasDataAtItsEnd &&
     Delicate.findFirstIn(text).isEmpty && !tokens.exists(it => isHardToRead(it.text))
+  }
+
+  /** Anything else after a command means that it has been misread. */
+  private def endsCleanly(part: Part) = after(part).headOption.forall { next =>
+    if (next.kind == Operator) next.text != "(" else next.text == "done" || TakesAStatus(next.text)
   }
 
   private def hasDataAtItsEnd = parts.exists { part =>
@@ -86,11 +91,15 @@ private object ShellScript {
 
   /** Each would show the added commands, or run them where their functions are unknown. */
   private val Delicate =
-    """\b(export|declare|typeset|set) +-\w*f\b|\bset +-\w*a|\ballexport\b|\balias |\btrap .*\b(ERR|DEBUG|RETURN)\b|\$\{?_\b|BASH_SUBSHELL|\$'[^']*\\'""".r
+    """\b(export|declare|typeset|set) +-\w*f\b|\bset +-\w*a|\ballexport\b|\balias |\btrap .*\b(ERR|DEBUG|RETURN)\b|\$\{?_\b|BASH_SUBSHELL|\bcompgen\b|\b(declare|typeset) +-\w*F|\$'[^']*\\'""".r
 
   private val InSubstitution = """<<(?!<)|(^|\s)#|\bcase\s""".r
 
-  private def isHardToRead(word: String) = ShellTokens.substitutionsIn(word).exists {
-    case (start, end) => InSubstitution.findFirstIn(word.slice(start, end)).nonEmpty
-  }
+  /** A subshell has no jobs, and an array's subscript may hold blanks and operators. */
+  private val InWord = """(?<![\w/.$-])jobs(?![\w/.=-])|^\w+\[[^\]]*$""".r
+
+  private def isHardToRead(word: String) =
+    InWord.findFirstIn(word).nonEmpty || ShellTokens.substitutionsIn(word).exists {
+      case (start, end) => InSubstitution.findFirstIn(word.slice(start, end)).nonEmpty
+    }
 }

@@ -34,8 +34,11 @@ private[stream] object ShellTokens {
       Option.when(matcher.lookingAt)(matcher.end)
     }
     def word(from: Int) = skip(command, from, " \t\n|&;()<>", isQuoted = false)
+    def target(from: Int) =
+      if (Seq("<(", ">(").exists(command.startsWith(_, from))) word(after(command, from + 2, ')'))
+      else word(from)
     def next: (Kind, Int) = endOf(Redirect)
-      .map(end => Redirection -> word(end))
+      .map(end => Redirection -> target(end))
       .orElse(endOf(BeforeParenthesis).map(end => Word -> word(after(command, end, ')'))))
       .orElse(endOf(DoubleBrackets).map(Word -> _))
       .orElse(endOf(Separator).map(Operator -> _))

@@ -97,6 +97,7 @@ class WatchedCommandTest {
       s"lines=$$($Killed | cat); echo \"$$lines\"" -> (Killed, 137),
       s"echo \"lines: $$($Killed)\"" -> (Killed, 137),
       s"(set -o pipefail) 2>/dev/null && set -o pipefail; $Killed | cat; true" -> (Killed, 137),
+      s"$Killed | cat # one of many jobs" -> (Killed, 137),
       "./inner.sh" -> (Killed, 137),
       ". ./inner.sh" -> (Killed, 137),
       "sh -c './killed | cat'" -> ("./killed", 137)
@@ -143,6 +144,12 @@ class WatchedCommandTest {
       "f() { cat /dev/null | cat; echo a; }; export -f f; bash -c f",
       "cat /dev/null | cat\necho $LINENO",
       "echo $'it\\'s | a; b' | cat; echo '; c'",
+      "while read -r n; do echo $n | tr 1 a; done < <(head -n 3)\necho end",
+      "{ head -n 3; } 2> >(cat >/dev/null)\nif true; then ls map.sh; fi < <(true); echo end",
+      "while read -r -u $fd n; do ls $n; done {fd}< <(echo map.sh)\necho end",
+      "sleep 99 >/dev/null &\njobs -r | wc -l\necho $(jobs -r | wc -l); builtin kill $!",
+      "f() { ls map.sh; }; ls map.sh; for g in $(compgen -A function); do $g; done",
+      "declare -A m; m[a|b]=1; echo ${!m[@]}",
       "trap 'echo failed' ERR; ls missing; true",
       "x=$(\n# it's\necho a); echo 'b; c' | cat"
     )
