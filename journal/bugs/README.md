@@ -5,29 +5,32 @@ One page for each bug. [The README](../../README.md#known-issues) says how to av
 ## Open
 
 - [Open: An append doubles rows that have moved to another day and changed](append-doubles-rows-that-moved-and-changed.md)
-- [An append to an external table registers the files that a failed job of 0.4.0 left](append-to-an-external-table-registers-unmarked-files.md)
 - [Open: A cache cannot be read on another node if its constant has a field that is computed on first use](cache-of-a-constant-with-a-lazy-field-is-refused.md)
 - [Open: A cache cannot be read on another node if it refers to a singleton that differs there](cache-that-refers-to-a-lazy-table-or-a-singleton-is-refused.md)
 - [Open: A job's code can change a static field of Spark's libraries for other jobs](code-changes-a-librarys-static-field-for-other-jobs.md)
 - [A dropped copy of files breaks a notebook's lazy checkpoint of an aggregate](dropped-copy-breaks-a-lazy-checkpoint-of-an-aggregate.md)
+- [Open: The files that a jar's task gives to `deleteOnExit` are not deleted](files-that-a-task-marks-for-deletion-remain.md)
 - [Open: `load` takes half of a line for a row if it cannot see the file's writer](half-written-line-of-an-unseen-writer-is-loaded.md)
+- [Open: a job completes although an executor was lost before its tasks' shutdown hooks ran](hooks-are-lost-with-their-executor.md)
 - [A job fails once if the pool's copy of its files has lost a chunk](job-that-meets-a-lost-chunk-of-a-copy-fails.md)
 - [Open: a job waits 90 s for the holders of a chunk](job-waits-90-seconds-for-a-chunks-holders.md)
 - [Open: A library's function that a task hands to another thread misses the job's files](library-code-on-another-thread-misses-the-jobs-files.md)
 - [Open: map tasks write beyond a node's disk budget](map-tasks-write-beyond-the-disk-budget.md)
-- [Open: a command that dies inside a mapper's own shell script goes unnoticed](mapper-that-dies-inside-a-shell-script-loses-lines.md)
-- [Open: The functions of two notebooks share their working folder](notebook-sessions-share-their-working-folder.md)
+- [Partly open: a command that died inside a mapper's own shell script went unnoticed](mapper-that-dies-inside-a-shell-script-loses-lines.md)
 - [Open: A program fails if it changes exactly one byte of its copy of an added file](one-changed-byte-of-an-added-file-passes-for-damage.md)
 - [Open: a task on a frozen machine can write after it wakes](paused-task-writes-after-it-wakes.md)
+- [Open: Python keeps its time zone once a script has cached an RDD](python-keeps-its-zone-after-an-rdd-is-cached.md)
 - [Open: A random script or function that runs only once gets no note that P1 cannot apply](random-script-that-runs-once-gets-no-note.md)
 - [Open: A restarted program maps again after `rand()` or a sample without a seed](restarted-program-maps-again-with-bad-lines-or-rand.md)
+- [A script that follows a program of a retry has a later time](script-after-a-retried-program-has-a-later-time.md)
 - [Open: A jar's tasks cannot load a native library that an earlier job has loaded](second-run-cannot-load-its-native-library.md)
 - [Open: A sink loses its files if an option of its own names an unshared folder](sink-with-a-folder-option-of-its-own-loses-files.md)
 - [Open: Small shuffles send more than 1.5 times their computed load](small-shuffles-exceed-their-load.md)
 - [Open: an LZ4 or Snappy file that is cut after a block and a line loads in part](snappy-file-that-is-cut-after-a-line-loads-in-part.md)
 - [Open: `carpool reference` fails for a program that has removed the rows which it read](some-programs-have-no-reference.md)
+- [In a retry, plain SQL misses the stamps of the program that it needs](sql-in-a-retry-misses-the-stamps-of-its-program.md)
 - [Open: A stuck task that may have side effects is awaited for ever](stuck-task-with-side-effects-is-awaited-for-ever.md)
-- [Open: The threads and commands that a jar's tasks leave running outlive their job](threads-and-commands-of-tasks-outlive-their-job.md)
+- [Partly open: the threads and commands that a jar's tasks left running outlived their job](threads-and-commands-of-tasks-outlive-their-job.md)
 
 ## Stated limits
 
@@ -39,6 +42,26 @@ One page for each bug. [The README](../../README.md#known-issues) says how to av
 
 ## Fixed
 
+- [After `up --accept-catalog`, the pool ran a complete program again](accepted-catalog-runs-a-complete-program-again.md)
+- [An append to an external table registered the files that a failed job of 0.4.0 left](append-to-an-external-table-registers-unmarked-files.md)
+- [A changed restartable program ran again over a path that somebody had corrected](changed-restartable-program-runs-over-a-corrected-path.md)
+- [One job's `FileSystem.closeAll` closed the file systems of other jobs](close-all-closes-other-jobs-file-systems.md)
+- [The threads and commands of a Python task wrote on for up to two minutes after its job](commands-of-python-tasks-outlive-their-job.md)
+- [A compressed file that was cut to nothing loaded as no rows](compressed-file-that-is-cut-to-nothing-loads-as-no-rows.md)
+- [`carpool connect` ignored `--conf` if a server was running](connect-ignores-conf-if-a-server-is-running.md)
+- [A zstd file, or an LZ4 or Snappy file in frames, loaded in part if it was cut](cut-zstd-or-framed-file-loads-in-part.md)
+- [A task's `deleteOnExit` deleted what a later job had saved there](delete-on-exit-deletes-a-later-jobs-files.md)
+- [After a hook that ended its JVM's commands, every later `foreach` failed](hook-that-ends-its-commands-breaks-later-jobs.md)
+- [The shutdown hooks of tasks did not run on a busy pool, or after a failure](hooks-are-skipped-on-a-busy-pool.md)
+- [A node on another Java split one value into two groups](node-on-another-java-splits-groups.md)
+- [The functions of two notebooks shared their working folder](notebook-sessions-share-their-working-folder.md)
+- [`restart` from a shell without `JAVA_HOME` moved a node to another Java](restart-forgets-the-pools-java-home.md)
+- [After the pool moved to Java 21, a retried join lost over half of its matches](retry-on-a-new-java-joins-old-map-outputs.md)
+- [`rotate-secret` restarted the pool without its environment variables](rotate-secret-forgets-the-pools-variables.md)
+- [After a program of a retry, a script computed another day through a default, dynamic SQL or `range`](script-after-a-retried-program-computes-today-through-a-default.md)
+- [A script that started over after midnight computed another day](script-that-starts-over-after-midnight-computes-another-day.md)
+- [A sync doubled a day whose folder was renamed](sync-doubles-a-renamed-day-of-an-upgraded-table.md)
+- [In a retry, `TIMESTAMP AS OF now()` missed the script's own writes](time-travel-to-now-misses-the-writes-of-a-retry.md)
 - [A daemon ended at its start if the Spark module's jar was missing](daemon-ends-without-the-spark-jar.md)
 - [`report NAME` did not know a name that `history` showed](report-does-not-know-a-name-from-history.md)
 - [In a retry, a script missed the rows of the program that it needs](retried-script-misses-the-rows-of-the-program-it-needs.md)
