@@ -16,7 +16,7 @@ One page for each bug. [The README](../../README.md#known-issues) says how to av
 - [Open: a job waits 90 s for the holders of a chunk](job-waits-90-seconds-for-a-chunks-holders.md)
 - [Open: A library's function that a task hands to another thread misses the job's files](library-code-on-another-thread-misses-the-jobs-files.md)
 - [Open: map tasks write beyond a node's disk budget](map-tasks-write-beyond-the-disk-budget.md)
-- [Partly open: a command that died inside a mapper's own shell script went unnoticed](mapper-that-dies-inside-a-shell-script-loses-lines.md)
+- [Open: a command that dies inside a mapper's own shell script goes unnoticed](mapper-that-dies-inside-a-shell-script-loses-lines.md)
 - [Open: A program fails if it changes exactly one byte of its copy of an added file](one-changed-byte-of-an-added-file-passes-for-damage.md)
 - [Open: a task on a frozen machine can write after it wakes](paused-task-writes-after-it-wakes.md)
 - [Open: Python keeps its time zone once a script has cached an RDD](python-keeps-its-zone-after-an-rdd-is-cached.md)

@@ -184,14 +184,6 @@ class StreamTest {
   }
 
   @Test
-  void aCommandThatDiesWithinAShippedScriptFailsItsJob() {
-    Path script = pool.folder().write("map.sh", "#!/bin/sh\nsh -c 'kill -9 $$' | cut -f1\n");
-
-    stream("scripted", "map.sh", "--files", script)
-        .failsSaying("`sh -c 'kill -9 $$'` ended with status 137");
-  }
-
-  @Test
   void aMapperThatFailsTwiceForEachChunkSucceedsHoweverManyNodesMapIt() throws IOException {
     Path lines = pool.folder().write("few/lines", "a line\n".repeat(200_000)).getParent();
     pool.carpool("load", "--coding", 2, "--format", "text", "few", lines).succeeds();

@@ -1,6 +1,5 @@
 package carpool.spark.stream
 
-import java.nio.charset.StandardCharsets.UTF_8
 import java.nio.file.{Files, Path}
 
 import scala.jdk.CollectionConverters._
@@ -8,7 +7,7 @@ import scala.util.Using
 
 import carpool.metadata.jobs.Redactor
 import carpool.shuffle.worker.storage.Folders
-import carpool.spark.scratch.{CheckedInput, UnpackedFiles}
+import carpool.spark.scratch.CheckedInput
 import carpool.spark.task.{Counters, Lines}
 import org.apache.spark.TaskContext
 import org.apache.spark.sql.catalyst.InternalRow
@@ -36,7 +35,6 @@ final case class Script(
     val all = Script.standardEnvironment(folder.toString, task.partitionId()) ++ environment
     val path = "PATH" -> s"$folder:${all("PATH")}"
     val watched = new WatchedCommand(Script.within(folder, command), scratch.resolve("failures"))
-    Script.replace(watched.scriptsAmong(files.names.map(folder.resolve(_).normalize)), unpacked)
     try
       Using.resource(new ProcessTree(watched.text, folder, all + path)) { tree =>
         new ScriptRun(this, watched, tree, task).complete(rows, spool, counters)
@@ -60,15 +58,6 @@ private[spark] object Script {
   private def within(folder: Path, command: String): String = command match {
     case FirstWord(name, rest) if Files.isRegularFile(folder.resolve(name)) => s"./$name$rest"
     case _ => command
-  }
-
-  private def replace(scripts: Map[Path, String], unpacked: UnpackedFiles): Unit = {
-    if (scripts.nonEmpty) unpacked.verify() // They were made from these files.
-    for ((file, text) <- scripts) {
-      val bytes = text.getBytes(UTF_8)
-      ProcessTree.whileNoneStarts(Files.write(file, bytes))
-      unpacked.add(file, bytes, () => bytes)
-    }
   }
 
   /** Of the node's own variables only PATH is passed on. Replicas must all see the same world. */

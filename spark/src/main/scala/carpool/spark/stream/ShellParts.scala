@@ -20,9 +20,7 @@ private[stream] object ShellParts {
       opener: Option[String],
       programs: Seq[String],
       follower: Option[String]
-  ) {
-    def feedsAPipe: Boolean = follower.exists(Set("|", "|&"))
-  }
+  )
 
   private val Openers = Set("(", "{", "if", "while", "until", "for", "case")
   private val Closers = Set(")", "}", "fi", "done", "esac")
@@ -37,10 +35,6 @@ private[stream] object ShellParts {
     if (parser.readList().isEmpty && !parser.lacksACloser) parser.parts.toSeq else Nil
   }
 
-  /** Without quotes and folders. */
-  def fileNameIn(word: String): String =
-    word.filterNot("'\"\\".contains(_)).reverse.takeWhile(_ != '/').reverse
-
   private final class Parser(private var rest: List[Token]) {
     val parts = mutable.Buffer.empty[Part]
     var lacksACloser = false
@@ -49,8 +43,6 @@ private[stream] object ShellParts {
     def readList(): Option[Token] = {
       while (rest.nonEmpty && !Closers(rest.head.text)) rest match {
         case _ :: Token(Operator, "(", _, _) :: Token(Operator, ")", _, _) :: body => rest = body
-        case first :: name :: others if first.text == "function" =>
-          rest = if (others.headOption.exists(_.text == "(")) name :: others else others
         case first :: _ if first.text == ";;" => skipPatterns()
         case first :: _ if Openers(first.text) => readCompound(first)
         case first :: others if first.kind == Operator || Dividers(first.text) => rest = others
@@ -62,7 +54,8 @@ private[stream] object ShellParts {
     private def readSimple(): Unit = {
       val words = take(_.kind != Operator)
       val program = words.filter(_.kind == Word).map(_.text).find(!Prefix.matches(_))
-      add(words.head.start, words.last.end, None, program.map(fileNameIn).toSeq)
+      val name = program.map(_.filterNot("'\"\\".contains(_)).replaceAll("(?s).*/", ""))
+      add(words.head.start, words.last.end, None, name.toSeq)
     }
 
     private def readCompound(opener: Token): Unit = {

@@ -34,11 +34,8 @@ private[stream] object ShellTokens {
       Option.when(matcher.lookingAt)(matcher.end)
     }
     def word(from: Int) = skip(command, from, " \t\n|&;()<>", isQuoted = false)
-    def target(from: Int) =
-      if (Seq("<(", ">(").exists(command.startsWith(_, from))) word(after(command, from + 2, ')'))
-      else word(from)
     def next: (Kind, Int) = endOf(Redirect)
-      .map(end => Redirection -> target(end))
+      .map(end => Redirection -> word(end))
       .orElse(endOf(BeforeParenthesis).map(end => Word -> word(after(command, end, ')'))))
       .orElse(endOf(DoubleBrackets).map(Word -> _))
       .orElse(endOf(Separator).map(Operator -> _))
@@ -61,39 +58,23 @@ private[stream] object ShellTokens {
     tokens.toSeq
   }
 
-  /** Where the commands of each `$(...)` in a word begin and end, but for those within another. */
-  def substitutionsIn(word: String): Seq[(Int, Int)] = {
-    val found = mutable.Buffer.empty[(Int, Int)]
-    var (at, isQuoted) = (0, false)
-    while (at < word.length) at = word(at) match {
-      case '"' => isQuoted = !isQuoted; at + 1
-      case '$' if word.startsWith("(", at + 1) =>
-        val end = after(word, at + 2, ')')
-        if (!word.startsWith("(", at + 2)) found += (at + 2 -> (end - 1))
-        end
-      case _ => afterPiece(word, at, "", isQuoted)
-    }
-    found.toSeq
-  }
-
   /** The place of the first of `stops` that is neither quoted nor within a substitution. */
   @tailrec private def skip(text: String, at: Int, stops: String, isQuoted: Boolean): Int =
     if (at >= text.length || stops.contains(text(at))) at.min(text.length)
-    else skip(text, afterPiece(text, at, stops, isQuoted), stops, isQuoted)
-
-  /** The end of the character, quotation or substitution that begins at `at`. */
-  private def afterPiece(text: String, at: Int, stops: String, isQuoted: Boolean): Int =
-    text(at) match {
-      case '\\' => at + 2
-      case _ if stops == "`" => at + 1
-      case '\'' if !isQuoted =>
-        Some(text.indexOf('\'', at + 1)).filter(_ >= 0).fold(text.length)(_ + 1)
-      case '"' => after(text, at + 1, '"', isQuoted = true)
-      case '`' => after(text, at + 1, '`')
-      case '$' if text.startsWith("(", at + 1) => after(text, at + 2, ')')
-      case '$' if text.startsWith("{", at + 1) => after(text, at + 2, '}', isQuoted)
-      case '(' if stops == ")" => after(text, at + 1, ')')
-      case _ => at + 1
+    else {
+      val next = text(at) match {
+        case '\\' => at + 2
+        case _ if stops == "`" => at + 1
+        case '\'' if !isQuoted =>
+          Some(text.indexOf('\'', at + 1)).filter(_ >= 0).fold(text.length)(_ + 1)
+        case '"' => after(text, at + 1, '"', isQuoted = true)
+        case '`' => after(text, at + 1, '`')
+        case '$' if text.startsWith("(", at + 1) => after(text, at + 2, ')')
+        case '$' if text.startsWith("{", at + 1) => after(text, at + 2, '}', isQuoted)
+        case '(' if stops == ")" => after(text, at + 1, ')')
+        case _ => at + 1
+      }
+      skip(text, next, stops, isQuoted)
     }
 
   private def after(text: String, from: Int, closer: Char, isQuoted: Boolean = false): Int =

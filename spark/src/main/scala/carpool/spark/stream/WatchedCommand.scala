@@ -3,14 +3,12 @@ package carpool.spark.stream
 import java.nio.file.{Files, Path}
 
 import scala.jdk.CollectionConverters._
-import scala.util.matching.Regex
 
 import carpool.spark.stream.ShellParts.Part
 
 /**
  * Notices the failures that a shell's status hides: that of a command within a pipeline, and a
- * command in a list that a signal has killed. Either would lose lines. [[WatchedScripts]] does
- * the same within the scripts that the command runs.
+ * command in a list that a signal has killed. Either would lose lines.
  *
  * `pipefail` would not do. Not every /bin/sh has it, and it also fails a `grep` that matches nothing
  * and a command whose reader, such as `head`, needs no more.
@@ -22,28 +20,27 @@ private[spark] final class WatchedCommand(command: String, log: Path) {
 
   private val parts = ShellParts.of(command).toIndexedSeq
 
-  private val nested = new WatchedScripts(parts.size, functions)
-
   /** What the shell should run in place of the command. */
   val text: String = {
-    val own = parts.zipWithIndex.flatMap { case (part, number) =>
-      val wrappers = wrapperOf(part, number, mayAnswerWithOne(part)) ++ wrapperInGroupOf(part)
-      val (before, after) = wrappers.toSeq.unzip
-      Insertion.around(part, number, before.mkString -> after.reverse.mkString)
+    val insertions = parts.zipWithIndex.flatMap { case (part, number) =>
+      val (before, after) =
+        (wrapperOf(part, number, mayAnswerWithOne(part)) ++ wrapperInGroupOf(part)).toSeq.unzip
+      Seq((part.start, -number, before.mkString), (part.end, number, after.reverse.mkString))
+        .filter(_._3.nonEmpty)
     }
-    val insertions = own ++ nested.withinWordsOf(command)
-    if (insertions.isEmpty) command else functions + Insertion.applyAll(insertions, command)
+    if (insertions.isEmpty) command
+    else
+      functions + insertions.sorted.foldRight(command) { case ((at, _, inserted), text) =>
+        text.patch(at, inserted, 0)
+      }
   }
-
-  /** What to write in place of those of the shipped `files` that it runs as shell scripts. */
-  def scriptsAmong(files: Seq[Path]): Map[Path, String] = nested.rewrite(command, files)
 
   /** Once [[text]] has ended: the first of its commands that failed, with its status. */
   def failure: Option[(String, Int)] = Option.when(Files.exists(log)) {
     Files.readAllLines(log).asScala.headOption match {
       case Some(s"$status $number") =>
-        val part = parts.lift(number.toInt).map(it => command.substring(it.start, it.end))
-        part.getOrElse(nested.commandNumbered(number.toInt)) -> status.toInt
+        val part = parts(number.toInt)
+        command.substring(part.start, part.end) -> status.toInt
       case _ => command -> 1
     }
   }
@@ -54,8 +51,8 @@ private[spark] final class WatchedCommand(command: String, log: Path) {
    */
   private def wrapperInGroupOf(part: Part): Option[(String, String)] = {
     val group =
-      parts.indexWhere(it => it.feedsAPipe && it.start <= part.start && part.end <= it.end)
-    val givesItsStatus = part.opener.isEmpty && !part.feedsAPipe && !part.follower.contains("&")
+      parts.indexWhere(it => feedsAPipe(it) && it.start <= part.start && part.end <= it.end)
+    val givesItsStatus = part.opener.isEmpty && !feedsAPipe(part) && !part.follower.contains("&")
     Option.when(givesItsStatus && parts.lift(group).exists(mayAnswerWithOne)) {
       if (mayAnswerWithOne(part)) "{ " -> s""" || carpool_mark "$$?" $group; }"""
       else s"""{ carpool_unmark "$$?" $group && :; """ -> "; }"
@@ -73,7 +70,6 @@ private[spark] final class WatchedCommand(command: String, log: Path) {
   /**
    * Each takes a status and a part's number. A command has not failed if its reader had gone, which
    * only a write can tell. If that write succeeds the run is void, so the extra byte does no harm.
-   * They end no line, so that a script's lines keep their numbers.
    */
   private def functions: String =
     s"""carpool_failed() { echo "$$1 $$2" >>$quotedLog || kill -s KILL $$$$; }
@@ -82,9 +78,11 @@ private[spark] final class WatchedCommand(command: String, log: Path) {
        |carpool_grouped() { [ "$$1" -eq 1 ] && [ -s $quotedLog."$$2" ] || carpool_piped "$$@"; }
        |carpool_mark() { echo >|$quotedLog."$$2"; return "$$1"; }
        |carpool_unmark() { [ ! -s $quotedLog."$$2" ] || : >|$quotedLog."$$2"; return "$$1"; }
-       |carpool_spared() { [ "$$1" -le 128 ] || [ "$$1" -gt 192 ] || [ "$$1" -eq $BrokenPipe ]; }
-       |carpool_listed() { carpool_spared "$$1" || carpool_failed "$$@"; return "$$1"; }
-       |""".stripMargin.replace("}\n", "}; ")
+       |carpool_listed() {
+       |  [ "$$1" -le 128 ] || [ "$$1" -gt 192 ] || [ "$$1" -eq $BrokenPipe ] || carpool_failed "$$@"
+       |  return "$$1"
+       |}
+       |""".stripMargin
 }
 
 private object WatchedCommand {
@@ -94,29 +92,23 @@ private object WatchedCommand {
   private val AnswersWithOne =
     """(z|bz|xz|zstd)?[ef]?grep|rg|diff|cmp|expr|read""".r
 
-  val ReadsAStatus: Regex = """[$][{]?[?]|PIPESTATUS""".r
+  private val ReadsAStatus = """[$][{]?[?]|PIPESTATUS""".r
 
   private val Tests = """test|\[|\[\[(?s).*""".r
 
+  private def feedsAPipe(part: Part) = part.follower.exists(Set("|", "|&"))
+
+  /** The text to put before and after a part. The part sees the same `$?` and `set -e` as without. */
   private def wrapperOf(part: Part, number: Int, mayAnswer: Boolean): Option[(String, String)] =
     part.follower.collect {
-      case _ if part.feedsAPipe =>
+      case _ if feedsAPipe(part) =>
         val judge =
           if (part.opener.nonEmpty) "grouped" else if (mayAnswer) "answered" else "piped"
-        wrapperInPipe(judge, number)
+        val trap = s"""trap 'carpool_$judge "$$?" $number' EXIT"""
+        s"""( carpool_status=$$?; $trap; (exit "$$carpool_status") && :; ( """ -> " ) )"
       // `wait` only repeats the status of a process that the command itself may have ended.
       case ";" | ";;" | "\n" | "&&" | "||"
           if part.opener.forall(_ == "(") && !part.programs.contains("wait") =>
-        wrapperInList(number)
+        "{ " -> s"""; carpool_listed "$$?" $number; }"""
     }
-
-  /** The text to put before and after a part. The part sees the same `$?` and `set -e` as without. */
-  def wrapperInPipe(judge: String, number: Int): (String, String) = {
-    val trap = s"""trap 'carpool_$judge "$$?" $number' EXIT"""
-    s""" ( carpool_status=$$?; $trap; (exit "$$carpool_status") && :; ( """ -> " ) )"
-  }
-
-  /** `set -e` lets a loop end with the status of a test, so it must let this repeat that status. */
-  def wrapperInList(number: Int): (String, String) =
-    "{ " -> s"""; carpool_listed "$$?" $number && :; }"""
 }
