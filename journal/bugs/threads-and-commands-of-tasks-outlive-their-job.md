@@ -14,6 +14,9 @@
 
 **Test.** `OneExecutorTest.theTimersAndCommandsOfTasksEndWithTheirJob`. Without the fix it was seen to fail at its first check, the count of descendants.
 
+**A bug of the fix.** The testing of that fix found that a thread which started after the program's end, such as a pool's replacement worker, still ended the executor when it wrote to its stopped command.
+Only the threads that existed at the end had been given a handler. The executor's default handler now judges each failure. The same test has such a thread, and failed without this repair.
+
 **Failed attempt.** A trial outside the pool interrupted threads that wrote five times a second. One that returns on `InterruptedException` stopped, and one that ignores it went on.
 One that restores its flag, as is often advised, no longer slept and wrote without pause. That takes a core from other jobs, so threads are not interrupted.
 

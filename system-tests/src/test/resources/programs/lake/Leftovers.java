@@ -42,16 +42,21 @@ public class Leftovers {
     Process command = new ProcessBuilder("sleep", "600").start();
     Process sort = new ProcessBuilder("sort", "-o", file).start();
     sort.getOutputStream().write("oslo\n".getBytes());
-    var keeper = new Keeper(List.of(timer, scheduled, command, others));
+    Thread late = new Thread(() -> Integer.parseInt("its command has gone"));
+    var keeper = new Keeper(List.of(timer, scheduled, command, others, late));
     SHARED.addHandler(keeper);
     return "" + ProcessHandle.current().descendants().count();
   }
 
-  static String look() {
+  static String look() throws InterruptedException {
     Handler[] handlers = SHARED.getHandlers();
     Handler keeper = handlers[handlers.length - 1];
     SHARED.removeHandler(keeper);
     var left = (List<?>) ((Supplier<?>) keeper).get();
+    // A thread of the first run starts after that run's end, and fails. The executor must live on.
+    Thread late = (Thread) left.get(4);
+    late.start();
+    late.join();
     return "timer %s, scheduled %s, command %s, others %s"
         .formatted(
             ((TimerTask) left.get(0)).cancel(),

@@ -15,12 +15,14 @@ import org.apache.spark.api.python.PythonWorkerFactory
  */
 object ProgramEnd {
   private val runs = new MapMaker().weakKeys.makeMap[ProgramClassLoader, Long]()
+  private val endedRuns = new MapMaker().weakKeys.makeMap[ClassLoader, Long]()
   @volatile private var isInExecutor = false
 
   /** These patches wait for the first program, since plain SQL jobs need none of them. */
   private lazy val patches: Unit = {
     OwnTimers.install()
     OwnCommands.install()
+    containFailuresOfThreads()
   }
 
   /** For an executor. */
@@ -44,7 +46,7 @@ object ProgramEnd {
   /** Blocks. Returns how many commands had to be stopped. */
   def end(run: Long): Int = {
     val loaders = loadersOf(run)
-    if (hasWorkFor(run)) containFailuresOfThreads(loaders)
+    if (hasWorkFor(run)) loaders.foreach(endedRuns.put(_, run))
     OwnShutdownHooks.runAll(loaders)
     loaders.foreach(OwnTimers.cancelAll)
     loaders.foreach(stopPythonWorkers)
@@ -55,15 +57,21 @@ object ProgramEnd {
     runs.asScala.toSeq.collect { case (loader, `run`) => loader }
 
   /** A thread may fail when its client or its command has gone, and Spark would end the executor. */
-  private def containFailuresOfThreads(loaders: Seq[ClassLoader]): Unit =
-    for {
-      thread <- Thread.getAllStackTraces.keySet.asScala
-      if loaders.contains(thread.getContextClassLoader)
-      usual <- Option(thread.getUncaughtExceptionHandler)
-    } thread.setUncaughtExceptionHandler {
-      case (_, NonFatal(failure)) => failure.printStackTrace()
-      case (_, fatal) => usual.uncaughtException(thread, fatal)
+  private def containFailuresOfThreads(): Unit = {
+    val sparks = Option(Thread.getDefaultUncaughtExceptionHandler)
+    Thread.setDefaultUncaughtExceptionHandler { (thread, failure) =>
+      val isContained = NonFatal(failure) && hasEnded(thread.getContextClassLoader)
+      sparks
+        .filterNot(_ => isContained)
+        .fold(failure.printStackTrace())(_.uncaughtException(thread, failure))
     }
+  }
+
+  private def hasEnded(loader: ClassLoader): Boolean = loader match {
+    case own: ProgramClassLoader =>
+      endedRuns.asScala.get(own).exists(runs.asScala.get(own).contains)
+    case _ => false
+  }
 
   /** Each program has daemons of its own, which end their workers and the workers' commands. */
   private def stopPythonWorkers(loader: ProgramClassLoader): Unit = {
