@@ -113,6 +113,15 @@ class OneExecutorTest {
         .isEqualTo("[timer false, scheduled false, command false, others true]\n");
   }
 
+  @Test
+  void aMapWhoseCommandEndedWithItsProgramIsNotReused() {
+    Path marker = pool.folder().root().resolve("first-try");
+    Object[] command = {"run", "--run-id", "monday", jar("CutShort"), "--", marker};
+    assertThat(pool.carpool(command).status()).isOne();
+
+    assertThat(pool.carpool(command).succeeds().out()).isEqualTo("2\n");
+  }
+
   /** Otherwise the command would last until its worker had been idle for a minute. */
   @Test
   void theCommandsOfPythonTasksEndWithTheirJob() {

@@ -117,6 +117,9 @@ private final class ShippedRDD(
     // The program's listeners may add to accumulators, or fail, so they run before the rows are kept.
     val own = Subtask.within(task)
     def blamingTheJob[T](step: => T): T = ShippedRDD.blamingTheJob(cargo.current)(own.run(step))
+    def requireRunning(): Unit =
+      blamingTheJob(ProgramEnd.requireRunning(cargo.executorsWithHooks.id))
+    requireRunning()
     val startNanos = ShippedRDD.idleNanos
     val (meter, startCpuNanos) = (new InputMetrics.Meter(task), TaskNotes.cpuNanos)
     val opened = blamingTheJob(unpack[Code](code.get))
@@ -143,6 +146,7 @@ private final class ShippedRDD(
 
       private def end(): Unit = {
         blamingTheJob(own.complete())
+        requireRunning()
         cargo.current.verify()
         cargo.current.nodeJars.locate() // One may have been replaced while the task ran.
         memo.foreach(bytes => reported.add(input.index -> bytes))

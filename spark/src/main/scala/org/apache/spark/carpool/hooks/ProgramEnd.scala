@@ -1,5 +1,6 @@
 package org.apache.spark.carpool.hooks
 
+import scala.collection.concurrent.TrieMap
 import scala.jdk.CollectionConverters._
 import scala.util.control.NonFatal
 
@@ -15,7 +16,9 @@ import org.apache.spark.api.python.PythonWorkerFactory
  */
 object ProgramEnd {
   private val runs = new MapMaker().weakKeys.makeMap[ProgramClassLoader, Long]()
-  private val endedRuns = new MapMaker().weakKeys.makeMap[ClassLoader, Long]()
+
+  /** By run, whether it had work here when it ended. */
+  private val endedRuns = TrieMap.empty[Long, Boolean]
   @volatile private var isInExecutor = false
 
   /** These patches wait for the first program, since plain SQL jobs need none of them. */
@@ -43,10 +46,17 @@ object ProgramEnd {
     OwnCommands.running(loader).nonEmpty
   }
 
+  /**
+   * A task that outlasts its program may have had its command or its client closed. It could then end
+   * well with a part of its rows, and the program's next try would reuse those.
+   */
+  def requireRunning(run: Long): Unit =
+    if (endedRuns.contains(run)) throw new IllegalStateException("the task's program has ended")
+
   /** Blocks. Returns how many commands had to be stopped. */
   def end(run: Long): Int = {
+    endedRuns(run) = hasWorkFor(run)
     val loaders = loadersOf(run)
-    if (hasWorkFor(run)) loaders.foreach(endedRuns.put(_, run))
     OwnShutdownHooks.runAll(loaders)
     loaders.foreach(OwnTimers.cancelAll)
     loaders.foreach(stopPythonWorkers)
@@ -60,16 +70,15 @@ object ProgramEnd {
   private def containFailuresOfThreads(): Unit = {
     val sparks = Option(Thread.getDefaultUncaughtExceptionHandler)
     Thread.setDefaultUncaughtExceptionHandler { (thread, failure) =>
-      val isContained = NonFatal(failure) && hasEnded(thread.getContextClassLoader)
+      val isContained = NonFatal(failure) && hasEndedWithWork(thread.getContextClassLoader)
       sparks
         .filterNot(_ => isContained)
         .fold(failure.printStackTrace())(_.uncaughtException(thread, failure))
     }
   }
 
-  private def hasEnded(loader: ClassLoader): Boolean = loader match {
-    case own: ProgramClassLoader =>
-      endedRuns.asScala.get(own).exists(runs.asScala.get(own).contains)
+  private def hasEndedWithWork(loader: ClassLoader): Boolean = loader match {
+    case own: ProgramClassLoader => runs.asScala.get(own).flatMap(endedRuns.get).contains(true)
     case _ => false
   }
 
