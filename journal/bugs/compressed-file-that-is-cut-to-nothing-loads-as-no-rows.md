@@ -10,4 +10,7 @@
 
 **Test.** `ExactLoadTest.aCompressedFileThatWasCutToNothingIsRefused`. It was seen to fail without the fix.
 
+**A bug of the fix.** It first asked Hadoop's `CompressionCodecFactory`. The testing of that fix found that any empty file then failed a Parquet load, if the site listed a codec that Carpool lacks. It now compares the endings of Carpool's own codecs.
+`ExactLoadTest.anEmptyFileIsListedAlthoughTheSiteNamesAnAbsentCodec` was seen to fail without this repair.
+
 **Cost.** Such a file must be deleted, or left out with a glob, even if it is only a placeholder.

@@ -122,4 +122,8 @@ object LimitedCodec {
     classOf[Zstd],
     classOf[Bz2]
   )
+
+  /** Hadoop's factory knows them too, but it fails if the site names a codec that is absent. */
+  lazy val Endings: Seq[String] =
+    All.map(_.asSubclass(classOf[LimitedCodec]).getConstructor().newInstance().getDefaultExtension)
 }

@@ -179,8 +179,27 @@ private[load] final class MissingFiles(loaded: LoadedFiles, source: Source) {
 
   /** The files that are gone from their partitions, and whose very content one of these has. */
   def movedTo(added: Seq[FileIdentity]): Seq[(MissingFile, FileIdentity)] = {
+    val byOldStamp = byStampsOfEquals(added)
+    for {
+      folder <- loaded.liveFolders if LoadedFiles.stampsIn(Seq(folder)).exists(byOldStamp.contains)
+      old <- in(folder) if Seq(Deleted, LostElsewhere).contains(old.state) && !old.seen.isRetired
+      file <- byOldStamp.get(old.seen.stamp)
+    } yield old -> file
+  }
+
+  /** Those of these files whose content the table has in several partitions, as of daily snapshots. */
+  def recurring(added: Seq[FileIdentity]): Set[Path] = {
+    val byOldStamp = byStampsOfEquals(added)
+    val found = loaded.liveFolders.flatMap { folder =>
+      LoadedFiles.stampsIn(Seq(folder)).flatMap(byOldStamp.get).map(_.path)
+    }
+    found.diff(found.distinct).toSet
+  }
+
+  /** By the stamp of a file that the table has had, one of these with the same content. */
+  private def byStampsOfEquals(added: Seq[FileIdentity]): Map[Long, FileIdentity] = {
     val bySize = added.groupBy(_.file.fileSize)
-    val byOldStamp = (for {
+    (for {
       segment <- loaded.table.toSeq.flatMap(_.segments.asScala)
       entry <- MissingFiles.entriesIn(segment)
       if entry.folder.nonEmpty && bySize.contains(entry.bytes)
@@ -188,11 +207,6 @@ private[load] final class MissingFiles(loaded: LoadedFiles, source: Source) {
       file <- bySize(entry.bytes)
       stamp = LoadedFiles.stampOf(below, loaded.digestOf(source, file.file)) if loaded.stamps(stamp)
     } yield stamp -> file).toMap
-    for {
-      folder <- loaded.liveFolders if LoadedFiles.stampsIn(Seq(folder)).exists(byOldStamp.contains)
-      old <- in(folder) if Seq(Deleted, LostElsewhere).contains(old.state) && !old.seen.isRetired
-      file <- byOldStamp.get(old.seen.stamp)
-    } yield old -> file
   }
 
   /**

@@ -31,8 +31,14 @@ private[load] final class MovedRows(loaded: LoadedFiles, fresh: Source, missing:
   def requireNoneOf(lost: Seq[MissingFile]): Unit = for (first <- lost.headOption)
     throw refusal(lost, addedByDate(PartitionTimes.dateOf(first.partition)))
 
-  /** The lost files, of any date, each with a new one that has its very content. */
-  lazy val unchangedFiles: Seq[(MissingFile, FileIdentity)] = missing.movedTo(added)
+  /**
+   * The lost files, of any date, each with a new one that has its very content. That shows nothing if
+   * the table already has that content in several partitions.
+   */
+  lazy val unchangedFiles: Seq[(MissingFile, FileIdentity)] = {
+    lazy val recurring = missing.recurring(added)
+    missing.movedTo(added).filterNot { case (_, file) => recurring(file.path) }
+  }
 
   /** @param moves some of [[unchangedFiles]] */
   def requireNoneMoved(moves: Seq[(MissingFile, FileIdentity)]): Unit =

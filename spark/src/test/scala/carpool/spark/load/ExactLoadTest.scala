@@ -10,6 +10,7 @@ import scala.util.{Random, Using}
 import org.apache.commons.compress.compressors.bzip2.BZip2CompressorOutputStream
 import org.apache.commons.compress.compressors.lz4.FramedLZ4CompressorOutputStream
 import org.apache.commons.compress.compressors.snappy.FramedSnappyCompressorOutputStream
+import org.apache.hadoop.conf.Configuration
 import org.apache.parquet.example.data.Group
 import org.apache.parquet.example.data.simple.{NanoTime, SimpleGroup}
 import org.apache.parquet.hadoop.example.ExampleParquetWriter
@@ -18,7 +19,7 @@ import org.apache.parquet.schema.MessageTypeParser
 import org.apache.spark.SparkException
 import org.apache.spark.sql.catalyst.types.DataTypeUtils
 import org.apache.spark.sql.types.StructType
-import org.assertj.core.api.Assertions.assertThat
+import org.assertj.core.api.Assertions.{assertThat, assertThatCode}
 import org.junit.jupiter.api.{AfterAll, BeforeEach, Test, TestInstance}
 import org.junit.jupiter.api.Assertions.{assertEquals, assertThrows}
 import org.junit.jupiter.api.io.TempDir
@@ -26,7 +27,7 @@ import org.junit.jupiter.api.io.TempDir
 import carpool.metadata.catalog.SourceFiles
 import carpool.metadata.common.UserError
 import carpool.spark.load.format.ParquetSource
-import carpool.spark.load.source.{Survey, Workers}
+import carpool.spark.load.source.{Listing, Survey, Workers}
 import carpool.spark.plan.FolderPaths
 
 /** Every value of every file arrives, or the load is refused. */
@@ -170,6 +171,13 @@ class ExactLoadTest {
       folderOf(name -> loads.packed(name, Array.emptyByteArray), other).gives("one")
       folderOf(name -> Array.emptyByteArray, other).isRefused(name, "cut short")
     }
+
+  @Test def anEmptyFileIsListedAlthoughTheSiteNamesAnAbsentCodec(): Unit = {
+    val conf = new Configuration
+    conf.set("io.compression.codecs", "example.AbsentCodec")
+    Files.createFile(root.resolve("done"))
+    assertThatCode(() => new Listing(s"$root", None, conf)).doesNotThrowAnyException()
+  }
 
   @Test def aPipeIsRefused(): Unit = {
     val logs = folder("a.log" -> "one\n", "empty.log" -> "")

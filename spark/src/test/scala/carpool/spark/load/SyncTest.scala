@@ -100,6 +100,15 @@ class SyncTest extends SourceChanges {
     assertIds(1, 1, 1, 1, 2, 2, 2)
   }
 
+  @Test def aSnapshotThatIsTheSameEachDayIsNotTakenForARenamedDay(): Unit = {
+    for (day <- 1 to 4) {
+      write(s"rates/day=$day/a.csv", 7)
+      if (day > 2) delete(s"rates/day=${day - 2}")
+      sync("rates")
+    }
+    assertIds(7, 7, 7, 7)
+  }
+
   @Test def rewrittenPartitionsCanBeSyncedOneByOne(): Unit = {
     for (hub <- 1 to 2) write(s"logs/hub=$hub/a.csv", hub)
     sync("logs")

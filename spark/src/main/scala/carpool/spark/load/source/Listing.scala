@@ -10,14 +10,13 @@ import org.apache.hadoop.conf.Configuration
 import org.apache.hadoop.fs.{FileStatus, GlobPattern, LeaseRecoverable, LocalFileSystem, Path}
 import org.apache.hadoop.fs.viewfs.ViewFileSystem
 import org.apache.hadoop.hdfs.web.WebHdfsFileSystem
-import org.apache.hadoop.io.compress.CompressionCodecFactory
 import org.apache.spark.sql.SparkSession
 import org.apache.spark.sql.execution.datasources.{DataSource, PartitionDirectory}
 import org.apache.spark.sql.execution.streaming.sinks.{FileStreamSink, FileStreamSinkLog}
 import org.apache.spark.sql.types.StructType
 
 import carpool.metadata.common.UserError
-import carpool.spark.hadoop.{FileSystems, FileVersion, ReadErrors}
+import carpool.spark.hadoop.{FileSystems, FileVersion, LimitedCodec, ReadErrors}
 import carpool.spark.load.source.FilePlace.{isKeyed, lineageOf}
 import carpool.spark.program.compat.UnfinishedSaves
 import carpool.spark.tables.TableFormats
@@ -269,8 +268,8 @@ private[load] final class Listing(name: String, fileGlob: Option[String], conf: 
 
   /** Even an empty text has some bytes once it is compressed. Spark would pass over such a file. */
   private def requireNoBlankCompressedFile(): Unit = {
-    lazy val codecs = new CompressionCodecFactory(conf)
-    for (file <- named.find(file => file.getLen == 0 && codecs.getCodec(file.getPath) != null))
+    def isCompressed(file: FileStatus) = LimitedCodec.Endings.exists(file.getPath.getName.endsWith)
+    for (file <- named.find(file => file.getLen == 0 && isCompressed(file)))
       throw new UserError(
         s"${ReadErrors.shown(file.getPath.toString)} has no bytes, but is named as a compressed " +
           "file, so it may have been cut short; copy it again, or delete it if it is meant to be empty"
