@@ -165,3 +165,23 @@ Job 23 again had other bytes on each fresh pool, and was not compared with its r
 | `show` | 3.8, 3.6, 3.8 | 3 |
 | An append of 612 rows | 4.8, 4.7, 5.0 | 3 |
 | A tiny PySpark job | 10.4, 4.5, 4.7 | 5 |
+
+## After the bug fixes of 0.5.0 (cc70a93f)
+
+This is the same night, with `--next` and seed 214. The two commits ran in turn. All 40 outputs of each next night equalled DuckDB's rows, and the first nights were not checked.
+
+| | b43e1cb6 | cc70a93f |
+|---|---|---|
+| Load, seconds | 41.2, 39.3, 39.6 | 39.4, 39.3, 39.2 |
+| Load, CPU seconds | 256, 224, 232 | 227, 220, 231 |
+| First night, seconds | 76.0, 69.6, 71.0 | 79.7, 74.1, 74.0 |
+| First night, CPU seconds | 1,888, 1,706, 1,699 | 1,826, 1,687, 1,782 |
+| First night, MB on the link | 1,037, 1,042, 1,047 | 1,050, 1,054, 1,060 |
+| Append, seconds | 9.8, 9.7, 9.8 | 10.4, 9.6, 10.5 |
+| Append, CPU seconds | 37, 35, 36 | 38, 35, 38 |
+| Next night, seconds | 33.9, 34.4, 32.7 | 34.7, 33.1, 37.4 |
+| Next night, CPU seconds | 854, 856, 821 | 837, 823, 869 |
+| Next night, MB on the link | 327, 326, 326 | 325, 324, 326 |
+| Seconds that the cores waited for their host's | 21, 12, 5 | 17, 5, 29 |
+
+Each load sent 928 MB, and each append 38 to 39 MB. Jobs 38 to 40, which send under 90 kB each, were the only ones to exceed 1.5 times their computed load.
