@@ -185,3 +185,5 @@ This is the same night, with `--next` and seed 214. The two commits ran in turn.
 | Seconds that the cores waited for their host's | 21, 12, 5 | 17, 5, 29 |
 
 Each load sent 928 MB, and each append 38 to 39 MB. Jobs 38 to 40, which send under 90 kB each, were the only ones to exceed 1.5 times their computed load.
+
+In one more run of cc70a93f, on five nodes with no limit on the link, all 40 outputs of both nights had their references' bytes.

@@ -10,7 +10,8 @@
 
 **Test.** `SyncTest.aRenamedDayIsKnownByItsFileAndIsAskedAboutOnce`. It was seen to fail without the fix.
 
-**A bug of the fix.** The testing of that fix found that it refused every nightly sync of a snapshot that does not change, once upstream deletes old days. A file whose content the table already has in several partitions now shows nothing.
+**A bug of the fix.** The testing of that fix found that it refused every nightly sync of a snapshot that does not change, once upstream deletes old days. A file whose content the table already has for several dates now shows nothing.
 So a renamed day among such equal days still counts as a new one: nothing tells it from the next snapshot. `SyncTest.aSnapshotThatIsTheSameEachDayIsNotTakenForARenamedDay` was seen to fail without this repair.
+That repair first counted partitions and not dates. Its testing found that a renamed day was then doubled if two depots had equal files on it. `SyncTest.aRenamedDayIsKnownAlthoughItsDepotsHaveEqualFiles` was seen to fail that way.
 
 **Cost.** A sync without `--delete` now asks, as an append does, if a new day's file equals that of a deleted day byte for byte.

@@ -187,13 +187,14 @@ private[load] final class MissingFiles(loaded: LoadedFiles, source: Source) {
     } yield old -> file
   }
 
-  /** Those of these files whose content the table has in several partitions, as of daily snapshots. */
+  /** Those of these files whose content the table has for several dates, as with daily snapshots. */
   def recurring(added: Seq[FileIdentity]): Set[Path] = {
     val byOldStamp = byStampsOfEquals(added)
     val found = loaded.liveFolders.flatMap { folder =>
-      LoadedFiles.stampsIn(Seq(folder)).flatMap(byOldStamp.get).map(_.path)
+      val date = PartitionTimes.dateOf(folder.path)
+      LoadedFiles.stampsIn(Seq(folder)).flatMap(byOldStamp.get).map(_.path -> date)
     }
-    found.diff(found.distinct).toSet
+    found.distinct.groupBy(_._1).filter(_._2.size > 1).keySet
   }
 
   /** By the stamp of a file that the table has had, one of these with the same content. */

@@ -33,7 +33,7 @@ private[load] final class MovedRows(loaded: LoadedFiles, fresh: Source, missing:
 
   /**
    * The lost files, of any date, each with a new one that has its very content. That shows nothing if
-   * the table already has that content in several partitions.
+   * the table already has that content for several dates.
    */
   lazy val unchangedFiles: Seq[(MissingFile, FileIdentity)] = {
     lazy val recurring = missing.recurring(added)

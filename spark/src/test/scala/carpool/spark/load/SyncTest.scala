@@ -109,6 +109,14 @@ class SyncTest extends SourceChanges {
     assertIds(7, 7, 7, 7)
   }
 
+  @Test def aRenamedDayIsKnownAlthoughItsDepotsHaveEqualFiles(): Unit = {
+    for (day <- 1 to 2; depot <- Seq("oslo", "rome"))
+      write(s"prices/day=$day/depot=$depot/a.csv", 1 to day: _*)
+    sync("prices")
+    move("prices/day=2", "prices/day=3")
+    assertRefused(sync("prices"), "day=2", "day=3", "--delete")
+  }
+
   @Test def rewrittenPartitionsCanBeSyncedOneByOne(): Unit = {
     for (hub <- 1 to 2) write(s"logs/hub=$hub/a.csv", hub)
     sync("logs")
