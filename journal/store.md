@@ -92,5 +92,5 @@ request was answered or refused, and none allocated 4 MB.
 
 ## A folder from an earlier release
 
-If the catalog lists none of the files in a folder from an earlier release, the node keeps them all, since they may be another pool's. Its log says so.
+A node keeps the files of such a folder that the catalog does not list, since they may be [a newer catalog's](bugs/upgrade-onto-an-older-backup-empties-unstamped-data-disks.md) or another pool's. Its log and `doctor` say so.
 To have them collected, delete `unknown-blobs` in that folder and restart the node.

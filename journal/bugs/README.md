@@ -90,6 +90,7 @@ One page for each bug. [The README](../../README.md#known-issues) says how to av
 - [`--skip` of a corrected statement left a script with no way to resume](skip-of-an-edited-statement-strands-the-script.md)
 - [Tests let go of the ports that they had chosen](tests-let-go-of-the-ports-that-they-chose.md)
 - [A job that the first attempt never came to had a time before the jobs that it needs](unreached-job-has-a-time-before-its-needs.md)
+- [An upgrade onto an older backup emptied the data disks of newer tables](upgrade-onto-an-older-backup-empties-unstamped-data-disks.md)
 - [The warning about P6 showed after a fault, and was missing for small shuffles](warning-of-p6-ignores-faults-and-small-shuffles.md)
 - [An append doubled the rows that a program had saved through a checkpoint](append-doubles-what-a-program-checkpointed.md)
 - [A checkpoint did not free the stages before it](checkpoints-do-not-free-earlier-stages.md)

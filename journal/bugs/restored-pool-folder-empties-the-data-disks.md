@@ -11,7 +11,7 @@ A node joins, stamps and collects only if the catalog has reached the label of e
 
 **Rejected.** Comparing each disk with the node's one count. A node that runs on a backup while the newer disk is away raises that count past the disk's, and would then accept the disk and empty it.
 
-**Limits.** The data folders of a 0.4.0 pool get their first stamps a few seconds after the upgrade.
+**Limits.** The data folders of a 0.4.0 pool get their first stamps a few seconds after the upgrade. [Until then they keep what the catalog does not list](upgrade-onto-an-older-backup-empties-unstamped-data-disks.md).
 
 **Test.** `WrongCatalogTest`: `dataDisksRefuseABackupOfThePoolsFolder`, `aDataDiskThatReturnsRefusesABackupWhoseStampsHaveOvertakenIt`, and for the harmless direction `aDataDiskThatIsOlderThanTheCatalogCatchesUp`.
 

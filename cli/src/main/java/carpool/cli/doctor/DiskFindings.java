@@ -62,6 +62,21 @@ record DiskFindings(Consumer<Finding> findings) {
                     : Finding.warning("folders", disk.describe(), List.of(node), it));
   }
 
+  void judgeUnknownBlobs(Answers<NodeSpec, Integer> counts) {
+    List<NodeSpec> keeping = counts.where(count -> count > 0);
+    if (!keeping.isEmpty()) {
+      findings.accept(
+          Finding.warning(
+              "unknown files",
+              "some nodes keep files that the catalog does not list, %s in all"
+                  .formatted(
+                      Units.count(counts.results().values().stream().mapToLong(n -> n).sum())),
+              keeping,
+              "If a table is missing, stop the pool and restore its newest catalog. Otherwise"
+                  + " delete unknown-blobs in those nodes' folders, and run `carpool restart`."));
+    }
+  }
+
   void judgeSpace(Answers<NodeSpec, Machine> machines, Answers<NodeSpec, StoreStats> stores) {
     if (stores.results().isEmpty()) {
       return;

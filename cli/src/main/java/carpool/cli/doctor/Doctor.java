@@ -75,6 +75,7 @@ public final class Doctor {
     progress.update("testing disks");
     var disks = new DiskFindings(findings::add);
     disks.judgeFolders(Answers.together(answering, node -> checkup.disks(node.id())));
+    disks.judgeUnknownBlobs(Answers.together(answering, node -> checkup.unknownBlobs(node.id())));
     disks.judgeSpace(machines, Answers.together(answering, node -> store.stats(node.id())));
     // In turn, because nodes may share a disk.
     disks.judgeSpeed(Answers.inTurn(tested, node -> checkup.disk(node.id())));

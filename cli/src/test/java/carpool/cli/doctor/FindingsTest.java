@@ -43,6 +43,14 @@ class FindingsTest {
   }
 
   @Test
+  void filesThatTheCatalogDoesNotListAreNamed() {
+    new DiskFindings(findings::add).judgeUnknownBlobs(answers(nodes, n -> n.id() == 1 ? 7 : 0));
+
+    assertThat(finding("unknown files").nodes()).containsExactly("n1");
+    assertThat(finding("unknown files").found()).contains("7 in all");
+  }
+
+  @Test
   void aPathThatLosesFullFramesIsAProblem() {
     network().judgeFrames(framesWithFirst(new FramePath(1500, 1500)), true);
 

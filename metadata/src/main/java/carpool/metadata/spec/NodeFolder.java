@@ -172,7 +172,7 @@ public final class NodeFolder {
     return node.zooKeeper().resolve("allow-cold-start");
   }
 
-  /** Lists the blobs that were here before the label, if no catalog accounted for any of them. */
+  /** Lists the blobs that the node's folders had before their stamps, and the catalog lacks. */
   public Path unknownBlobsFile() {
     return dir.resolve("unknown-blobs");
   }

@@ -10,10 +10,12 @@ import carpool.link.WireReader;
 import carpool.link.WireWriter;
 import carpool.link.udp.MulticastProbe;
 import carpool.metadata.common.Json;
+import carpool.metadata.spec.NodeFolder;
 import carpool.metadata.spec.NodeSpec;
 import carpool.metadata.spec.PoolSpec;
 import carpool.node.store.FileSystems;
 import carpool.node.store.StoreClient;
+import carpool.node.store.UnknownBlobs;
 import carpool.node.store.Volume;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -56,7 +58,9 @@ public final class Checkup implements CallHandler {
     /** The bytes a second that calls bring from the node. */
     RATE,
     /** Bytes to time, instead of a result. */
-    BALLAST;
+    BALLAST,
+    /** How many {@link UnknownBlobs} it keeps. */
+    UNKNOWN_BLOBS;
 
     byte[] request(int node) {
       return new WireWriter().u8(SERVICE).u8(ordinal()).varint(node).toBytes();
@@ -113,6 +117,7 @@ public final class Checkup implements CallHandler {
         case STARTED -> answer(() -> ManagementFactory.getRuntimeMXBean().getStartTime());
         case FRAMES -> answer(() -> probe(peer));
         case RATE -> answer(() -> rateFrom(peer));
+        case UNKNOWN_BLOBS -> answer(() -> UnknownBlobs.listedIn(new NodeFolder(self)).size());
         case BALLAST -> CompletableFuture.completedFuture(new byte[BALLAST_BYTES]);
       };
     } catch (MalformedException e) {

@@ -31,6 +31,11 @@ public record CheckupClient(Calls calls) {
         .orTimeout(DISKS_TIMEOUT_SECONDS, TimeUnit.SECONDS);
   }
 
+  public CompletableFuture<Integer> unknownBlobs(int node) {
+    return ask(node, Checkup.Op.UNKNOWN_BLOBS.request(node), Integer.class)
+        .orTimeout(DISKS_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+  }
+
   public CompletableFuture<FramePath> frames(int from, int to) {
     return ask(from, Checkup.Op.FRAMES.request(to), FramePath.class);
   }

@@ -95,6 +95,11 @@ public final class BlobStore implements AutoCloseable {
     return List.copyOf(blobs.values());
   }
 
+  /** The blobs that have a file in this folder. */
+  synchronized List<Digest> digestsIn(DataFolder folder) {
+    return blobs.keySet().stream().filter(it -> files.files(it).contains(folder.blob(it))).toList();
+  }
+
   /** Rises whenever a blob is stored or claimed. */
   synchronized long claims() {
     return claims;

@@ -8,6 +8,7 @@ import carpool.metadata.client.CatalogIdentity.Stamp;
 import carpool.metadata.common.DurableFiles;
 import carpool.metadata.common.UserError;
 import carpool.metadata.common.WrongCatalogException;
+import carpool.metadata.spec.DataFolder;
 import carpool.metadata.spec.NodeFolder;
 import carpool.metadata.spec.NodeFolder.Label;
 import carpool.metadata.spec.NodeSpec;
@@ -16,7 +17,6 @@ import carpool.metadata.spec.StoredFile;
 import carpool.node.store.BlobStore.Blob;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashSet;
@@ -53,8 +53,11 @@ public final class CatalogGuard {
   private final NodeSpec self;
   private final NodeFolder folder;
   private final DataFolderLabels dataLabels;
-  private final Set<Digest> blobsAtStart;
-  private final Set<Digest> unknownBlobs = new HashSet<>();
+  private final UnknownBlobs unknownBlobs;
+
+  /** Found in folders without a stamp, and not yet looked up in a catalog. */
+  private final Set<Digest> unjudgedBlobs = new HashSet<>();
+
   private volatile BlobStore store;
   private Label label;
   private BlobStore stampedStore;
@@ -75,7 +78,8 @@ public final class CatalogGuard {
     folder = new NodeFolder(self);
     dataLabels = new DataFolderLabels(self, label.pool());
     dataLabels.use(store.folders());
-    blobsAtStart = store.list().stream().map(Blob::digest).collect(Collectors.toSet());
+    unknownBlobs = new UnknownBlobs(folder);
+    noteUnstampedBlobs(store);
   }
 
   /**
@@ -106,8 +110,21 @@ public final class CatalogGuard {
 
   /** The node has opened its store again, with other folders. */
   public void follow(BlobStore reopened) {
+    // Noted first, since a stamp that another thread raises would go to the new folders too.
+    noteUnstampedBlobs(reopened);
     store = reopened;
     dataLabels.use(reopened.folders());
+  }
+
+  /** A folder from an earlier release, or one that has lost its label, cannot refuse a catalog. */
+  private void noteUnstampedBlobs(BlobStore opened) {
+    for (DataFolder each : opened.folders()) {
+      if (new NodeFolder(self, each.root()).label().map(Label::catalog).isEmpty()) {
+        synchronized (this) {
+          unjudgedBlobs.addAll(opened.digestsIn(each));
+        }
+      }
+    }
   }
 
   /**
@@ -117,21 +134,22 @@ public final class CatalogGuard {
    */
   public synchronized void join(Pool pool) {
     try {
-      readUnknownBlobs();
+      unknownBlobs.read();
       if (Files.exists(folder.acceptCatalogFile())) {
         LOG.warn("joining whatever catalog ZooKeeper has, as the operator asked");
         if (!knowsAllStamps(pool)) {
           pool.journal().failUnfinishedPrograms();
         }
+        unjudgedBlobs.clear();
         raise(pool, Occasion.ADOPTION);
         Files.deleteIfExists(folder.acceptCatalogFile());
       } else {
         joinIfItFits(pool);
+        keepUnlistedBlobs(pool);
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    blobsAtStart.clear();
   }
 
   private boolean knowsAllStamps(Pool pool) {
@@ -143,11 +161,13 @@ public final class CatalogGuard {
     }
   }
 
-  private void joinIfItFits(Pool pool) throws IOException {
+  private void joinIfItFits(Pool pool) {
     List<Label> labels = labels();
     Stamp found = pool.identity().stampOf(self.id());
     if (labels.stream().allMatch(it -> it.catalog() == null)) {
-      adoptBlobs(pool);
+      if (!unjudgedBlobs.isEmpty() && pool.identity().isBlank()) {
+        throw new WrongCatalogException("is empty, though " + blobFolders() + " has files");
+      }
       raise(pool, Occasion.ADOPTION);
     } else if (store.list().isEmpty() && labels.stream().noneMatch(it -> isOf(found, it))) {
       // Folders without blobs have nothing that another catalog could disown.
@@ -167,13 +187,17 @@ public final class CatalogGuard {
   }
 
   private boolean listsAllBlobs(Pool pool) {
-    Set<Digest> unlisted = store.list().stream().map(Blob::digest).collect(Collectors.toSet());
-    unlisted.removeAll(unknownBlobs);
+    Set<Digest> all = store.list().stream().map(Blob::digest).collect(Collectors.toSet());
+    return unlistedAmong(all, pool).stream().allMatch(unknownBlobs::contains);
+  }
+
+  private static Set<Digest> unlistedAmong(Set<Digest> blobs, Pool pool) {
+    Set<Digest> unlisted = new HashSet<>(blobs);
     pool.holdings()
         .inventory()
-        .filesWithDigest(unlisted::contains)
+        .filesWithDigest(blobs::contains)
         .forEach(file -> unlisted.remove(file.digest()));
-    return unlisted.isEmpty();
+    return unlisted;
   }
 
   /**
@@ -196,9 +220,9 @@ public final class CatalogGuard {
         });
   }
 
-  /** Whether the blob may be another pool's, and is therefore never deleted. */
+  /** Whether the blob may be another catalog's, and is therefore never deleted. */
   public synchronized boolean isUnknown(Digest blob) {
-    return unknownBlobs.contains(blob);
+    return unknownBlobs.contains(blob) || unjudgedBlobs.contains(blob);
   }
 
   /** Takes note of the files that the catalog now lists on this node. Those are this pool's. */
@@ -207,14 +231,8 @@ public final class CatalogGuard {
     heldFilesChanged |= hash != heldFilesHash && !files.isEmpty();
     heldFilesHash = hash;
     holdsFiles = !files.isEmpty();
-    if (!unknownBlobs.isEmpty()
-        && unknownBlobs.removeAll(
-            files.stream().map(StoredFile::digest).collect(Collectors.toSet()))) {
-      try {
-        writeUnknownBlobs();
-      } catch (IOException e) {
-        LOG.warn("cannot write {}: {}", folder.unknownBlobsFile(), e.toString());
-      }
+    if (!unknownBlobs.isEmpty()) {
+      unknownBlobs.removeAll(files.stream().map(StoredFile::digest).collect(Collectors.toSet()));
     }
   }
 
@@ -247,38 +265,25 @@ public final class CatalogGuard {
     return raise(pool, Occasion.WITNESSING);
   }
 
-  /** The folder is from an earlier release, or has lost its label. Only its blobs say whose. */
-  private void adoptBlobs(Pool pool) throws IOException {
-    if (blobsAtStart.isEmpty()
-        || pool.holdings().inventoryOf(self.id()).filesHeldBy(self.id()).stream()
-            .anyMatch(file -> blobsAtStart.contains(file.digest()))) {
-      return;
+  /**
+   * Garbage looks like the files of a table that is newer than this catalog, so both are kept.
+   * Returns whether that decision is on disk. No folder may get its first stamp before then.
+   */
+  private boolean keepUnlistedBlobs(Pool pool) {
+    if (!unjudgedBlobs.isEmpty()) {
+      Set<Digest> unlisted = unlistedAmong(unjudgedBlobs, pool);
+      unknownBlobs.addAll(unlisted);
+      unjudgedBlobs.clear();
+      if (!unlisted.isEmpty()) {
+        LOG.warn(
+            "the catalog does not list {} files in {}. They may belong to a newer catalog or to"
+                + " another pool, and are kept until you delete {} and restart the node",
+            unlisted.size(),
+            blobFolders(),
+            folder.unknownBlobsFile());
+      }
     }
-    if (pool.identity().isBlank()) {
-      throw new WrongCatalogException("is empty, though " + blobFolders() + " has files");
-    }
-    unknownBlobs.addAll(blobsAtStart);
-    writeUnknownBlobs();
-    LOG.warn(
-        "the catalog lists none of the {} files in {} on this node. They may be another pool's, and"
-            + " are kept until you delete {} and restart the node",
-        blobsAtStart.size(),
-        blobFolders(),
-        folder.unknownBlobsFile());
-  }
-
-  private void writeUnknownBlobs() throws IOException {
-    String list = unknownBlobs.stream().map(it -> it.hex() + "\n").collect(Collectors.joining());
-    DurableFiles.replace(folder.unknownBlobsFile(), list.getBytes(StandardCharsets.UTF_8));
-  }
-
-  private void readUnknownBlobs() throws IOException {
-    if (Files.exists(folder.unknownBlobsFile())) {
-      Files.readAllLines(folder.unknownBlobsFile(), StandardCharsets.ISO_8859_1).stream()
-          .filter(line -> line.matches("[0-9a-f]{32}"))
-          .map(Digest::parse)
-          .forEach(unknownBlobs::add);
-    }
+    return unknownBlobs.save();
   }
 
   private String blobFolders() {
@@ -306,6 +311,9 @@ public final class CatalogGuard {
             : labels.stream().mapToLong(Label::witnessed).max().orElseThrow();
     label = label.withStamp(raised.get().catalog(), count, witnessed);
     folder.requireOwn(pool.spec()); // Another disk may have been mounted here meanwhile.
+    if (!keepUnlistedBlobs(pool)) {
+      return false;
+    }
     dataLabels.write(label, disks);
     return save(folder, label);
   }

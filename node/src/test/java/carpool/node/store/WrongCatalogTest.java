@@ -203,6 +203,58 @@ class WrongCatalogTest {
     nodes.start(0, 1, 2);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void unstampedDataDisksKeepWhatABackupDoesNotList(boolean areMountedLate) throws Exception {
+    giveEachNodeTwoDataDisks();
+    startAndLoad();
+    nodes.stop(2, 1, 0);
+    copy(nodes.dir, dir.resolve("monday"));
+    nodes.start(0, 1, 2);
+    StoredFile later = load("later", 1, 2);
+    nodes.stop(2, 1, 0);
+    Folders.delete(nodes.dir);
+    Files.move(dir.resolve("monday"), nodes.dir);
+    for (NodeSpec node : PoolSpec.read(nodes.dir).nodes()) {
+      for (String disk : node.dataDirs()) {
+        // As release 0.4.0 left it.
+        new NodeFolder(node, Path.of(disk))
+            .write(new NodeFolder.Label(nodes.spec.id(), "" + nodes.dir, node.id(), null, 0));
+      }
+    }
+    Path copy = copyOnDataDisk(1, later);
+    Path disk = copy.getParent().getParent();
+    if (areMountedLate) {
+      Files.move(disk, dir.resolve("unmounted"));
+      Files.createFile(disk);
+    }
+
+    nodes.start(0, 1, 2);
+    if (areMountedLate) {
+      Files.delete(disk);
+      Files.move(dir.resolve("unmounted"), disk);
+    }
+    NodeFolder stamped = new NodeFolder(nodes.spec.node(1), disk);
+    Eventually.holds(() -> assertThat(stamped.label().orElseThrow().catalog()).isNotNull());
+    nodes.stop(1);
+    nodes.start(1);
+    Path garbage = copyOnDataDisk(1, load("u", 1, 2));
+    load("u", 0, 2);
+    Eventually.holds(() -> assertThat(garbage).doesNotExist());
+
+    assertThat(copy).exists();
+    assertThat(UnknownBlobs.listedIn(new NodeFolder(nodes.spec.node(1))))
+        .containsExactly(later.digest());
+  }
+
+  private Path copyOnDataDisk(int node, StoredFile file) {
+    return PoolSpec.read(nodes.dir).node(node).dataFolders().stream()
+        .map(folder -> folder.blob(file.digest()))
+        .filter(Files::exists)
+        .findFirst()
+        .orElseThrow();
+  }
+
   @Test
   void aDataDiskThatReturnsRefusesABackupWhoseStampsHaveOvertakenIt() throws Exception {
     giveEachNodeTwoDataDisks();
@@ -490,7 +542,7 @@ class WrongCatalogTest {
   }
 
   @Test
-  void anUnlabelledFolderIsCollectedOnlyByACatalogThatListsSomeOfItsFiles() throws Exception {
+  void anUnlabelledFolderKeepsTheFilesThatTheCatalogDoesNotList() throws Exception {
     Path stranger = plantBlob(2);
     nodes.start(0, 1);
     assertRefuses(2, "is empty");
@@ -498,17 +550,17 @@ class WrongCatalogTest {
     StoredFile chunk = load("t", 0, 1);
     nodes.stop(1);
     Files.delete(new NodeFolder(nodes.spec.node(1)).labelFile());
-    Path garbage = plantBlob(1);
+    Path besideListedOnes = plantBlob(1);
 
     nodes.start(1, 2);
-    Eventually.holds(() -> assertThat(garbage).doesNotExist());
     load("u", 1, 2);
-    nodes.stop(2);
-    Path laterGarbage = plantBlob(2);
-    nodes.start(2);
-    Eventually.holds(() -> assertThat(laterGarbage).doesNotExist());
+    nodes.stop(2, 1);
+    List<Path> laterGarbage = List.of(plantBlob(1), plantBlob(2));
+    nodes.start(1, 2);
+    Eventually.holds(() -> assertThat(laterGarbage).noneMatch(Files::exists));
 
     assertThat(stranger).exists();
+    assertThat(besideListedOnes).exists();
     assertThat(copies(chunk)).allMatch(Files::exists);
   }
 
