@@ -137,9 +137,6 @@ public final class Jvm {
         "-XX:FreqInlineSize=100",
         "-XX:MaxInlineLevel=6",
         "-Dio.netty.allocator.maxOrder=7",
-        // Moving an archive to a random address would give each daemon a private copy of it.
-        "-XX:+UnlockDiagnosticVMOptions",
-        "-XX:ArchiveRelocationMode=0",
         // These two would show Netty's allocations and leaked buffers. They are off to keep daemons
         // small, by an amount that was not measured alone. Turn them on in CARPOOL_DAEMON_OPTS to
         // look for a leak. See journal/jvm-and-warm-up.md for the other flags.
@@ -350,12 +347,19 @@ public final class Jvm {
     }
   }
 
-  /** The JVM passes over an archive of other jars or of another JVM, and needn't say so. */
+  /**
+   * The JVM passes over an archive of other jars or of another JVM, and needn't say so. Moving an
+   * archive to a random address would give each process a private copy of it, which for Spark's is
+   * over 100 MB.
+   */
   private List<String> classArchive(String name) {
     Path archive = home.resolve(name);
-    return Files.exists(archive)
-        ? List.of("-XX:SharedArchiveFile=" + archive, "-Xlog:cds*=off")
-        : List.of();
+    List<String> flags = new ArrayList<>();
+    Collections.addAll(flags, "-XX:+UnlockDiagnosticVMOptions", "-XX:ArchiveRelocationMode=0");
+    if (Files.exists(archive)) {
+      Collections.addAll(flags, "-XX:SharedArchiveFile=" + archive, "-Xlog:cds*=off");
+    }
+    return flags;
   }
 
   /**

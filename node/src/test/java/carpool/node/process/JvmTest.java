@@ -29,6 +29,12 @@ class JvmTest {
     assertThat(daemonWithJavaHome("removed")).startsWith(ownJava().toString());
   }
 
+  @Test
+  void sparksProcessesShareOneCopyOfTheClassArchive() {
+    assertThat(new Jvm(dir, Map.of()).metastore(dir))
+        .containsSubsequence("-XX:+UnlockDiagnosticVMOptions", "-XX:ArchiveRelocationMode=0");
+  }
+
   private static Path ownJava() {
     return Path.of(System.getProperty("java.home"), "bin", "java");
   }
