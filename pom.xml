@@ -18,6 +18,13 @@
     <module>node</module>
     <module>local-s3</module>
     <module>spark</module>
+    <module>spark/columnar</module>
+    <module>spark/runtime</module>
+    <module>spark/operators</module>
+    <module>spark/optimizer</module>
+    <module>spark/load</module>
+    <module>spark/programs</module>
+    <module>spark/driver</module>
     <module>cli</module>
     <module>chaos</module>
     <module>system-tests</module>

@@ -89,7 +89,7 @@ For CSV:
 - If the first line is not clearly a header or a row, `load` shows it and asks for `--option header=true` or `false`.
 - Without `--schema`, it is a header if it has a word above a column of numbers or dates, no number or date above another (except a year), and no field that recurs in its column.
   A code such as `A17` is not a word. In a file of only text, it must have nothing but
-  [common names of columns](../spark/src/main/scala/carpool/spark/load/format/ColumnNames.scala), as `name,country_code` has.
+  [common names of columns](../spark/load/src/main/scala/carpool/spark/load/format/ColumnNames.scala), as `name,country_code` has.
 - With `--schema`, it is a header if at least half of its fields are the columns' names. It is a row if none is, unless it has an earlier file's heading or only common names of columns.
   If every column is a `STRING`, it must also look like a row, for example by having a number, or a field that recurs.
 - A title above the header is refused. So are spaces around headings, until you say with `--option ignoreLeadingWhiteSpace` or `ignoreTrailingWhiteSpace` whether to remove them.

@@ -7,7 +7,8 @@
     <version>0.5.0</version>
   </parent>
   <artifactId>carpool-spark</artifactId>
-  <description>The Spark plug-in and the job runner.</description>
+  <packaging>pom</packaging>
+  <description>The libraries and the Scala build that the modules in this folder share.</description>
 
   <dependencies>
     <dependency>
@@ -79,7 +80,7 @@
     <!-- Hadoop and Spark keep file systems and sessions in static fields, so no two test classes share a JVM. -->
     <reuseForks>false</reuseForks>
     <forkCount>0.1C</forkCount>
-    <argLine>-Xmx3g @${project.basedir}/src/main/resources/carpool/spark/jvm.options</argLine>
+    <argLine>-Xmx3g @${project.basedir}/../columnar/src/main/resources/carpool/spark/jvm.options</argLine>
   </properties>
 
   <build>
@@ -116,14 +117,18 @@
       </plugin>
       <plugin>
         <artifactId>maven-jar-plugin</artifactId>
-        <configuration>
-          <archive>
-            <manifestEntries>
-              <Premain-Class>carpool.spark.program.compat.Interception</Premain-Class>
-              <Can-Retransform-Classes>true</Can-Retransform-Classes>
-            </manifestEntries>
-          </archive>
-        </configuration>
+        <executions>
+          <execution>
+            <!-- Later modules' tests use these fixtures, in a profile that a build without tests leaves out. -->
+            <id>shared-fixtures</id>
+            <goals>
+              <goal>test-jar</goal>
+            </goals>
+            <configuration>
+              <skipIfEmpty>true</skipIfEmpty>
+            </configuration>
+          </execution>
+        </executions>
       </plugin>
       <plugin>
         <groupId>com.diffplug.spotless</groupId>

@@ -26,8 +26,8 @@ BRIEF_JVM = (ONLY_C1, "-XX:ReservedCodeCacheSize=240m", "-XX:+UseParallelGC", "-
 # These modules' tests mostly plan queries and start commands.
 PLANNING_MODULES = ("spark", "system-tests")
 POOL_OPTIONS = ("CARPOOL_CLIENT_OPTS", "CARPOOL_DAEMON_OPTS", "CARPOOL_EXECUTOR_OPTS")
-# Maven is soon done, so it runs on C1 alone. The code cache would then be too small for the Scala compiler.
-MAVEN_OPTS = "-XX:TieredStopAtLevel=1 -XX:ReservedCodeCacheSize=240m -XX:+UseParallelGC"
+# Maven is soon done, so it runs on C1 alone. Every module loads the Scala compiler anew, which takes a large code cache.
+MAVEN_OPTS = "-XX:TieredStopAtLevel=1 -XX:ReservedCodeCacheSize=1g -XX:+UseParallelGC"
 
 
 class BadName(Exception):
@@ -82,7 +82,7 @@ def class_check(test: TestClass, name: str, jvm_options: list[str]) -> Check:
     def command() -> list[str]:
         has_small_pool = test.is_system_test and not job.injects_faults and test.name not in FULL_SPEED
         is_short = job.cost.seconds < QUICK_UNIT_SECONDS  # An unmeasured class is not.
-        has_no_hot_loop = is_short or test.module.folder.name in PLANNING_MODULES and test.name not in FULL_SPEED
+        has_no_hot_loop = is_short or test.module.groups[0] in PLANNING_MODULES and test.name not in FULL_SPEED
         return [
             "env", *(f"{variable}={ONLY_C1} {os.environ.get(variable, '')}" for variable in POOL_OPTIONS if has_small_pool),
             *junit.command(test.module, RESULTS / name, [*BRIEF_JVM, *jvm_options] if has_no_hot_loop else jvm_options),
@@ -92,7 +92,7 @@ def class_check(test: TestClass, name: str, jvm_options: list[str]) -> Check:
     job = Job(name, Kind.SYSTEM if test.is_system_test else Kind.UNIT, command, costs.estimate(test), test.module.folder)
     job.is_junit = True
     job.injects_faults = test.is_system_test and bool(INJECTS_FAULTS.search(test.source.read_text(encoding="utf-8")))
-    return Check(job, (test.full_name, test.module.folder.name), test.module, methods)
+    return Check(job, (test.full_name, *test.module.groups), test.module, methods)
 
 
 def select(checks: list[Check], patterns: list[str]) -> list[Check]:
@@ -130,7 +130,7 @@ def prepare_build(checks: list[Check]) -> list[Job]:
 def prepare_compiler(needed: list[Module], has_pools: bool) -> Job:
     for module in needed:
         # ./carpool would take the jars of other versions too. Deleting a current jar would recompile all that depends on it.
-        old_jars = [jar for jar in module.folder.glob("target/*.jar") if not jar.stem.endswith(f"-{version()}")]
+        old_jars = [jar for jar in module.folder.glob("target/*.jar") if not jar.stem.removesuffix("-tests").endswith(f"-{version()}")]
         for stale in (module.class_path_file, *old_jars):
             stale.unlink(missing_ok=True)
         shutil.rmtree(module.folder / "target/dependency", ignore_errors=True)

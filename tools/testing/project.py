@@ -19,6 +19,11 @@ class Module:
     folder: Path
 
     @property
+    def groups(self) -> tuple[str, ...]:
+        """The folders on the way to the module, such as spark and driver. Each selects its tests."""
+        return self.folder.relative_to(ROOT).parts
+
+    @property
     def class_path_file(self) -> Path:
         """The last file that the build writes for this module, so its tests can start once it exists."""
         return self.folder / "target/test-class-path"
@@ -28,8 +33,9 @@ class Module:
         return own + self.class_path_file.read_text().strip().split(":")
 
     def jvm_options(self) -> list[str]:
-        """The pom's `argLine` property, which is also what Surefire gives to a test's JVM."""
-        line = ElementTree.parse(self.folder / "pom.xml").findtext("{*}properties/{*}argLine", "")
+        """The `argLine` property of the pom or its parent, which is also what Surefire gives to a test's JVM."""
+        poms = (ElementTree.parse(folder / "pom.xml") for folder in (self.folder, self.folder.parent))
+        line = next(filter(None, (pom.findtext("{*}properties/{*}argLine") for pom in poms)), "")
         return [word.replace("${project.basedir}", str(self.folder)) for word in line.split()]
 
     def sources(self, scope: str, language: str) -> list[Path]:
@@ -59,7 +65,7 @@ def version() -> str:
 @cache
 def modules() -> list[Module]:
     names = ElementTree.parse(ROOT / "pom.xml").findall("{*}modules/{*}module")
-    return [Module(ROOT / str(name.text)) for name in names]
+    return [Module(ROOT / str(name.text)) for name in names if (ROOT / str(name.text) / "src").exists()]
 
 
 @cache

@@ -100,7 +100,7 @@ class ArchitectureTest {
   @Test
   void noFolderOfMainSourceIsCrowded() throws IOException {
     List<Path> sourceRoots;
-    try (Stream<Path> modules = Files.list(Host.ROOT)) {
+    try (Stream<Path> modules = Files.walk(Host.ROOT, 2)) {
       sourceRoots =
           modules.map(module -> module.resolve("src/main")).filter(Files::exists).toList();
     }

@@ -338,9 +338,9 @@ public final class Jvm {
     return flags;
   }
 
-  /** For a process that runs a job's code. The spark module's jar is also a Java agent. */
+  /** For a process that runs a job's code. The runtime module's jar is also a Java agent. */
   private String agent() {
-    try (var jars = Files.newDirectoryStream(sparkLib(), "carpool-spark-*.jar")) {
+    try (var jars = Files.newDirectoryStream(sparkLib(), "carpool-spark-runtime-*.jar")) {
       return "-javaagent:" + jars.iterator().next();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
