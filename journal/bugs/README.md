@@ -44,6 +44,7 @@ One page for each bug. [The README](../../README.md#known-issues) says how to av
 
 - [The end of a killed program cut its running maps short, and its retry reused them](end-of-a-killed-program-cuts-its-running-maps-short.md)
 - [After `up --accept-catalog`, the pool ran a complete program again](accepted-catalog-runs-a-complete-program-again.md)
+- [An accepted backup ran a complete program again, if the nodes had gone back too](accepted-backup-repeats-a-program-on-nodes-that-went-back-too.md)
 - [An append to an external table registered the files that a failed job of 0.4.0 left](append-to-an-external-table-registers-unmarked-files.md)
 - [A changed restartable program ran again over a path that somebody had corrected](changed-restartable-program-runs-over-a-corrected-path.md)
 - [One job's `FileSystem.closeAll` closed the file systems of other jobs](close-all-closes-other-jobs-file-systems.md)

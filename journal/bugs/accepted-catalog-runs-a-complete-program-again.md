@@ -8,7 +8,7 @@
 
 **Fix.** A node that accepts a catalog which lacks one of its stamps first fails all unfinished programs and scripts, with a message that says why. It does so before it raises its stamp, so a crash in between repeats the step.
 
-**Not covered.** The catalog cannot know what they wrote, so a `run` by the operator starts them again. A node that saw nothing after the backup cannot tell that it is old, and may start a program if it is up before all the others.
+**Not covered.** The catalog cannot know what they wrote, so a `run` by the operator starts them again. Nodes that saw nothing after the backup needed [a second fix](accepted-backup-repeats-a-program-on-nodes-that-went-back-too.md).
 
 **Test.** `WrongCatalogTest.theProgramsThatAnAcceptedBackupListsAsUnfinishedAreNotRun`, which was seen to fail without the fix.
 

@@ -116,6 +116,9 @@ public final class ZnodePaths {
   /** See {@link carpool.metadata.membership.PendingRestart}. */
   public static final String PENDING_RESTART = LAST + "/restart";
 
+  /** See {@code CatalogAcceptance}. */
+  public static final String ACCEPTANCE = LAST + "/acceptance";
+
   /** The link's rate, as a driver last gauged it. */
   public static final String LAST_LINK = LAST + "/link";
 

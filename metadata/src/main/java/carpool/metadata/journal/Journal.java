@@ -75,6 +75,10 @@ public final class Journal {
     return submitter.withOriginalFolders(night);
   }
 
+  public CatalogAcceptance acceptance() {
+    return new CatalogAcceptance(this, documents);
+  }
+
   public RunDates runDates() {
     return new RunDates(history, documents);
   }
@@ -206,12 +210,12 @@ public final class Journal {
   }
 
   /** For a catalog that has gone back in time, and so cannot tell which programs have run. */
-  public void failUnfinishedPrograms() {
+  void failUnfinishedPrograms() {
     end(
         jobs().stream().map(record -> record.job().name()).toList(),
         record -> record.job().isProgram(),
         JobRecord.State.FAILED,
-        "an older catalog was accepted, so it may have run, or written more than is on record."
+        "the catalog was accepted, and may be a backup. So it may have run, or written more than is on record."
             + " Check what it wrote before you run it again");
   }
 

@@ -137,27 +137,18 @@ public final class CatalogGuard {
       unknownBlobs.read();
       if (Files.exists(folder.acceptCatalogFile())) {
         LOG.warn("joining whatever catalog ZooKeeper has, as the operator asked");
-        if (!knowsAllStamps(pool)) {
-          pool.journal().failUnfinishedPrograms();
-        }
+        List<Integer> all = pool.spec().nodes().stream().map(NodeSpec::id).toList();
+        pool.journal().acceptance().accept(self.id(), all);
         unjudgedBlobs.clear();
         raise(pool, Occasion.ADOPTION);
         Files.deleteIfExists(folder.acceptCatalogFile());
       } else {
         joinIfItFits(pool);
         keepUnlistedBlobs(pool);
+        pool.journal().acceptance().noteJoined(self.id());
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
-    }
-  }
-
-  private boolean knowsAllStamps(Pool pool) {
-    try {
-      require(labels(), pool.identity().stampOf(self.id()), Label::stamp);
-      return true;
-    } catch (WrongCatalogException e) {
-      return false;
     }
   }
 

@@ -127,32 +127,48 @@ class WrongCatalogTest {
   @Test
   void theProgramsThatAnAcceptedBackupListsAsUnfinishedAreNotRun() throws Exception {
     nodes.start(0);
+    submitInvoiceAndSums("monday");
+    nodes.stop(0);
+    copy(zooKeeper(), dir.resolve("backup"));
+    // The node's stamp is the backup's, as if its folder had gone back too. This raises it.
+    assertThat(statesOnceAcceptedBy(0)).containsExactly("FAILED", "QUEUED");
+    nodes.stop(0);
+    Folders.delete(zooKeeper());
+    copy(dir.resolve("backup"), zooKeeper());
+
+    assertThat(statesOnceAcceptedBy(0)).containsExactly("FAILED", "QUEUED");
+  }
+
+  @Test
+  void aNodeThatAcceptsLaterFailsNoNewerProgramUnlessItHasJoinedSince() throws Exception {
+    Files.createDirectories(Path.of(nodes.spec.node(0).dir()));
+    Files.createFile(new NodeFolder(nodes.spec.node(0)).acceptCatalogFile());
+    nodes.start(0, 2);
+    submitInvoiceAndSums("monday");
+    assertThat(statesOnceAcceptedBy(1)).containsExactly("QUEUED", "QUEUED");
+
+    nodes.stop(2);
+    assertThat(statesOnceAcceptedBy(2)).containsExactly("FAILED", "QUEUED");
+  }
+
+  private void submitInvoiceAndSums(String night) throws Exception {
     var program =
         new ApplicationSpec(ApplicationSpec.Form.PYTHON, "p.py", List.of(), "python", "/");
     List<Job> jobs =
         List.of(program.toJob("invoice", Map.of()), new Job("sums", Job.SQL, "SELECT 1"));
     try (Pool pool = Pool.connect(nodes.dir)) {
-      pool.journal().submit(new Night("monday", jobs, 0, true, false, 0));
+      pool.journal().submit(new Night(night, jobs, 0, true, false, 0));
     }
-    nodes.stop(0);
-    assertThat(statesOnceAccepted()).containsExactly("QUEUED", "QUEUED");
-    copy(zooKeeper(), dir.resolve("backup"));
-    statesOnceAccepted(); // Raises the node's stamp beyond the backup's.
-    Folders.delete(zooKeeper());
-    copy(dir.resolve("backup"), zooKeeper());
-
-    assertThat(statesOnceAccepted()).containsExactly("FAILED", "QUEUED");
   }
 
-  private List<String> statesOnceAccepted() throws Exception {
-    Files.createFile(new NodeFolder(nodes.spec.node(0)).acceptCatalogFile());
-    nodes.start(0);
+  private List<String> statesOnceAcceptedBy(int node) throws Exception {
+    Files.createDirectories(Path.of(nodes.spec.node(node).dir()));
+    Files.createFile(new NodeFolder(nodes.spec.node(node)).acceptCatalogFile());
+    nodes.start(node);
     try (Pool pool = Pool.connect(nodes.dir)) {
       return Stream.of("invoice", "sums")
           .map(name -> pool.journal().job(name).orElseThrow().state().name())
           .toList();
-    } finally {
-      nodes.stop(0);
     }
   }
 
