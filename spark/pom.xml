@@ -88,7 +88,8 @@
       <plugin>
         <groupId>net.alchim31.maven</groupId>
         <artifactId>scala-maven-plugin</artifactId>
-        <version>4.9.5</version>
+        <!-- From this version on, all modules share one warm compiler. -->
+        <version>4.10.0</version>
         <configuration>
           <scalaVersion>${scala.version}</scalaVersion>
           <args>

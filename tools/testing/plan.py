@@ -26,7 +26,7 @@ BRIEF_JVM = (ONLY_C1, "-XX:ReservedCodeCacheSize=240m", "-XX:+UseParallelGC", "-
 # These modules' tests mostly plan queries and start commands.
 PLANNING_MODULES = ("spark", "system-tests")
 POOL_OPTIONS = ("CARPOOL_CLIENT_OPTS", "CARPOOL_DAEMON_OPTS", "CARPOOL_EXECUTOR_OPTS")
-# Maven is soon done, so it runs on C1 alone. Every module loads the Scala compiler anew, which takes a large code cache.
+# Maven is soon done, so it runs on C1 alone. The code cache would then be too small for the Scala compiler.
 MAVEN_OPTS = "-XX:TieredStopAtLevel=1 -XX:ReservedCodeCacheSize=1g -XX:+UseParallelGC"
 
 
