@@ -6,6 +6,7 @@ import carpool.chaos.history.Event.Excuse;
 import carpool.chaos.testbed.ChaosContext;
 import carpool.chaos.testbed.Input;
 import carpool.chaos.testbed.Spell;
+import carpool.node.process.Descendants;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -140,8 +141,7 @@ public final class Terminal {
     if (process.waitFor(HANG_MINUTES, TimeUnit.MINUTES)) {
       return process.exitValue() == 0 ? Ending.SUCCEEDED : Ending.FAILED;
     }
-    process.descendants().forEach(ProcessHandle::destroyForcibly);
-    process.destroyForcibly();
+    Descendants.killWith(process);
     return Ending.HUNG;
   }
 

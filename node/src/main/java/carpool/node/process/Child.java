@@ -79,9 +79,7 @@ public final class Child {
 
   /** SIGKILL, which also ends a paused process. Waits, so that its ports and memory are free. */
   public void kill() {
-    List<ProcessHandle> descendants = process.descendants().toList();
-    process.toHandle().destroyForcibly();
-    descendants.forEach(ProcessHandle::destroyForcibly);
+    Descendants.killWith(process);
     try {
       process.waitFor(5, TimeUnit.SECONDS);
     } catch (InterruptedException e) {
