@@ -1,5 +1,6 @@
 package carpool.system;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -10,13 +11,16 @@ import carpool.system.harness.TestPool;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.zone.ZoneRulesProvider;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.api.io.TempDir;
 
 /** {@code carpool restart} under load fails no job and no load, and moves the driver once. */
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
@@ -68,6 +72,21 @@ class RollingRestartTest {
 
   @Test
   @Order(3)
+  void aNodeKeepsThePoolsJavaOrIsNotStopped(@TempDir Path other) throws IOException {
+    copyJavaWithOtherTimeZoneRules(other);
+    TestNode node = pool.nodes().get(3);
+
+    pool.carpoolUnder(List.of("env", "JAVA_HOME=" + other), "restart", node.name())
+        .failsSaying("time zone rules 1999z", "still to be restarted");
+    assertThat(node.hasProcesses()).isTrue();
+
+    String path = "PATH=" + other.resolve("bin") + ":" + System.getenv("PATH");
+    pool.carpoolUnder(List.of("env", "-u", "JAVA_HOME", path), "restart", node.name()).succeeds();
+    assertThat(pool.nodes()).allMatch(it -> it.state().equals("up"));
+  }
+
+  @Test
+  @Order(4)
   void aNodeThatZooKeeperNeedsIsNotRestarted() {
     List<TestNode> servers = pool.nodes().stream().filter(TestNode::isKeeper).toList();
     servers.get(0).kill();
@@ -76,6 +95,26 @@ class RollingRestartTest {
         .failsSaying("no majority", "still to be restarted");
 
     assertThat(servers.get(1).hasProcesses()).isTrue();
+  }
+
+  /** A JVM finds its home by the real paths of its launcher and libraries, so those are copied. */
+  private static void copyJavaWithOtherTimeZoneRules(Path copy) throws IOException {
+    Path home = Path.of(System.getProperty("java.home"));
+    try (Stream<Path> files = Files.walk(home)) {
+      for (Path file : files.filter(it -> !Files.isDirectory(it)).toList()) {
+        Path target = copy.resolve(home.relativize(file));
+        Files.createDirectories(target.getParent());
+        if (file.endsWith("lib/tzdb.dat")) {
+          String version = ZoneRulesProvider.getVersions("UTC").lastKey();
+          String rules = Files.readString(file, ISO_8859_1);
+          Files.writeString(target, rules.replaceFirst(version, "1999z"), ISO_8859_1);
+        } else if (Stream.of("bin/java", "libjli.so", "libjvm.so").anyMatch(file::endsWith)) {
+          Files.copy(file, target);
+        } else {
+          Files.createSymbolicLink(target, file);
+        }
+      }
+    }
   }
 
   /** Checks the job's output, and returns how many maps it ran. */

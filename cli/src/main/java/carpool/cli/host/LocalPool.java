@@ -5,6 +5,7 @@ import carpool.link.PoolSecret;
 import carpool.metadata.client.CatalogIdentity;
 import carpool.metadata.common.DurableFiles;
 import carpool.metadata.common.UserError;
+import carpool.metadata.common.Variable;
 import carpool.metadata.security.PrivateFolders;
 import carpool.metadata.spec.NodeFolder;
 import carpool.metadata.spec.NodeSpec;
@@ -308,13 +309,25 @@ public final class LocalPool {
     }
   }
 
-  /** The variables of the node's daemon or, if that is down, of another that runs on this host. */
+  /**
+   * The variables of the node's daemon or, if that is down, of another that runs on this host. They
+   * have a {@code JAVA_HOME} if that daemon runs on another Java than this process.
+   */
   public Map<String, String> environmentFor(NodeSpec node) {
     return Stream.concat(Stream.of(node), spec().nodes().stream())
-        .map(it -> group(it).leader().map(ProcessStat::environment).orElse(Map.of()))
+        .map(it -> group(it).leader().map(LocalPool::variablesOf).orElse(Map.of()))
         .filter(variables -> !variables.isEmpty())
         .findFirst()
         .orElse(Map.of());
+  }
+
+  private static Map<String, String> variablesOf(ProcessStat daemon) {
+    Map<String, String> variables = new HashMap<>(daemon.environment());
+    String home = daemon.arguments().get(0).replaceFirst("/bin/java$", "");
+    if (!variables.isEmpty() && !home.equals(System.getProperty("java.home"))) {
+      variables.putIfAbsent(Variable.JAVA_HOME.name(), home);
+    }
+    return variables;
   }
 
   /** Starts a node's daemon, once whatever is left of its last life has been ended. */

@@ -76,6 +76,11 @@ public final class Membership {
     return javas;
   }
 
+  /** By node, the Java of all members. */
+  public Map<Integer, String> javas() {
+    return javasBefore(-1); // No node has this id, so all have joined before it.
+  }
+
   /** Watches that one node join, leave and come back. */
   public Subscription watchMember(int node, Runnable listener) {
     return watches.on(ZnodePaths.of(ZnodePaths.LIVE, node)).subscribe(listener);

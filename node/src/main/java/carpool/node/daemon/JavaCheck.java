@@ -5,17 +5,15 @@ import carpool.metadata.client.Ensemble;
 import carpool.metadata.common.UserError;
 import carpool.metadata.spec.NodeSpec;
 import carpool.metadata.spec.PoolSpec;
+import carpool.node.process.JavaEdition;
 import carpool.node.repair.StoreMaintenance;
 import java.util.Optional;
 
 /**
- * Keeps a node from running beside nodes with another feature version of Java. The versions print
- * some floats and match some patterns differently, so one value could fall into two groups. Of two
- * nodes that differ, the one that joined later gives way.
+ * Keeps a node from running beside nodes with another {@link JavaEdition}, where one value could
+ * fall into two groups. Of two nodes that differ, the one that joined later gives way.
  */
 record JavaCheck(Pool pool, NodeSpec self) {
-  static final String OWN = Integer.toString(Runtime.version().feature());
-
   /**
    * A node that was killed, or stopped after the keepers, is a member until its session expires.
    */
@@ -42,17 +40,14 @@ record JavaCheck(Pool pool, NodeSpec self) {
   /** Why this node must not run, if a member that joined before it has another Java. */
   Optional<UserError> conflict() {
     return pool.membership().javasBefore(self.id()).entrySet().stream()
-        .filter(member -> !member.getValue().equals(OWN))
+        .filter(member -> !member.getValue().equals(JavaEdition.OWN))
         .findFirst()
         .map(member -> refusal(member.getKey(), member.getValue()));
   }
 
   private UserError refusal(int node, String java) {
     PoolSpec spec = pool.spec();
-    return new UserError(
-        ("%s has Java %s, and node %s runs on Java %s. They can compute different values from the"
-                + " same rows. Set JAVA_HOME to Java %4$s here, or stop every node and start them"
-                + " all on one version.")
-            .formatted(self.name(), OWN, spec.has(node) ? spec.node(node).name() : node, java));
+    String other = spec.has(node) ? spec.node(node).name() : Integer.toString(node);
+    return JavaEdition.refusal(self.name(), JavaEdition.OWN, other, java);
   }
 }

@@ -18,6 +18,7 @@ import carpool.metadata.spec.NodeSpec;
 import carpool.metadata.spec.PoolSpec;
 import carpool.metadata.spec.SharedExecutor;
 import carpool.node.process.ExecutorFiles;
+import carpool.node.process.JavaEdition;
 import carpool.node.repair.StoreMaintenance;
 import carpool.node.store.CatalogGuard;
 import carpool.node.store.PeriodicTask;
@@ -128,7 +129,7 @@ public final class Node implements AutoCloseable {
       StoreMaintenance.awaitZooKeeper(() -> pool.specStore().markJoined(self.id()));
     }
     resources.add(
-        StoreMaintenance.awaitZooKeeper(() -> pool.membership().join(self, JavaCheck.OWN)));
+        StoreMaintenance.awaitZooKeeper(() -> pool.membership().join(self, JavaEdition.OWN)));
     // Another node may have joined since the check, or may do so while this one is cut off.
     resources.add(
         pool.membership()

@@ -18,6 +18,7 @@ import carpool.node.store.Resources;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.zone.ZoneRulesProvider;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -149,6 +150,15 @@ class MixedReleasesTest {
 
     assertThatThrownBy(nodes.serve(2)::join).hasMessageContaining("n1 runs on Java 11");
     assertThat(other.membership().live()).doesNotContain(2);
+  }
+
+  @Test
+  void aNodesEntryNamesItsTimeZoneRules() throws Exception {
+    nodes.start(0);
+
+    assertThat(resources.add(Pool.connect(dir)).membership().javas().get(0))
+        .contains(
+            Runtime.version().feature() + " ", ZoneRulesProvider.getVersions("UTC").lastKey());
   }
 
   @Test

@@ -9,10 +9,14 @@ import carpool.metadata.Pool;
 import carpool.metadata.common.UserError;
 import carpool.metadata.spec.NodeSpec;
 import carpool.metadata.spec.PoolSpec;
+import carpool.node.process.JavaEdition;
+import carpool.node.process.Jvm;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Option;
@@ -62,7 +66,7 @@ public final class RestartCommand extends PoolCommand {
         local.requireFoldersAnswer(nodes);
       }
       RollingRestart.Restarter restarter =
-          command == null ? node -> restartHere(local, node, progress) : this::runCommand;
+          command == null ? node -> restartHere(pool, local, node, progress) : this::runCommand;
       try (var restart =
           new RollingRestart(pool, restarter, Duration.ofSeconds(drainSeconds), progress)) {
         restart.run(nodes);
@@ -71,12 +75,27 @@ public final class RestartCommand extends PoolCommand {
     return ExitCode.OK;
   }
 
-  private static void restartHere(LocalPool local, NodeSpec node, Progress progress)
+  private static void restartHere(Pool pool, LocalPool local, NodeSpec node, Progress progress)
       throws IOException, InterruptedException {
     try (var lock = local.lock()) {
+      requireThePoolsJava(pool, local, node);
       Startup startup = Startup.inRunningPool(local, node, progress);
       local.stop(List.of(node));
       startup.run();
+    }
+  }
+
+  /** A node on another Java would be stopped, and then not be let back in. */
+  private static void requireThePoolsJava(Pool pool, LocalPool local, NodeSpec node)
+      throws IOException {
+    Map<String, String> variables = new HashMap<>(local.environmentFor(node));
+    variables.putAll(System.getenv());
+    String its = JavaEdition.of(Jvm.installed(variables));
+    for (var member : pool.membership().javas().entrySet()) {
+      if (member.getKey() != node.id() && !member.getValue().equals(its)) {
+        String other = pool.spec().node(member.getKey()).name();
+        throw JavaEdition.refusal("this host", its, other, member.getValue());
+      }
     }
   }
 
