@@ -28,7 +28,7 @@
             <configuration>
               <archive>
                 <manifestEntries>
-                  <Premain-Class>carpool.spark.program.compat.Interception</Premain-Class>
+                  <Premain-Class>carpool.spark.patch.Interception</Premain-Class>
                   <Can-Retransform-Classes>true</Can-Retransform-Classes>
                 </manifestEntries>
               </archive>

@@ -3,6 +3,7 @@ package carpool.shuffle.tasks;
 import carpool.shuffle.health.NodeTracker;
 import carpool.shuffle.health.StageFailure;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -19,6 +20,7 @@ public final class Task<R> {
   private final NodeTracker pod;
   private final CompletableFuture<List<R>> outcome = new CompletableFuture<>();
   private final Map<Integer, Integer> failures = new ConcurrentHashMap<>(0);
+  private final long madeAtMillis;
   private volatile long queuedAtMillis = NOT_STARTED;
   private volatile long startedAtMillis = NOT_STARTED;
   private volatile long finishedAtMillis = Long.MAX_VALUE;
@@ -37,6 +39,7 @@ public final class Task<R> {
     this.node = node;
     this.inputs = List.copyOf(inputs);
     this.pod = pod;
+    this.madeAtMillis = pod.clock().nowMillis();
   }
 
   public int node() {
@@ -132,6 +135,17 @@ public final class Task<R> {
    */
   void forgetResults() {
     outcome.obtrudeValue(List.of());
+  }
+
+  /** Where the time of a finished task went. {@code benchmarks/bin/timeline} reads this text. */
+  public String describeTimes() {
+    long queued = Math.min(Math.max(queuedAtMillis, madeAtMillis), startedAtMillis);
+    return String.format(
+        Locale.ROOT,
+        "waited %d ms for its rows and %d ms for a core, and ran for %d ms",
+        queued - madeAtMillis,
+        startedAtMillis - queued,
+        runningMillis());
   }
 
   long queuedAtMillis() {

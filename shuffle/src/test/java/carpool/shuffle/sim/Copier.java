@@ -1,10 +1,10 @@
 package carpool.shuffle.sim;
 
 import carpool.link.Digest;
-import carpool.shuffle.coordinator.OutputCommitter;
-import carpool.shuffle.coordinator.Part;
 import carpool.shuffle.health.StageFailure;
 import carpool.shuffle.health.StageFailure.FailureKind;
+import carpool.shuffle.output.OutputCommitter;
+import carpool.shuffle.output.Part;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;

@@ -2,7 +2,7 @@ package carpool.shuffle.sim;
 
 import carpool.link.Digest;
 import carpool.link.RefusedException;
-import carpool.shuffle.coordinator.FinishedParts;
+import carpool.shuffle.output.FinishedParts;
 import carpool.shuffle.protocol.DiskBudget;
 import carpool.shuffle.worker.storage.Folders;
 import java.nio.file.Files;

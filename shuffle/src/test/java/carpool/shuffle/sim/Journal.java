@@ -1,7 +1,7 @@
 package carpool.shuffle.sim;
 
 import carpool.link.Digest;
-import carpool.shuffle.coordinator.OutputCommitter;
+import carpool.shuffle.output.OutputCommitter;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

@@ -2,7 +2,7 @@ package carpool.shuffle.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import carpool.shuffle.coordinator.FinishedParts;
+import carpool.shuffle.output.FinishedParts;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;

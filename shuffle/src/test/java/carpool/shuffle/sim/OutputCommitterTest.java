@@ -3,12 +3,12 @@ package carpool.shuffle.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import carpool.link.Digest;
-import carpool.shuffle.coordinator.OutputCommitter;
-import carpool.shuffle.coordinator.Part;
-import carpool.shuffle.coordinator.ReplicaWriterInput;
 import carpool.shuffle.health.NodeTracker;
 import carpool.shuffle.health.StageFailure;
 import carpool.shuffle.health.StageFailure.FailureKind;
+import carpool.shuffle.output.OutputCommitter;
+import carpool.shuffle.output.Part;
+import carpool.shuffle.output.ReplicaWriterInput;
 import carpool.shuffle.tasks.Task;
 import carpool.shuffle.tasks.Work;
 import java.util.ArrayList;

@@ -1,8 +1,8 @@
 package carpool.shuffle.sim;
 
 import carpool.link.Digest;
-import carpool.shuffle.coordinator.OutputCommitter;
 import carpool.shuffle.coordinator.ShuffleMetrics;
+import carpool.shuffle.output.OutputCommitter;
 import carpool.shuffle.protocol.PartitionHandle;
 import java.util.ArrayList;
 import java.util.Arrays;

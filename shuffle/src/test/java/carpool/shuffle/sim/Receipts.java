@@ -1,8 +1,8 @@
 package carpool.shuffle.sim;
 
 import carpool.link.Digest;
-import carpool.shuffle.coordinator.FinishedParts;
-import carpool.shuffle.coordinator.Part;
+import carpool.shuffle.output.FinishedParts;
+import carpool.shuffle.output.Part;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 

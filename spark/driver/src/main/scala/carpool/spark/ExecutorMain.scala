@@ -10,7 +10,8 @@ import carpool.spark.program.compat.PortableEnums
 import carpool.spark.program.protocol.JavaCalls
 import carpool.spark.security.PrivateSockets
 import carpool.spark.task.LocalNode
-import org.apache.spark.carpool.{CodegenCache, ProgramEnvironment}
+import org.apache.spark.carpool.ProgramEnvironment
+import org.apache.spark.carpool.codegen.CodegenCache
 import org.apache.spark.carpool.hooks.ProgramEnd
 import org.apache.spark.scheduler.carpool.Tasks
 

@@ -5,7 +5,7 @@ import scala.jdk.OptionConverters._
 
 import carpool.link.{Digest, WireReader, WireWriter}
 import carpool.metadata.journal.Attempt
-import carpool.spark.stage.StageJournal
+import carpool.spark.stage.context.StageJournal
 
 /** Keeps stages' checksums in ZooKeeper, under the fence of one driver's attempt. */
 private[spark] final class FencedStageJournal(attempt: Attempt, podId: Int) extends StageJournal {

@@ -17,7 +17,7 @@ import carpool.node.store.StoreClient
 import carpool.shuffle.health.{Loop, NodeTracker}
 import carpool.spark.common.Failures
 import carpool.spark.night.{CrashLoopGuard, NightContext}
-import carpool.spark.stage.{StageFiles, StageJournal, TaskLauncher}
+import carpool.spark.stage.context.{StageFiles, StageJournal, TaskLauncher}
 import org.apache.spark.scheduler.carpool.PinnedCluster
 import org.apache.spark.internal.Logging
 import org.apache.spark.sql.SparkSession

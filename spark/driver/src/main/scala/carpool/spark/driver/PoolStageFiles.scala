@@ -10,11 +10,11 @@ import carpool.metadata.{BlobReference, BlobReferences}
 import carpool.metadata.catalog.Table
 import carpool.metadata.spec.StoredFile
 import carpool.node.store.{Receipt, StoreClient}
-import carpool.shuffle.coordinator.Part
 import carpool.shuffle.health.StageFailure
 import carpool.shuffle.health.StageFailure.FailureKind
+import carpool.shuffle.output.Part
 import carpool.shuffle.protocol.PartitionHandle
-import carpool.spark.stage.StageFiles
+import carpool.spark.stage.context.StageFiles
 import carpool.spark.task.LocalNode
 
 /** Finds files in the pool's catalog, and copies them through the nodes' daemons. */

@@ -3,7 +3,7 @@ package carpool.spark.driver
 import scala.concurrent.{ExecutionContext, Future}
 
 import carpool.spark.common.Settings
-import carpool.spark.stage.{LaunchedTasks, TaskLauncher}
+import carpool.spark.stage.context.{LaunchedTasks, TaskLauncher}
 import carpool.spark.task.TaskRDD
 import org.apache.spark.SparkContext
 import org.apache.spark.rdd.RDD

@@ -9,7 +9,7 @@ import carpool.metadata.catalog.Table
 import carpool.metadata.journal.Attempt
 import carpool.metadata.spec.PoolSpec
 import carpool.node.store.StoreClient
-import carpool.spark.stage.StageContext
+import carpool.spark.stage.context.StageContext
 
 /** What hosting a program needs, besides running its stages: the pool's journal and its store. */
 trait HostContext extends StageContext {

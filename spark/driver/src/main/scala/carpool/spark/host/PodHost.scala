@@ -20,15 +20,8 @@ import carpool.shuffle.health.StageFailure.FailureKind
 import carpool.shuffle.tasks.Reruns
 import carpool.spark.plan.{JobPlan, Stage}
 import carpool.spark.program.protocol.{Host, Request}
-import carpool.spark.stage.{
-  Fetch,
-  JobRun,
-  ReplicaLocator,
-  Shuffled,
-  StageOptions,
-  StageRun,
-  StageRuns
-}
+import carpool.spark.stage.{Fetch, ReplicaLocator, Shuffled, StageOptions, StageRun, StageRuns}
+import carpool.spark.stage.job.JobRun
 import carpool.spark.task.{BlockSource, ChunkSource}
 
 /**

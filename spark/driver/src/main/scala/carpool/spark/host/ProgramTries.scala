@@ -8,7 +8,8 @@ import carpool.metadata.common.UserError
 import carpool.metadata.jobs.{ApplicationSpec, Job, JobRecord, ProgramState, Redactor}
 import carpool.metadata.jobs.JobRecord.State
 import carpool.metadata.membership.DriverAddress
-import carpool.spark.program.compat.{TryLease, WriteRecorder}
+import carpool.spark.commit.WriteRecorder
+import carpool.spark.program.compat.TryLease
 import carpool.spark.program.protocol.JobFileSystems
 import carpool.spark.stage.ReplicaLocator
 import org.apache.hadoop.fs.Path

@@ -3,7 +3,7 @@ package carpool.spark.host
 import scala.concurrent.duration._
 import scala.util.control.NonFatal
 
-import carpool.spark.program.compat.StagingFolder
+import carpool.spark.commit.StagingFolder
 import org.apache.hadoop.fs.{FileSystem, Path}
 
 /**

@@ -14,6 +14,7 @@ import carpool.spark.host.{ApplicationRun, ProgramTries, ScriptGroup}
 import carpool.spark.kept.DroppedTables
 import carpool.spark.plan.JobPlan
 import carpool.spark.stage._
+import carpool.spark.stage.job.JobRun
 
 /**
  * Runs whatever the journal says is unfinished and posted to its pod, whoever submitted it and whether or not a client

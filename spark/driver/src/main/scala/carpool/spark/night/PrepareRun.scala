@@ -9,6 +9,8 @@ import carpool.shuffle.health.{Setback, StageFailure}
 import carpool.shuffle.health.StageFailure.FailureKind
 import carpool.spark.plan.{JobPlan, Stage, StageScan}
 import carpool.spark.stage._
+import carpool.spark.stage.context.StageContext
+import carpool.spark.stage.job.JobStages
 import carpool.spark.task.SizeExec
 import org.apache.spark.sql.catalyst.plans.physical.SinglePartition
 import org.apache.spark.sql.types.StructType

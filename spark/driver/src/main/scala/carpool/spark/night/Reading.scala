@@ -2,7 +2,7 @@ package carpool.spark.night
 
 import scala.concurrent.Future
 
-import carpool.spark.stage.Timers
+import carpool.spark.stage.context.Timers
 
 /** Runs `pass` once at a time, and once more if it was asked for meanwhile. A failure is fatal. */
 private[spark] final class Reading(podContext: Timers)(pass: () => Future[Unit]) {

@@ -22,7 +22,8 @@ import carpool.shuffle.health.StageFailure.FailureKind
 import carpool.spark.common.Failures
 import carpool.spark.host.{HostedRun, ProgramTries}
 import carpool.spark.plan.JobPlan
-import carpool.spark.stage.{JobRun, Run, StageAccounting}
+import carpool.spark.stage.{Run, StageAccounting}
+import carpool.spark.stage.job.JobRun
 import org.apache.spark.internal.Logging
 
 /** An unfinished job in this driver's care, and all that is written to the journal about it. */

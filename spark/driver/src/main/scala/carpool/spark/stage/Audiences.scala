@@ -6,6 +6,7 @@ import scala.jdk.CollectionConverters._
 import carpool.shuffle.coordinator.Audience
 import carpool.spark.columnar.Shares
 import carpool.spark.plan.{Stage, ToHolders}
+import carpool.spark.stage.context.StageContext
 
 /** Chooses who hears a stage's frames besides its partitions' owners. */
 private[spark] object Audiences {

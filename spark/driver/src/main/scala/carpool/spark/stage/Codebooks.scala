@@ -8,6 +8,7 @@ import carpool.planner.BlockSizes
 import carpool.spark.columnar.CodebookSample
 import carpool.spark.columnar.codebook.Codebook
 import carpool.spark.plan.Stage
+import carpool.spark.stage.context.StageContext
 import carpool.spark.task.{BlockSampleWriter, FirstBytesWriter, InputWriter}
 import org.slf4j.LoggerFactory
 

@@ -7,6 +7,7 @@ import carpool.coding.{Family, PartnerSides}
 import carpool.planner.Prices
 import carpool.spark.columnar.codebook.Codebook
 import carpool.spark.plan.Stage
+import carpool.spark.stage.context.StageContext
 import carpool.spark.task.{Sample, SampleWriter}
 import org.slf4j.LoggerFactory
 

@@ -7,6 +7,7 @@ import scala.util.Using
 import carpool.shuffle.coordinator.Shuffle
 import carpool.shuffle.health.StageFailure
 import carpool.shuffle.health.StageFailure.FailureKind
+import carpool.spark.stage.context.StageContext
 
 /**
  * Brings the driver a stage of one partition. Its own node is tried first, because that spares the

@@ -12,6 +12,7 @@ import carpool.shuffle.protocol.{KeptRun, Messages}
 import carpool.spark.kept._
 import carpool.spark.plan.{ByStripes, ChunkScan, RunOrder, Stage}
 import carpool.spark.runs.Slice
+import carpool.spark.stage.context.StageContext
 import carpool.spark.task.RowsBroadcast
 import org.apache.spark.sql.catalyst.expressions.InSet
 import org.apache.spark.sql.catalyst.plans.physical.HashPartitioning

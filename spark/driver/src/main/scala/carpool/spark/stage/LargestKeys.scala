@@ -6,6 +6,7 @@ import scala.jdk.FutureConverters._
 
 import carpool.shuffle.tasks.SamplingRun
 import carpool.spark.plan.{ByStripes, Stage, StageScan}
+import carpool.spark.stage.context.StageContext
 import carpool.spark.task.{LargestKey, LargestKeyWriter}
 import org.apache.spark.sql.catalyst.expressions.{Attribute, BindReferences, Expression}
 import org.apache.spark.sql.catalyst.plans.physical.{HashPartitioning, RangePartitioning}

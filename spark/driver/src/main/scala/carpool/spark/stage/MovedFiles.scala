@@ -3,6 +3,7 @@ package carpool.spark.stage
 import scala.jdk.CollectionConverters._
 
 import carpool.link.Digest
+import carpool.spark.stage.context.StageContext
 
 /**
  * Where a stage's chunks, and the files of jobs, are now. A stage is bound to the holders of the

@@ -7,7 +7,8 @@ import scala.jdk.CollectionConverters._
 
 import carpool.link.Digest
 import carpool.metadata.jobs.JobRecord
-import carpool.shuffle.coordinator.{FinishedParts, Part}
+import carpool.shuffle.output.{FinishedParts, Part}
+import carpool.spark.stage.context.StageFiles
 import carpool.spark.task.{PartFormat, Written}
 
 /**

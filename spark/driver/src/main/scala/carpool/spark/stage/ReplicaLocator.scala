@@ -3,6 +3,7 @@ package carpool.spark.stage
 import scala.jdk.CollectionConverters._
 
 import carpool.metadata.spec.StoredFile
+import carpool.spark.stage.context.StageContext
 
 /**
  * Finds the outputs and shipped files that a job names. It may have waited for hours, and all the

@@ -9,6 +9,7 @@ import carpool.metadata.common.UserError
 import carpool.shuffle.tasks.{SamplingRun, Work}
 import carpool.spark.columnar.codebook.Codebook
 import carpool.spark.plan.Stage
+import carpool.spark.stage.context.StageContext
 import carpool.spark.task.{Sample, SampleWriter}
 import org.apache.spark.sql.execution.GenerateExec
 

@@ -7,6 +7,7 @@ import carpool.planner.BlockSizes.{mergingPays, relativeBytes, sharePartitions, 
 import carpool.planner.Limits.ENOUGH_PARTITIONS
 import carpool.spark.columnar.{PartitionedEncoder, Shares}
 import carpool.spark.plan.Stage
+import carpool.spark.stage.context.StageContext
 
 /**
  * Chooses a stage's [[Shares]] in a pod of these members. The choice depends on neither r nor which

@@ -16,6 +16,7 @@ import carpool.shuffle.health.StageFailure.FailureKind
 import carpool.shuffle.tasks.{Reruns, Task, Work}
 import carpool.spark.columnar.BlockSizeSample
 import carpool.spark.common.Failures
+import carpool.spark.stage.context.{LaunchedTasks, StageContext}
 import carpool.spark.task.{InputWriter, LargestKeyWriter, Outcome, PartWriter, TaskRDD}
 import org.apache.spark.scheduler.carpool.Pins
 import org.slf4j.LoggerFactory
@@ -158,9 +159,8 @@ private[spark] final class SparkWork[W, R](
         case Failure(failure: StageFailure) =>
           log.warn(s"${where(task)} failed: ${failure.getMessage}")
           if (failure.blame == FailureKind.DISK) fullDisk.trySuccess(())
-        case _ =>
-          if (log.isDebugEnabled)
-            log.debug(s"${where(task)} ${outcome.fold(_ => "was withdrawn", _ => "is done")}")
+        case Failure(_) => if (log.isDebugEnabled) log.debug(s"${where(task)} was withdrawn")
+        case _ => if (log.isDebugEnabled) log.debug(s"${where(task)} ${task.describeTimes}")
       }
     }
   }

@@ -13,6 +13,7 @@ import carpool.spark.columnar.Shares
 import carpool.spark.columnar.codebook.Codebook
 import carpool.spark.plan.{Binder, Snapshot, Stage, ToHolders}
 import carpool.spark.plan.rules.UserFunctions
+import carpool.spark.stage.context.StageContext
 import carpool.spark.task._
 
 /**

@@ -5,6 +5,7 @@ import scala.concurrent.Future
 
 import carpool.link.Digest
 import carpool.spark.plan.Stage
+import carpool.spark.stage.context.StageContext
 
 /**
  * Knows which stages will read each claimed stage, and chooses its [[Destinations]] from them. The

@@ -17,6 +17,7 @@ import carpool.spark.columnar.codebook.Codebook
 import carpool.spark.kept.KeptPartitions
 import carpool.spark.plan.{RunOrder, Stage, ToHolders}
 import carpool.spark.runs.SortRule
+import carpool.spark.stage.context.StageContext
 import carpool.spark.task.{PieceWriter, RowsBroadcast}
 import org.slf4j.LoggerFactory
 

@@ -7,6 +7,7 @@ import scala.util.{Success, Try}
 import carpool.link.{Digest, Meter}
 import carpool.metadata.metrics.StageReport
 import carpool.spark.plan.Stage
+import carpool.spark.stage.context.StageContext
 
 /** The stages that unfinished jobs need. Each runs once, and its data goes when its last job does. */
 private[spark] final class StageRuns(podContext: StageContext) {

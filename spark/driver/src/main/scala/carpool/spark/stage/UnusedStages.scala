@@ -14,6 +14,7 @@ import carpool.metadata.jobs.JobRecord
 import carpool.shuffle.protocol.Eviction
 import carpool.shuffle.retention.StageRetention
 import carpool.shuffle.retention.StageRetention.Verdict
+import carpool.spark.stage.context.StageContext
 
 /**
  * Carries out what [[StageRetention]] decides: deletes stages from the nodes and the journal, and

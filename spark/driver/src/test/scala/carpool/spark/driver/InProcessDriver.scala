@@ -21,7 +21,7 @@ import carpool.spark.night.{
   NightRunner,
   OutputWatch
 }
-import carpool.spark.stage.{StageFiles, StageJournal, TaskLauncher}
+import carpool.spark.stage.context.{StageFiles, StageJournal, TaskLauncher}
 import org.apache.spark.sql.SparkSession
 
 /**

@@ -17,7 +17,7 @@ import carpool.spark.load.{LoadRequest, Loads, SourceFinder, TableLoad}
 import carpool.spark.load.source.Workers
 import carpool.spark.plan.JobPlan
 import carpool.spark.process.Progress
-import carpool.spark.stage.TaskLauncher
+import carpool.spark.stage.context.TaskLauncher
 import carpool.spark.task.LocalNode
 import org.apache.spark.sql.{classic, SparkSession}
 

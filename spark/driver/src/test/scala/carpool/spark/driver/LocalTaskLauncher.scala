@@ -8,7 +8,7 @@ import scala.concurrent.{Future, Promise}
 import scala.concurrent.ExecutionContext.Implicits.global
 import scala.jdk.CollectionConverters._
 
-import carpool.spark.stage.{LaunchedTasks, TaskLauncher}
+import carpool.spark.stage.context.{LaunchedTasks, TaskLauncher}
 import carpool.spark.task.{Outcome, TaskRDD, Written}
 import org.apache.spark.rdd.RDD
 import org.apache.spark.scheduler.carpool.Pins

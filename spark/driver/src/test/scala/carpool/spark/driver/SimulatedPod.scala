@@ -6,7 +6,7 @@ import java.util.concurrent.atomic.AtomicInteger
 
 import carpool.link.{Calls, Digest, Meter, UnreachableException}
 import carpool.metadata.spec.NodeSpec
-import carpool.shuffle.coordinator.Part
+import carpool.shuffle.output.Part
 import carpool.shuffle.protocol.ShuffleRequest.BodyCase
 import carpool.shuffle.protocol._
 import carpool.spark.runs.Slice

@@ -13,7 +13,8 @@ import carpool.planner.Limits
 import carpool.spark.driver.WideDriver.isLarkspur
 import carpool.spark.night.NightPlan
 import carpool.spark.plan.{JobPlan, KeyStripes}
-import carpool.spark.stage.{JobRun, KeptStage, StageRuns}
+import carpool.spark.stage.{KeptStage, StageRuns}
+import carpool.spark.stage.job.JobRun
 import org.assertj.core.api.Assertions.assertThat
 import org.junit.jupiter.api.Assertions.{assertEquals, assertFalse}
 import org.junit.jupiter.api.Test

@@ -9,6 +9,7 @@ import carpool.spark.driver.WideDriver.isLarkspur
 import carpool.spark.kept.{Family, SliceCover}
 import carpool.spark.plan.{Stage, ToHolders}
 import carpool.spark.stage._
+import carpool.spark.stage.job.JobRun
 import org.assertj.core.api.Assertions.assertThat
 import org.junit.jupiter.api.Assertions.{assertEquals, assertTrue}
 import org.junit.jupiter.api.Test

@@ -7,7 +7,8 @@ import scala.util.Using
 
 import carpool.spark.driver.WideDriver.isLarkspur
 import carpool.spark.plan.ToHolders
-import carpool.spark.stage.{JobRun, StageOptions, StageRuns}
+import carpool.spark.stage.{StageOptions, StageRuns}
+import carpool.spark.stage.job.JobRun
 import org.junit.jupiter.api.Assertions.{assertEquals, assertFalse, assertTrue}
 import org.junit.jupiter.api.Test
 

@@ -6,9 +6,9 @@ import java.util.concurrent.TimeUnit.MILLISECONDS
 import carpool.link.Digest
 import carpool.metadata.catalog.Table
 import carpool.node.store.Receipt
-import carpool.shuffle.coordinator.Part
+import carpool.shuffle.output.Part
 import carpool.shuffle.protocol.PartitionHandle
-import carpool.spark.stage.{StageContext, StageFiles}
+import carpool.spark.stage.context.{StageContext, StageFiles}
 
 /** A [[WideDriver]]'s context, with stores that hold every part and copy one in a moment. */
 private final class WithSimulatedStore(real: PodContext) extends StageContext {

@@ -3,7 +3,8 @@ package carpool.spark.expression
 import java.nio.file.Path
 
 import carpool.spark.adaptive.LocalJobs
-import carpool.spark.plan.rules.{PagedRows, Repeatable, SortInputs}
+import carpool.spark.operators.{PagedRows, SortInputs}
+import carpool.spark.plan.rules.Repeatable
 import org.apache.spark.sql.execution.{
   ApplyColumnarRulesAndInsertTransitions,
   CollapseCodegenStages

@@ -7,8 +7,8 @@ import java.util.concurrent.atomic.AtomicBoolean
 import scala.collection.mutable
 import scala.concurrent.duration._
 
+import carpool.spark.commit.{StagingFolder, WriteRecorder}
 import carpool.spark.hadoop.FlakyBucket
-import carpool.spark.program.compat.{StagingFolder, WriteRecorder}
 import org.apache.hadoop.fs.Path
 import org.junit.jupiter.api.Assertions.{assertEquals, assertTrue}
 import org.junit.jupiter.api.io.TempDir

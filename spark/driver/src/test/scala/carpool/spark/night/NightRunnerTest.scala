@@ -14,7 +14,8 @@ import carpool.planner.Prices
 import carpool.shuffle.health.StageFailure
 import carpool.spark.driver.{InProcessDriver, InProcessPool, LocalTaskLauncher}
 import carpool.spark.plan.JobPlan
-import carpool.spark.stage.{JobRun, StageOptions, StageRuns}
+import carpool.spark.stage.{StageOptions, StageRuns}
+import carpool.spark.stage.job.JobRun
 import org.assertj.core.api.Assertions.assertThat
 import org.junit.jupiter.api.{AfterAll, BeforeAll, Test, TestInstance}
 import org.junit.jupiter.api.Assertions.{assertEquals, assertThrows, assertTrue}

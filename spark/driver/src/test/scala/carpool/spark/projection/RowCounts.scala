@@ -3,8 +3,8 @@ package carpool.spark.projection
 import java.nio.file.{Files, Path}
 
 import carpool.link.Digest
+import carpool.spark.operators.StableSortExec
 import carpool.spark.plan.{ByStripes, RunOrder, Stage, StageScan, ToHolders}
-import carpool.spark.plan.rules.StableSortExec
 import carpool.spark.task.{KeySampleExec, KeySpanExec, RowSampleExec, SpreadExec}
 import carpool.spark.window.RouteToRangesExec
 import org.apache.spark.sql.catalyst.expressions.Attribute

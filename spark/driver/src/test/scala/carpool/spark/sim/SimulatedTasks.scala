@@ -5,7 +5,7 @@ import java.util.concurrent.CompletableFuture
 import scala.collection.mutable
 import scala.concurrent.{ExecutionContext, Future, Promise}
 
-import carpool.spark.stage.{LaunchedTasks, TaskLauncher}
+import carpool.spark.stage.context.{LaunchedTasks, TaskLauncher}
 import carpool.spark.task.TaskRDD
 import org.apache.spark.rdd.RDD
 import org.apache.spark.scheduler.carpool.Pins

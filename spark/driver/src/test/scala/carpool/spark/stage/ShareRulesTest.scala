@@ -4,6 +4,7 @@ import scala.jdk.CollectionConverters._
 
 import carpool.coding.{Member, Ownership}
 import carpool.spark.columnar.Shares
+import carpool.spark.stage.job.ShareWriters
 import org.junit.jupiter.api.Assertions._
 import org.junit.jupiter.api.Test
 

@@ -4,7 +4,7 @@ import scala.jdk.CollectionConverters._
 import scala.util.{Failure, Success, Try}
 
 import carpool.spark.columnar.ColumnRouter
-import carpool.spark.plan.rules.Aggregates
+import carpool.spark.operators.Aggregates
 import carpool.spark.sort.{LoopsInStretches, SortSteps}
 import org.apache.spark.TaskContext
 import org.apache.spark.rdd.RDD

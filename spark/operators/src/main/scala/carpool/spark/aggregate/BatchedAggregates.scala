@@ -1,6 +1,6 @@
 package carpool.spark.aggregate
 
-import carpool.spark.plan.rules.{Aggregates, StableSortExec}
+import carpool.spark.operators.{Aggregates, StableSortExec}
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.expressions.aggregate.{AggregateFunction, DeclarativeAggregate}
 import org.apache.spark.sql.catalyst.expressions.codegen.CodegenFallback

@@ -4,7 +4,7 @@ import scala.collection.mutable
 import scala.jdk.CollectionConverters._
 
 import carpool.spark.expression.{Evaluation, Total, Unshared}
-import carpool.spark.plan.rules.{CheaperExpressions, FloatExtreme}
+import carpool.spark.operators.{CheaperExpressions, FloatExtreme}
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.expressions.BindReferences.{bindReference, bindReferences}
 import org.apache.spark.sql.catalyst.expressions.aggregate._

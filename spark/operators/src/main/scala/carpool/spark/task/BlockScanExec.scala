@@ -1,7 +1,7 @@
 package carpool.spark.task
 
 import org.apache.spark.{NarrowDependency, Partition, SparkContext, TaskContext}
-import org.apache.spark.carpool.EnterFile
+import org.apache.spark.carpool.task.EnterFile
 import org.apache.spark.rdd.RDD
 import org.apache.spark.scheduler.carpool.Tasks
 import org.apache.spark.sql.catalyst.InternalRow

@@ -20,9 +20,9 @@ import carpool.metadata.spec.{NodeSpec, StoredFile}
 import carpool.node.process.Jvm
 import carpool.node.store.{Receipt, StoreClient}
 import carpool.planner.Limits
-import carpool.shuffle.coordinator.Part
 import carpool.shuffle.health.StageFailure
 import carpool.shuffle.health.StageFailure.FailureKind
+import carpool.shuffle.output.Part
 import carpool.shuffle.protocol.DiskBudget
 import carpool.shuffle.worker.{LocalShuffle, PieceStream}
 import carpool.spark.runs.{NodeRuns, RunHost}

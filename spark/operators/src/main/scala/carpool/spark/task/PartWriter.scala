@@ -7,7 +7,7 @@ import scala.jdk.OptionConverters._
 
 import carpool.link.{Digest, WireReader, WireWriter}
 import carpool.node.store.Receipt
-import carpool.shuffle.coordinator.Part
+import carpool.shuffle.output.Part
 import org.apache.spark.TaskContext
 import org.apache.spark.scheduler.carpool.Tasks
 

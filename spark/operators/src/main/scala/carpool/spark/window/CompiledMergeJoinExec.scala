@@ -1,6 +1,6 @@
 package carpool.spark.window
 
-import carpool.spark.plan.rules.{GroupSizeLimitExec, GroupSizeLimits, PagedRows, PageRowsExec}
+import carpool.spark.operators.{GroupSizeLimitExec, GroupSizeLimits, PagedRows, PageRowsExec}
 import carpool.spark.sort.PageRow
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.InternalRow

@@ -1,6 +1,6 @@
 package carpool.spark.window
 
-import carpool.spark.plan.rules.{GroupSizeLimits, StableSortExec}
+import carpool.spark.operators.{GroupSizeLimits, StableSortExec}
 import carpool.spark.sort.{LoopsInStretches, SortSteps}
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.InternalRow

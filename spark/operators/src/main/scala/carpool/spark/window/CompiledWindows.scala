@@ -1,6 +1,6 @@
 package carpool.spark.window
 
-import carpool.spark.plan.rules.StableSortExec
+import carpool.spark.operators.StableSortExec
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.expressions.aggregate.AggregateExpression
 import org.apache.spark.sql.catalyst.util.UnsafeRowUtils

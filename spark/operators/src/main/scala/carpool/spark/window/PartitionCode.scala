@@ -1,7 +1,7 @@
 package carpool.spark.window
 
 import carpool.metadata.common.UserError
-import carpool.spark.plan.rules.CheaperExpressions
+import carpool.spark.operators.CheaperExpressions
 import carpool.spark.sort.PageRow
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.expressions.codegen._

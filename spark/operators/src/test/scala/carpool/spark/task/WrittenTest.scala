@@ -3,7 +3,7 @@ package carpool.spark.task
 import scala.jdk.CollectionConverters._
 
 import carpool.link.Digest
-import carpool.shuffle.coordinator.Part
+import carpool.shuffle.output.Part
 import org.junit.jupiter.api.Assertions.assertEquals
 import org.junit.jupiter.api.Test
 

@@ -2,7 +2,8 @@ package carpool.spark.adaptive
 
 import carpool.spark.adaptive.Decision.Made
 import carpool.spark.aggregate.CombinedCopies
-import carpool.spark.plan.rules.{Aggregates, UserFunctions}
+import carpool.spark.operators.Aggregates
+import carpool.spark.plan.rules.UserFunctions
 import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.plans.physical.HashPartitioning

@@ -2,8 +2,9 @@ package carpool.spark.adaptive
 
 import carpool.spark.adaptive.Decision.Made
 import carpool.spark.adaptive.ValueStepsExec.Steps
+import carpool.spark.operators.Aggregates
 import carpool.spark.plan.ToHolders
-import carpool.spark.plan.rules.{Aggregates, NeighbourPartitioning, UserFunctions}
+import carpool.spark.plan.rules.{NeighbourPartitioning, UserFunctions}
 import carpool.spark.task.ReplyExec
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.plans.physical.HashPartitioning

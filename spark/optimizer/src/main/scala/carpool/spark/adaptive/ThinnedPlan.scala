@@ -6,8 +6,8 @@ import scala.collection.immutable.BitSet
 
 import carpool.spark.aggregate.PartitionedExec
 import carpool.spark.common.Identified
+import carpool.spark.operators.StableSortExec
 import carpool.spark.plan.{ByStripes, ChunkScan, Draft, Stage, StageBroadcast, StageScan}
-import carpool.spark.plan.rules.StableSortExec
 import carpool.spark.task.{KeySampleExec, RunsExternalCode}
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.optimizer.BuildLeft

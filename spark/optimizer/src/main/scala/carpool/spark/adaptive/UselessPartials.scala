@@ -1,7 +1,8 @@
 package carpool.spark.adaptive
 
 import carpool.spark.adaptive.Decision.Made
-import carpool.spark.plan.rules.{Aggregates, UserFunctions}
+import carpool.spark.operators.Aggregates
+import carpool.spark.plan.rules.UserFunctions
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.expressions.aggregate.{Count, Partial}
 import org.apache.spark.sql.execution.{ProjectExec, SparkPlan}

@@ -1,7 +1,8 @@
 package carpool.spark.kept
 
+import carpool.spark.operators.StableSortExec
 import carpool.spark.plan.{ByStripes, ChunkScan, Stage, StageBroadcast}
-import carpool.spark.plan.rules.{StableSortExec, UserFunctions}
+import carpool.spark.plan.rules.UserFunctions
 import carpool.spark.task.RowNumbersExec
 import org.apache.spark.sql.catalyst.plans.InnerLike
 import org.apache.spark.sql.catalyst.plans.physical.{HashPartitioning, RangePartitioning}

@@ -3,15 +3,8 @@ package carpool.spark.plan
 import scala.util.chaining._
 
 import carpool.spark.aggregate.BatchedAggregates
-import carpool.spark.plan.rules.{
-  CheaperExpressions,
-  Checked,
-  ColumnarMaps,
-  GroupSizeLimits,
-  PagedRows,
-  RedundantSteps,
-  SortInputs
-}
+import carpool.spark.operators.{CheaperExpressions, GroupSizeLimits, PagedRows, SortInputs}
+import carpool.spark.plan.rules.{Checked, ColumnarMaps, RedundantSteps}
 import carpool.spark.window.{CompiledMergeJoins, CompiledWindows}
 import org.apache.spark.sql.execution.{ApplyColumnarRulesAndInsertTransitions, SparkPlan}
 

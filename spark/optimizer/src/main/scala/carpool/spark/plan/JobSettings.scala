@@ -7,7 +7,8 @@ import carpool.metadata.jobs.SparkSettings.Scope
 import carpool.spark.common.Settings
 import carpool.spark.plan.sandbox.SqlSandbox
 import org.apache.spark.{Partition, SPARK_VERSION_SHORT, TaskContext}
-import org.apache.spark.carpool.{Internals, SettingsRegistry}
+import org.apache.spark.carpool.SettingsRegistry
+import org.apache.spark.carpool.core.Internals
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.SparkSession
 import org.apache.spark.sql.catalyst.InternalRow

@@ -5,7 +5,8 @@ import scala.util.chaining._
 
 import carpool.metadata.jobs.Decisions.StripedKey
 import carpool.spark.common.Identified
-import carpool.spark.plan.rules.{Checked, StableSortExec}
+import carpool.spark.operators.StableSortExec
+import carpool.spark.plan.rules.Checked
 import carpool.spark.task.{KeySpanExec, Stripes}
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.InternalRow

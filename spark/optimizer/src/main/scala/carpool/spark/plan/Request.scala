@@ -1,7 +1,8 @@
 package carpool.spark.plan
 
 import carpool.spark.expression.Unshared
-import carpool.spark.plan.rules.{Aggregates, LaterFilter}
+import carpool.spark.operators.Aggregates
+import carpool.spark.plan.rules.LaterFilter
 import carpool.spark.task.{AttachExec, ReplyExec, RowNumbersExec}
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.plans.{InnerLike, LeftExistence, LeftOuter, RightOuter}

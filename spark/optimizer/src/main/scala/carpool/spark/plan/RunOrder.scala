@@ -1,7 +1,8 @@
 package carpool.spark.plan
 
+import carpool.spark.operators.{Aggregates, StableSortExec}
+import carpool.spark.plan.rules.NeighbourPartitioning
 import carpool.spark.task.SizeExec
-import carpool.spark.plan.rules.{Aggregates, NeighbourPartitioning, StableSortExec}
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.plans.physical.{HashPartitioning, RangePartitioning}
 import org.apache.spark.sql.execution._

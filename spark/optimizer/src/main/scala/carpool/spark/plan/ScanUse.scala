@@ -3,7 +3,7 @@ package carpool.spark.plan
 import scala.collection.immutable.BitSet
 
 import carpool.spark.expression.Total
-import carpool.spark.plan.rules.{Aggregates, StableSortExec}
+import carpool.spark.operators.{Aggregates, StableSortExec}
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.execution._
 import org.apache.spark.sql.execution.aggregate.HashAggregateExec

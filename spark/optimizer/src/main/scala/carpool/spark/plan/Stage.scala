@@ -7,8 +7,8 @@ import carpool.metadata.common.UserError
 import carpool.metadata.spec.StoredFile
 import carpool.shuffle.tasks.Reruns
 import carpool.spark.common.{Identified, Settings}
+import carpool.spark.operators.CheaperExpressions
 import carpool.spark.plan.rules.{
-  CheaperExpressions,
   Checked,
   HiddenRandomness,
   KnownDeterministic,
@@ -17,7 +17,7 @@ import carpool.spark.plan.rules.{
 }
 import carpool.spark.task._
 import org.apache.spark.broadcast.Broadcast
-import org.apache.spark.carpool.Internals
+import org.apache.spark.carpool.core.Internals
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.catalyst.expressions.{

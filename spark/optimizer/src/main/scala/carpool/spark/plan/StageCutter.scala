@@ -6,7 +6,7 @@ import scala.util.chaining._
 import carpool.metadata.common.UserError
 import carpool.planner.Limits.ENOUGH_PARTITIONS
 import carpool.spark.plan.rules.{Checked, NeighbourPartitioning, UserFunctions}
-import org.apache.spark.carpool.EnterFile
+import org.apache.spark.carpool.task.EnterFile
 import org.apache.spark.sql.catalyst.expressions.{ScalarSubquery => _, _}
 import org.apache.spark.sql.catalyst.plans.physical._
 import org.apache.spark.sql.execution._

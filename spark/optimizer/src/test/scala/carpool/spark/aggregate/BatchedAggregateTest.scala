@@ -5,8 +5,9 @@ import java.nio.file.Path
 import scala.util.{Random, Using}
 
 import carpool.link.Digest
+import carpool.spark.operators.StableSortExec
 import carpool.spark.plan.{LocalSpark, SpillCounter}
-import carpool.spark.plan.rules.{RedundantSteps, StableSortExec}
+import carpool.spark.plan.rules.RedundantSteps
 import org.apache.spark.SparkThrowable
 import org.apache.spark.sql.catalyst.expressions.{
   BoundReference,

@@ -2,8 +2,8 @@ package carpool.spark.window
 
 import scala.util.{Random, Using}
 
+import carpool.spark.operators.{GroupSizeLimits, SortInputs}
 import carpool.spark.plan.{LocalSpark, SpillCounter}
-import carpool.spark.plan.rules.{GroupSizeLimits, SortInputs}
 import org.assertj.core.api.Assertions.assertThat
 import org.junit.jupiter.api.Test
 

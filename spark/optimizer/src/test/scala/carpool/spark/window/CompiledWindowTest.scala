@@ -2,7 +2,7 @@ package carpool.spark.window
 
 import scala.util.{Random, Try, Using}
 
-import carpool.spark.plan.rules.SortInputs
+import carpool.spark.operators.SortInputs
 import carpool.spark.plan.{LocalSpark, SpillCounter}
 import org.apache.spark.SparkThrowable
 import org.apache.spark.sql.catalyst.expressions.UnsafeProjection

@@ -10,7 +10,7 @@ import carpool.metadata.jobs.SparkSettings
 import carpool.metadata.spec.LocalMetastore
 import org.apache.hadoop.conf.Configuration
 import org.apache.spark.SparkConf
-import org.apache.spark.carpool.Internals
+import org.apache.spark.carpool.core.Internals
 import org.apache.spark.sql.SparkSession
 
 /**

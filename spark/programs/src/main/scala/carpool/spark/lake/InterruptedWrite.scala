@@ -4,7 +4,7 @@ import java.util.UUID
 
 import carpool.metadata.common.UserError
 import carpool.metadata.jobs.ScriptProgress
-import carpool.spark.program.compat.{StagingFolder, WriteRecorder}
+import carpool.spark.commit.{StagingFolder, WriteRecorder}
 import org.apache.hadoop.fs.Path
 import org.apache.spark.sql.catalyst.TableIdentifier
 import org.apache.spark.sql.catalyst.catalog.ExternalCatalogUtils.unescapePathName

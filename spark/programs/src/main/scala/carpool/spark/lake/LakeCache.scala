@@ -13,7 +13,7 @@ import carpool.spark.load.source.{Source, Workers}
 import carpool.spark.plan.{Snapshot, StoredTable}
 import org.apache.hadoop.conf.Configuration
 import org.apache.hadoop.fs.Path
-import org.apache.spark.carpool.Internals
+import org.apache.spark.carpool.core.Internals
 import org.apache.spark.sql.SparkSession
 import org.apache.spark.sql.catalyst.TableIdentifier
 import org.apache.spark.sql.catalyst.expressions._

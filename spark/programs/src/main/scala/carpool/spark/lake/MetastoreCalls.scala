@@ -4,9 +4,10 @@ import java.sql.SQLNonTransientConnectionException
 import java.util.Locale
 
 import carpool.metadata.jobs.WriteLog.Write
+import carpool.spark.commit.WriteRecorder
+import carpool.spark.patch.{BytecodePatch, Interception}
 import carpool.spark.plan.sandbox.SqlSandbox
-import carpool.spark.program.compat.{BytecodePatch, Interception, WriteRecorder}
-import carpool.spark.program.compat.Interception.Call
+import carpool.spark.patch.Interception.Call
 import org.apache.commons.lang3.exception.ExceptionUtils
 import org.apache.spark.sql.catalyst.catalog._
 import org.apache.spark.sql.classic.SparkSession

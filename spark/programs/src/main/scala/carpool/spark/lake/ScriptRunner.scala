@@ -7,7 +7,7 @@ import scala.util.control.NonFatal
 import carpool.metadata.common.UserError
 import carpool.metadata.jobs.ScriptProgress
 import carpool.metadata.jobs.WriteLog.Write
-import carpool.spark.program.compat.WriteRecorder
+import carpool.spark.commit.WriteRecorder
 import org.apache.spark.sql.classic.SparkSession
 
 /**

@@ -5,7 +5,7 @@ import scala.concurrent.duration._
 import scala.jdk.CollectionConverters._
 
 import carpool.metadata.common.UserError
-import carpool.spark.program.compat.{CommitFiles, StagingFolder, WriteRecorder}
+import carpool.spark.commit.{CommitFiles, StagingFolder, WriteRecorder}
 import org.apache.hadoop.fs.Path
 import org.apache.spark.sql.catalyst.catalog.{CatalogTable, CatalogTableType}
 import org.apache.spark.sql.catalyst.catalog.ExternalCatalogUtils.unescapePathName

@@ -11,8 +11,8 @@ import carpool.metadata.common.UserError
 import carpool.metadata.jobs.ScriptProgress.Verdict
 import carpool.metadata.jobs.WriteLog.Write
 import carpool.metadata.jobs.{ProgramState, Redactor, ScriptProgress}
+import carpool.spark.commit.WriteRecorder
 import carpool.spark.common.Settings
-import carpool.spark.program.compat.WriteRecorder
 import carpool.spark.program.protocol.SparkClock
 import org.apache.spark.sql.classic.SparkSession
 import org.junit.jupiter.api.Assertions.{assertEquals, assertThrows, assertTrue}

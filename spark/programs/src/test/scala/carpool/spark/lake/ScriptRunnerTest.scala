@@ -5,8 +5,8 @@ import java.nio.file.Files
 import scala.collection.mutable
 
 import carpool.metadata.common.UserError
+import carpool.spark.commit.WriteRecorder
 import carpool.spark.common.Settings
-import carpool.spark.program.compat.WriteRecorder
 import org.apache.spark.sql.classic.SparkSession
 import org.junit.jupiter.api.Assertions.{assertEquals, assertThrows, assertTrue}
 import org.junit.jupiter.api.Test

@@ -8,8 +8,8 @@ import scala.jdk.CollectionConverters._
 import scala.util.Try
 
 import carpool.metadata.jobs.{CodeInSql, Job}
+import carpool.spark.commit.WriteRecorder
 import carpool.spark.common.Settings
-import carpool.spark.program.compat.WriteRecorder
 import org.apache.spark.sql.classic.SparkSession
 import org.junit.jupiter.api.Assertions.{assertEquals, assertFalse}
 import org.junit.jupiter.api.Test

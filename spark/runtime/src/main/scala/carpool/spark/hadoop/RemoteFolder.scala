@@ -10,6 +10,7 @@ import scala.concurrent.duration.FiniteDuration
 import scala.jdk.CollectionConverters._
 import scala.util.{Try, Using}
 
+import carpool.spark.commit.{StagingFolder, WriteRecorder}
 import org.apache.hadoop.conf.Configuration
 import org.apache.hadoop.fs.{CreateFlag, FileStatus, Path}
 import org.apache.hadoop.fs.permission.{AclUtil, FsPermission}
@@ -18,7 +19,6 @@ import carpool.link.Digest
 import carpool.metadata.common.UserError
 import carpool.node.client.OutputList
 import carpool.node.client.OutputList.SUCCESS
-import carpool.spark.program.compat.{StagingFolder, WriteRecorder}
 
 /**
  * A folder of a Hadoop file system that gets all of a job's files or none. They are written to a

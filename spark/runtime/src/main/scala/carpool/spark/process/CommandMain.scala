@@ -5,7 +5,7 @@ import scala.jdk.CollectionConverters._
 import carpool.metadata.common.{UnavailableException, UserError}
 import carpool.node.process.ParentCommand
 import carpool.spark.common.{Failures, Settings}
-import org.apache.spark.carpool.{LocalHostName, TransportGuard}
+import org.apache.spark.carpool.rpc.{LocalHostName, TransportGuard}
 
 /** How a Spark process that a user is waiting for ends: one clear line, and an exit status. */
 private[spark] object CommandMain {

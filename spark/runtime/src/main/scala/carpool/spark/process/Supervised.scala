@@ -1,7 +1,7 @@
 package carpool.spark.process
 
 import carpool.spark.common.{RedactedConsole, Settings, ZstdLibrary}
-import org.apache.spark.carpool.{LocalHostName, TransportGuard}
+import org.apache.spark.carpool.rpc.{LocalHostName, TransportGuard}
 
 /** The duties of a daemon's child: to say that it is alive, and to end with the daemon. */
 private[spark] object Supervised {

@@ -2,7 +2,7 @@ package carpool.spark.security
 
 import carpool.metadata.common.UserError
 import carpool.spark.common.Settings
-import org.apache.spark.carpool.ContextCheck
+import org.apache.spark.carpool.rpc.ContextCheck
 
 /** Refuses those of a program's settings that would open a port, or weaken one. */
 private[spark] object ProgramSecurity {

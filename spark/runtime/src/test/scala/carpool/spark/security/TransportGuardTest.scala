@@ -9,7 +9,7 @@ import scala.jdk.CollectionConverters._
 import scala.util.{Try, Using}
 
 import org.apache.commons.lang3.reflect.FieldUtils
-import org.apache.spark.carpool.TransportGuard
+import org.apache.spark.carpool.rpc.TransportGuard
 import org.apache.spark.network.TransportContext
 import org.apache.spark.network.client._
 import org.apache.spark.network.crypto.{AuthClientBootstrap, AuthServerBootstrap}

@@ -6,6 +6,7 @@ import java.util.Locale
 
 import scala.util.Using
 
+import carpool.spark.commit.UnfinishedSaves
 import org.apache.hadoop.conf.Configuration
 import org.apache.hadoop.fs.{FileStatus, GlobPattern, LeaseRecoverable, LocalFileSystem, Path}
 import org.apache.hadoop.fs.viewfs.ViewFileSystem
@@ -18,7 +19,6 @@ import org.apache.spark.sql.types.StructType
 import carpool.metadata.common.UserError
 import carpool.spark.hadoop.{FileSystems, FileVersion, LimitedCodec, ReadErrors}
 import carpool.spark.load.source.FilePlace.{isKeyed, lineageOf}
-import carpool.spark.program.compat.UnfinishedSaves
 import carpool.spark.tables.TableFormats
 
 /**

@@ -4,7 +4,7 @@ import scala.jdk.CollectionConverters._
 import scala.util.Using
 
 import carpool.spark.hadoop.ReadErrors
-import org.apache.spark.carpool.InlineTask
+import org.apache.spark.carpool.task.InlineTask
 import org.apache.spark.sql.catalyst.{InternalRow, ProjectingInternalRow}
 import org.apache.spark.sql.catalyst.expressions.JoinedRow
 import org.apache.spark.sql.execution.datasources.{

@@ -1,6 +1,7 @@
 package carpool.spark.plan.rules
 
 import carpool.spark.columnar.BatchRow
+import carpool.spark.operators.PagesOfBatchesExec
 import carpool.spark.task.{BlockScanExec, ColumnarMapExec, NumberedBatchesExec, StreamsRows}
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.optimizer.{BuildLeft, BuildRight}

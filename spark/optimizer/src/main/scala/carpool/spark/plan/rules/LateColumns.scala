@@ -1,6 +1,7 @@
 package carpool.spark.plan.rules
 
 import carpool.spark.expression.Total
+import carpool.spark.operators.StableSortExec
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.plans.physical.HashPartitioningLike
 import org.apache.spark.sql.execution._

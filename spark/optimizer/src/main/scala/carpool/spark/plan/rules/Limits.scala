@@ -2,6 +2,7 @@ package carpool.spark.plan.rules
 
 import scala.collection.mutable
 
+import carpool.spark.operators.StableSortExec
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.catalyst.expressions.{Attribute, RowOrdering, SortOrder}

@@ -2,7 +2,7 @@ package carpool.spark.plan.rules
 
 import scala.util.Try
 
-import org.apache.spark.carpool.Bytecode
+import org.apache.spark.carpool.codegen.Bytecode
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.catalyst.expressions.{Attribute, SortOrder}

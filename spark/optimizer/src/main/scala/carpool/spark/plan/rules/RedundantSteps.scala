@@ -1,5 +1,6 @@
 package carpool.spark.plan.rules
 
+import carpool.spark.operators.{Aggregates, StableSortExec}
 import org.apache.spark.sql.catalyst.expressions.{Attribute, SortOrder}
 import org.apache.spark.sql.catalyst.expressions.aggregate.{Complete, Final, Partial}
 import org.apache.spark.sql.execution.SparkPlan

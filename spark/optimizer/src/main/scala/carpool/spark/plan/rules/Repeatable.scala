@@ -1,6 +1,7 @@
 package carpool.spark.plan.rules
 
 import carpool.spark.expression.{Total, Unshared}
+import carpool.spark.operators.{Aggregates, StableSortExec}
 import org.apache.spark.sql.execution._
 import org.apache.spark.sql.execution.aggregate._
 import org.apache.spark.sql.execution.joins.BaseJoinExec

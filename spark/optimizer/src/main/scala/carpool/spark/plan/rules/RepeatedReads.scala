@@ -1,5 +1,6 @@
 package carpool.spark.plan.rules
 
+import carpool.spark.operators.Aggregates
 import org.apache.spark.sql.catalyst.expressions.{Expression, InputFileName}
 import org.apache.spark.sql.execution._
 import org.apache.spark.sql.execution.aggregate.BaseAggregateExec

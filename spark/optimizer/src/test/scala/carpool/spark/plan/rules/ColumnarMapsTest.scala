@@ -8,6 +8,7 @@ import scala.util.Using
 import carpool.link.Digest
 import carpool.spark.columnar._
 import carpool.spark.columnar.codebook.Codebook
+import carpool.spark.operators.{PagedRows, StableSortExec}
 import carpool.spark.plan.LocalSpark
 import carpool.spark.task._
 import org.apache.spark.TaskContext

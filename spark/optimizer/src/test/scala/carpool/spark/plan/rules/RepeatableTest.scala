@@ -5,6 +5,7 @@ import java.nio.file.{Files, Path}
 import scala.jdk.CollectionConverters._
 
 import carpool.link.Digest
+import carpool.spark.operators.StableSortExec
 import carpool.spark.plan.{LocalSpark, SpillCounter}
 import org.apache.spark.sql.catalyst.expressions.UnsafeProjection
 import org.apache.spark.sql.execution._

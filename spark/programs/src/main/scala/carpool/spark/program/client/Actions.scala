@@ -12,11 +12,13 @@ import carpool.metadata.spec.StoredFile
 import carpool.spark.plan.{Binder, Stage, ToHolders}
 import carpool.spark.plan.rules.UserFunctions
 import carpool.spark.program.client.FileTables.Changes
+import carpool.spark.program.client.reads.{Locally, PartialReads}
 import carpool.spark.program.compat.{LocalProperties, SideEffects}
 import carpool.spark.program.protocol.{Done, Records, Request}
 import carpool.spark.task.{BlockSource, Router, RowsBroadcast, Sampler}
 import org.apache.spark.{SparkContext, TaskContext}
-import org.apache.spark.carpool.{AddedFiles, Internals}
+import org.apache.spark.carpool.AddedFiles
+import org.apache.spark.carpool.core.Internals
 import org.apache.spark.rdd.RDD
 import org.apache.spark.scheduler.carpool.RunningAction
 

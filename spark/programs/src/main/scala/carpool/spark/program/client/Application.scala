@@ -11,9 +11,10 @@ import carpool.metadata.jobs.ApplicationSpec.Form
 import carpool.metadata.jobs.{ApplicationSpec, Job, Redactor, SparkSettings}
 import carpool.metadata.spec.{LocalMetastore, StoredFile}
 import carpool.node.store.{SharedFolders, StoreClient}
+import carpool.spark.commit.LocalSaves
 import carpool.spark.lake.{CachedPartitions, CatalogChoice, LakeCache}
 import carpool.spark.plan.rules.TodaysDate
-import carpool.spark.program.compat.{LocalSaves, ProgramSettings}
+import carpool.spark.program.compat.ProgramSettings
 import carpool.spark.program.protocol.{
   Launch,
   LocalChild,

@@ -14,17 +14,17 @@ import carpool.metadata.jobs.ApplicationSpec.Form
 import carpool.metadata.jobs.{Job, Redactor}
 import carpool.metadata.journal.RetriedScript
 import carpool.node.process.ExitStatus
+import carpool.spark.commit.{HadoopWrites, WriteRecorder}
 import carpool.spark.common.{Settings, ZstdLibrary}
 import carpool.spark.lake.{Metastore, MetastoreCalls, Script, ScriptRunner, ScriptSandbox}
+import carpool.spark.program.client.reads.{InputFiles, ListedColumns, PartialReads}
 import carpool.spark.program.compat.{
   DeltaOptimizedWrites,
-  HadoopWrites,
   LibrarySorts,
   MapReduceRefusal,
   PortableEnums,
   ProgramThreads,
-  TryLease,
-  WriteRecorder
+  TryLease
 }
 import carpool.spark.program.protocol.{
   JavaCalls,
@@ -38,7 +38,8 @@ import carpool.spark.scratch.DamagedFileException
 import carpool.spark.security.ProgramSecurity
 import org.apache.hadoop.fs.FileSystem
 import org.apache.spark.SparkConf
-import org.apache.spark.carpool.{AddedFiles, LocalHostName, TransportGuard}
+import org.apache.spark.carpool.AddedFiles
+import org.apache.spark.carpool.rpc.{LocalHostName, TransportGuard}
 import org.apache.spark.sql.classic.SparkSession
 
 /**

@@ -1,8 +1,8 @@
 package carpool.spark.program.client
 
 import carpool.spark.common.Identified
+import carpool.spark.patch.{BytecodePatch, Interception}
 import carpool.spark.plan.StoredTable
-import carpool.spark.program.compat.{BytecodePatch, Interception}
 import carpool.spark.task.BlockScanExec
 import com.google.common.cache.CacheBuilder
 import org.apache.spark.rdd.RDD

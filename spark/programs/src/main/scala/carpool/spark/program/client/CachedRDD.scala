@@ -9,7 +9,7 @@ import carpool.spark.program.compat.WholeObjects
 import carpool.spark.program.protocol.Records
 import carpool.spark.task.RowSource
 import org.apache.spark.{Partition, Partitioner, SparkContext, SparkEnv, TaskContext}
-import org.apache.spark.carpool.Internals
+import org.apache.spark.carpool.core.Internals
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.InternalRow
 

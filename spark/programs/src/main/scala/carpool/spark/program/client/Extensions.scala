@@ -4,8 +4,10 @@ import carpool.metadata.common.UserError
 import carpool.metadata.jobs.ApplicationSpec
 import carpool.spark.common.Settings
 import carpool.spark.lake.{Metastore, NeededOutputs, TableWrites}
+import carpool.spark.operators.StableSortExec
 import carpool.spark.plan.{JobPlan, StoredTable}
-import carpool.spark.plan.rules.{DistinctsInQueryOrder, StableSortExec}
+import carpool.spark.plan.rules.DistinctsInQueryOrder
+import carpool.spark.program.client.reads.Locally
 import carpool.spark.program.compat.ProgramSettings
 import carpool.spark.program.sinks.RecordedCommandExec
 import carpool.spark.tables.ShowTablesAndViewsExec

@@ -16,6 +16,7 @@ import carpool.spark.load.{SourceSplits, TableLoad}
 import carpool.spark.load.source.{Source, Workers}
 import carpool.spark.plan.{Snapshot, StoredTable}
 import carpool.spark.plan.rules.TodaysDate
+import carpool.spark.program.client.reads.Locally
 import carpool.spark.program.protocol.{DateReads, Request}
 import carpool.spark.task.{BlockPartition, BlockRDD}
 import com.google.common.cache.CacheBuilder
@@ -23,7 +24,9 @@ import org.apache.hadoop.conf.Configuration
 import org.apache.hadoop.fs.{FileStatus, Path}
 import org.apache.hadoop.hive.serde.serdeConstants
 import org.apache.spark.SparkContext
-import org.apache.spark.carpool.{EnterFile, Internals, TextSplits}
+import org.apache.spark.carpool.TextSplits
+import org.apache.spark.carpool.core.Internals
+import org.apache.spark.carpool.task.EnterFile
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.plans.logical.{Filter, LogicalPlan, Project, Sample}

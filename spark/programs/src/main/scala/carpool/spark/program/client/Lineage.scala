@@ -6,7 +6,8 @@ import carpool.metadata.spec.StoredFile
 import carpool.spark.plan.Snapshot
 import carpool.spark.task.BlockPartition
 import org.apache.spark.{NarrowDependency, ShuffleDependency}
-import org.apache.spark.carpool.{Internals, NamedSource, RecordShuffle}
+import org.apache.spark.carpool.{NamedSource, RecordShuffle}
+import org.apache.spark.carpool.core.Internals
 import org.apache.spark.rdd.RDD
 
 /** Blocks that a task reads. Only the key travels with its code. */

@@ -3,6 +3,7 @@ package carpool.spark.program.client
 import carpool.metadata.common.UserError
 import carpool.spark.lake.{InsertOrder, TableWrites}
 import carpool.spark.plan.{Snapshot, StoredTable}
+import carpool.spark.program.client.reads.Locally
 import org.apache.spark.sql.catalyst.optimizer.InlineCTE
 import org.apache.spark.sql.catalyst.plans.logical._
 import org.apache.spark.sql.classic.SparkSession

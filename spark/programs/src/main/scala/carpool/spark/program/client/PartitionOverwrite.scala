@@ -19,7 +19,7 @@ import carpool.metadata.common.UserError
 import carpool.spark.plan.{FolderPaths, Snapshot, StoredTable}
 import carpool.spark.plan.rules.KnownDeterministic
 import carpool.spark.tables.{NamedPartition, TableShape}
-import org.apache.spark.carpool.Internals
+import org.apache.spark.carpool.core.Internals
 import org.apache.spark.sql.{Encoders, SaveMode}
 import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.catalyst.analysis.NoSuchPartitionException

@@ -10,6 +10,7 @@ import scala.util.Using
 import carpool.metadata.spec.StoredFile
 import carpool.shuffle.worker.storage.Folders
 import carpool.spark.load.source.Source
+import carpool.spark.program.client.reads.Locally
 import carpool.spark.scratch.{VerifiedCopy, VerifiedFileSystem}
 import org.apache.parquet.hadoop.{ParquetFileReader, ParquetOutputFormat}
 import org.apache.parquet.hadoop.metadata.BlockMetaData

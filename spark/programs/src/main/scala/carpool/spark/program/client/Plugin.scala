@@ -9,14 +9,16 @@ import scala.util.Try
 import carpool.metadata.common.UserError
 import carpool.metadata.jobs.{ApplicationSpec, Job, SparkSettings}
 import carpool.shuffle.worker.storage.Folders
+import carpool.spark.commit.WriteRecorder
 import carpool.spark.common.Settings
 import carpool.spark.hadoop.RecordLimit
-import carpool.spark.program.compat.{StagedCommitProtocol, WriteRecorder}
+import carpool.spark.program.compat.StagedCommitProtocol
 import carpool.spark.security.ProgramSecurity
 import org.apache.hadoop.conf.Configuration
 import org.apache.hadoop.fs.{FileSystem, Path => HadoopPath}
 import org.apache.spark.api.plugin.{DriverPlugin, ExecutorPlugin, PluginContext, SparkPlugin}
-import org.apache.spark.carpool.{AddedFiles, Internals}
+import org.apache.spark.carpool.AddedFiles
+import org.apache.spark.carpool.core.Internals
 import org.apache.spark.sql.internal.SQLConf
 import org.apache.spark.{SparkContext, SparkFiles}
 

@@ -8,7 +8,7 @@ import scala.util.Try
 import carpool.metadata.catalog.LegacyTables
 import carpool.metadata.common.{Names, UserError}
 import carpool.spark.lake.Metastore
-import carpool.spark.program.compat.{BytecodePatch, Interception}
+import carpool.spark.patch.{BytecodePatch, Interception}
 import carpool.spark.program.protocol.Request
 import carpool.spark.tables.{SessionCatalogNames, TableShape}
 import org.apache.spark.sql.SaveMode

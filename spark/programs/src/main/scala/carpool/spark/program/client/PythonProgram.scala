@@ -9,8 +9,9 @@ import scala.io.Source
 import scala.jdk.CollectionConverters._
 import scala.util.Using
 
+import carpool.spark.commit.WriteRecorder
 import carpool.spark.common.Settings
-import carpool.spark.program.compat.{TryLease, WriteRecorder}
+import carpool.spark.program.compat.TryLease
 import carpool.spark.program.protocol.{Interpreter, NodeFault, Workspace}
 import carpool.spark.security.PythonGateway
 import org.apache.spark.SPARK_VERSION_SHORT

@@ -3,7 +3,7 @@ package carpool.spark.program.client
 import java.lang.invoke.MethodHandles
 
 import carpool.spark.lake.Metastore
-import carpool.spark.program.compat.{BytecodePatch, Interception}
+import carpool.spark.patch.{BytecodePatch, Interception}
 import org.apache.commons.lang3.reflect.FieldUtils
 import org.apache.spark.sql.{AnalysisException, SaveMode}
 import org.apache.spark.sql.catalyst.TableIdentifier

@@ -15,6 +15,7 @@ import carpool.shuffle.tasks.Reruns
 import carpool.spark.plan.{Snapshot, Stage, ToHolders}
 import carpool.spark.plan.portable.PortableStage
 import carpool.spark.plan.rules.TodaysDate
+import carpool.spark.program.client.reads.OutsideFiles
 import carpool.spark.program.compat.{LocalProperties, ProgramSettings}
 import carpool.spark.program.protocol.{
   Code,
@@ -30,7 +31,8 @@ import carpool.spark.program.protocol.{
 }
 import carpool.spark.task.Router
 import org.apache.spark.{ShuffleDependency, SparkContext}
-import org.apache.spark.carpool.{AddedFiles, Internals, LocalInputs, Packer, PythonZone}
+import org.apache.spark.carpool.{AddedFiles, LocalInputs, Packer, PythonZone}
+import org.apache.spark.carpool.core.Internals
 import org.apache.spark.rdd.RDD
 import org.apache.spark.scheduler.carpool.ShownStage
 import org.apache.spark.sql.SparkSession

@@ -7,15 +7,17 @@ import scala.util.Using
 import carpool.metadata.catalog.CatalogBatch
 import carpool.metadata.catalog.LoadHistory.Kept
 import carpool.metadata.jobs.ApplicationSpec
+import carpool.spark.commit.{StagingFolder, WriteRecorder}
 import carpool.spark.load.{JointCommit, QueryOrigin}
 import carpool.spark.load.TableLoad.Remainder
 import carpool.spark.load.source.Source
 import carpool.spark.output.ParquetPart
-import carpool.spark.program.compat.{StagedCommitProtocol, StagingFolder, WriteRecorder}
+import carpool.spark.program.client.reads.Locally
+import carpool.spark.program.compat.StagedCommitProtocol
 import carpool.spark.program.protocol.Request
 import carpool.spark.tables.TableShape
 import org.apache.hadoop.fs.Path
-import org.apache.spark.carpool.Internals
+import org.apache.spark.carpool.core.Internals
 import org.apache.spark.sql.{classic, SaveMode, SparkSession}
 import org.apache.spark.sql.catalyst.analysis.TableAlreadyExistsException
 import org.apache.spark.sql.catalyst.plans.logical.{LogicalPlan, Sort}

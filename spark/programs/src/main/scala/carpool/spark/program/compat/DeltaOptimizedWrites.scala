@@ -2,6 +2,7 @@ package carpool.spark.program.compat
 
 import scala.util.Try
 
+import carpool.spark.patch.{BytecodePatch, Interception}
 import org.apache.spark.sql.execution.SparkPlan
 
 /**

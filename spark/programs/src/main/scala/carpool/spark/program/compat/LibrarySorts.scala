@@ -1,6 +1,7 @@
 package carpool.spark.program.compat
 
-import carpool.spark.plan.rules.StableSortExec
+import carpool.spark.operators.StableSortExec
+import carpool.spark.patch.{BytecodePatch, Interception}
 import org.apache.spark.sql.execution.SortExec
 
 /**

@@ -3,7 +3,7 @@ package carpool.spark.program.compat
 import carpool.metadata.jobs.SparkSettings
 import carpool.metadata.jobs.SparkSettings.Scope
 import org.apache.spark.SparkContext
-import org.apache.spark.carpool.Internals
+import org.apache.spark.carpool.core.Internals
 import org.apache.spark.sql.SparkSession
 import org.apache.spark.sql.execution.SQLExecution
 

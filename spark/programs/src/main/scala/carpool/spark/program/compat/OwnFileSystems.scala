@@ -5,6 +5,7 @@ import java.util.concurrent.atomic.AtomicLong
 import scala.jdk.CollectionConverters._
 import scala.util.Try
 
+import carpool.spark.patch.{BytecodePatch, Interception}
 import com.google.common.collect.MapMaker
 import javassist.expr.{ExprEditor, MethodCall}
 import org.apache.commons.lang3.reflect.FieldUtils

@@ -1,5 +1,7 @@
 package carpool.spark.program.compat
 
+import carpool.spark.patch.{BytecodePatch, Interception}
+
 /**
  * Spark keeps one JDBC driver for each class name in a JVM. This gives a task the driver of its own
  * program's jars instead.

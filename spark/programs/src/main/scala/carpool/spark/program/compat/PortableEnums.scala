@@ -1,5 +1,7 @@
 package carpool.spark.program.compat
 
+import carpool.spark.patch.{BytecodePatch, Interception}
+
 /**
  * Makes an enum constant hash by its name. Java's own hash code differs from one JVM to the next, and
  * so would that of every key that holds a constant: a record, a list, or a class of the program's.

@@ -6,6 +6,7 @@ import java.util.concurrent.{ExecutionException, FutureTask}
 import scala.annotation.nowarn
 import scala.jdk.CollectionConverters._
 
+import carpool.spark.patch.{BytecodePatch, Interception}
 import org.apache.spark.sql.internal.SQLConf
 
 /** A program's own threads. As under `spark-submit`, the program lasts until the last of them ends. */

@@ -5,8 +5,9 @@ import java.io.IOException
 import scala.util.Try
 
 import carpool.metadata.common.{Json, UserError}
-import carpool.spark.program.compat.CommitFiles.{below, HiddenPrefix}
-import carpool.spark.program.compat.HadoopWrites.unobserved
+import carpool.spark.commit.{CommitFiles, CommitLock}
+import carpool.spark.commit.CommitFiles.{below, HiddenPrefix}
+import carpool.spark.commit.HadoopWrites.unobserved
 import org.apache.hadoop.fs.{FileSystem, Path}
 
 /**

@@ -3,6 +3,7 @@ package carpool.spark.program.compat
 import carpool.metadata.common.UserError
 import carpool.metadata.jobs.WriteLog.Write
 import carpool.shuffle.tasks.Reruns
+import carpool.spark.commit.WriteRecorder
 
 /** Decides whether the last tasks of the action that this thread is starting may be repeated. */
 object SideEffects {

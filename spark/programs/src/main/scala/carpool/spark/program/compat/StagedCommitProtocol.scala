@@ -8,7 +8,8 @@ import scala.util.Try
 
 import carpool.metadata.common.UserError
 import carpool.metadata.jobs.WriteLog.Write
-import carpool.spark.program.compat.StagingFolder.IfExists
+import carpool.spark.commit.{CommitFiles, LocalSaves, StagingFolder, WriteRecorder}
+import carpool.spark.commit.StagingFolder.IfExists
 import org.apache.hadoop.fs.{FileAlreadyExistsException, FileSystem, Path}
 import org.apache.hadoop.mapreduce.{JobContext, TaskAttemptContext}
 import org.apache.hadoop.mapreduce.lib.output.{FileOutputCommitter, FileOutputFormat}

@@ -4,7 +4,7 @@ import java.util.concurrent.atomic.LongAdder
 
 import scala.collection.concurrent.TrieMap
 
-import carpool.spark.program.compat.{BytecodePatch, Interception}
+import carpool.spark.patch.{BytecodePatch, Interception}
 
 /**
  * Notices when Spark gives today's date to a text such as `08:30`. It counts for the whole process,

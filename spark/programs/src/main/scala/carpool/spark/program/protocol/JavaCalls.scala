@@ -3,8 +3,8 @@ package carpool.spark.program.protocol
 import java.lang.ref.Reference
 
 import carpool.metadata.jobs.Redactor
+import carpool.spark.patch.{BytecodePatch, Interception}
 import carpool.spark.plan.JobSettings
-import carpool.spark.program.compat.{BytecodePatch, Interception}
 import carpool.spark.stream.ShippedFiles
 import com.google.common.cache.CacheBuilder
 import org.apache.spark.carpool.ProgramEnvironment

@@ -10,8 +10,9 @@ import scala.jdk.CollectionConverters._
 import carpool.metadata.common.UserError
 import carpool.node.process.Jvm
 import carpool.shuffle.worker.storage.Folders
+import carpool.spark.commit.SubstituteFolder
 import carpool.spark.common.Settings.PoolDirProperty
-import carpool.spark.program.compat.{ProcessTreeGuard, SubstituteFolder, TryLease}
+import carpool.spark.program.compat.{ProcessTreeGuard, TryLease}
 
 /**
  * A program's JVM that is a child of this process.

@@ -23,7 +23,8 @@ import carpool.spark.stream.ShippedFiles
 import carpool.spark.task.BlockSource
 import com.google.common.cache.CacheBuilder
 import org.apache.spark.broadcast.Broadcast
-import org.apache.spark.carpool.{AttachedBroadcast, Internals, PackedValue}
+import org.apache.spark.carpool.{AttachedBroadcast, PackedValue}
+import org.apache.spark.carpool.core.Internals
 import org.apache.spark.sql.SparkSession
 import org.apache.spark.util.CollectionAccumulator
 

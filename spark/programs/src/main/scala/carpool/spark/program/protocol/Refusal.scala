@@ -8,8 +8,8 @@ import carpool.shuffle.health.StageFailure
 import carpool.spark.common.Failures
 import org.apache.commons.lang3.SerializationUtils
 import org.apache.commons.lang3.exception.ExceptionUtils
-import org.apache.spark.carpool.Internals
 import org.apache.spark.{SparkException, SparkThrowable}
+import org.apache.spark.carpool.core.Internals
 
 /**
  * Why a request failed.

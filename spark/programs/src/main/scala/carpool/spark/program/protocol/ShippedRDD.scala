@@ -6,14 +6,9 @@ import carpool.shuffle.health.StageFailure
 import carpool.shuffle.health.StageFailure.FailureKind
 import carpool.shuffle.worker.MissingPieceException
 import carpool.spark.columnar.ColumnRouter
+import carpool.spark.commit.SyncOnClose
 import carpool.spark.common.Failures
-import carpool.spark.program.compat.{
-  LocalProperties,
-  OwnFileSystems,
-  OwnJdbcDrivers,
-  SettingsTurns,
-  SyncOnClose
-}
+import carpool.spark.program.compat.{LocalProperties, OwnFileSystems, OwnJdbcDrivers, SettingsTurns}
 import carpool.spark.program.sinks.StrandedFiles
 import carpool.spark.scratch.DamagedFileException
 import carpool.spark.task.{
@@ -30,13 +25,13 @@ import org.apache.spark.broadcast.Broadcast
 import org.apache.spark.carpool.{
   AttachedBroadcast,
   CheckedRowQueues,
-  EnterFile,
-  Internals,
   LocalInputs,
   PackedValue,
   Unpacker
 }
+import org.apache.spark.carpool.core.Internals
 import org.apache.spark.carpool.hooks.ProgramEnd
+import org.apache.spark.carpool.task.EnterFile
 import org.apache.spark.rdd.RDD
 import org.apache.spark.scheduler.carpool.{ExecutorLease, InputMetrics, Subtask}
 import org.apache.spark.sql.catalyst.InternalRow

@@ -4,10 +4,10 @@ import java.time.{Clock, Instant, LocalDate, ZoneId, ZoneOffset}
 
 import scala.util.Try
 
-import carpool.spark.plan.rules.WithDate
-import carpool.spark.program.compat.{BytecodePatch, Interception}
 import javassist.CtBehavior
 import javassist.expr.{ExprEditor, MethodCall}
+import carpool.spark.patch.{BytecodePatch, Interception}
+import carpool.spark.plan.rules.WithDate
 import org.apache.spark.sql.catalyst.expressions.Cast
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan
 import org.apache.spark.sql.catalyst.util.DateTimeUtils

@@ -14,7 +14,7 @@ import carpool.spark.program.compat.{OwnFileSystems, ProgramClassLoader}
 import carpool.spark.scratch.{DamagedFileException, UnpackedFiles}
 import carpool.spark.stream.ShippedFiles
 import carpool.spark.task.BlockSource
-import org.apache.spark.carpool.CodegenCache
+import org.apache.spark.carpool.codegen.CodegenCache
 
 /**
  * An application's files, unpacked once by each process that needs them. They are deleted when that

@@ -4,7 +4,7 @@ import java.nio.file.Path
 import java.util.Locale
 
 import carpool.metadata.jobs.WriteLog.Write
-import carpool.spark.program.compat.{LocalSaves, WriteRecorder}
+import carpool.spark.commit.{LocalSaves, WriteRecorder}
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.catalyst.analysis.{ResolvedIdentifier, ResolvedNamespace, ResolvedTable}

@@ -12,7 +12,7 @@ import scala.util.Using
 import scala.util.chaining._
 
 import carpool.shuffle.worker.storage.Folders
-import carpool.spark.program.compat.{BytecodePatch, Interception}
+import carpool.spark.patch.{BytecodePatch, Interception}
 import org.apache.commons.lang3.reflect.FieldUtils
 import org.apache.spark.sql.SparkSession
 import org.apache.spark.{JobArtifactSet, SparkContext, SparkFiles}

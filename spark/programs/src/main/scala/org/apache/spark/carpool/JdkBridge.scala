@@ -3,8 +3,9 @@ package org.apache.spark.carpool
 import java.io.ByteArrayInputStream
 import java.lang.invoke.MethodHandles
 
-import carpool.spark.program.compat.{BytecodePatch, Interception}
 import javassist.{ClassPool, CtBehavior, CtField}
+
+import carpool.spark.patch.{BytecodePatch, Interception}
 
 /**
  * The JDK's classes cannot name ours, so this adds a class to the JDK whose static fields hold our

@@ -4,8 +4,9 @@ import java.io.File
 import java.nio.file.Path
 import java.util.function.UnaryOperator
 
-import carpool.spark.program.compat.{BytecodePatch, Interception}
 import javassist.expr.{ExprEditor, FieldAccess, MethodCall}
+
+import carpool.spark.patch.{BytecodePatch, Interception}
 
 /**
  * On a Spark cluster an executor's working folder holds its application's files. In a shared executor

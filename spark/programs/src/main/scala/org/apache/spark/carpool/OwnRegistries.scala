@@ -10,7 +10,8 @@ import scala.concurrent.ExecutionContext
 import scala.jdk.CollectionConverters._
 import scala.util.Try
 
-import carpool.spark.program.compat.{BytecodePatch, Interception, ProgramClassLoader}
+import carpool.spark.patch.{BytecodePatch, Interception}
+import carpool.spark.program.compat.ProgramClassLoader
 import org.apache.commons.lang3.reflect.{FieldUtils, MethodUtils}
 import org.apache.hadoop.fs.FileSystem
 import org.apache.hadoop.io.compress.CompressionCodec

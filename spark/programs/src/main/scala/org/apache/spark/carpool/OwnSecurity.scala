@@ -4,7 +4,7 @@ import java.util.concurrent.atomic.AtomicReference
 import java.util.function.UnaryOperator
 import java.util.{Hashtable, ServiceLoader}
 
-import carpool.spark.program.compat.BytecodePatch
+import carpool.spark.patch.BytecodePatch
 import org.apache.commons.lang3.reflect.FieldUtils
 import org.apache.hadoop.security.token.TokenRenewer
 import org.apache.hadoop.security.{SecurityInfo, UserGroupInformation}

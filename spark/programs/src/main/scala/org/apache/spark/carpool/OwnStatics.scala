@@ -4,8 +4,9 @@ import java.util.concurrent.ConcurrentHashMap
 import java.util.function.{Predicate, UnaryOperator}
 import java.util.Properties
 
-import carpool.spark.program.compat.BytecodePatch
 import javassist.expr.{ExprEditor, FieldAccess}
+
+import carpool.spark.patch.BytecodePatch
 
 /** One program's values of the static fields that it does not share, by their names. Thread-safe. */
 final class OwnStatics {

@@ -5,7 +5,8 @@ import java.nio.file.Path
 import scala.collection.concurrent.TrieMap
 import scala.jdk.OptionConverters._
 
-import carpool.spark.program.compat.{BytecodePatch, Interception, ProgramClassLoader}
+import carpool.spark.patch.{BytecodePatch, Interception}
+import carpool.spark.program.compat.ProgramClassLoader
 import org.apache.spark.internal.config.SERIALIZER
 import org.apache.spark.serializer.Serializer
 import org.apache.spark.util.Utils

@@ -14,6 +14,7 @@ import org.apache.hadoop.io.{LongWritable, Text}
 import org.apache.hadoop.mapreduce.lib.input.{CombineFileSplit, FileSplit}
 import org.apache.spark.{Partition, SparkContext, TaskContext}
 import org.apache.spark.api.java.JavaSparkContext
+import org.apache.spark.carpool.task.{EnterFile, InlineTask}
 import org.apache.spark.input.WholeTextFileInputFormat
 import org.apache.spark.rdd._
 import org.apache.spark.sql.catalyst.InternalRow

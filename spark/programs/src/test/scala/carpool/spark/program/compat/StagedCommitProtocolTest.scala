@@ -5,6 +5,7 @@ import java.nio.file.{Path => LocalPath}
 import scala.util.Try
 
 import carpool.metadata.jobs.{ProgramState, Redactor}
+import carpool.spark.commit.{SavedFolder, WriteRecorder}
 import org.apache.hadoop.fs.Path
 import org.apache.spark.sql.{classic, SaveMode}
 import org.apache.spark.sql.execution.datasources.InsertIntoHadoopFsRelationCommand

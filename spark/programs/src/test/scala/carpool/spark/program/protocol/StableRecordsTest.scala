@@ -4,7 +4,8 @@ import scala.util.Using
 
 import carpool.spark.plan.{LocalSpark, SpillCounter}
 import org.apache.spark.{HashPartitioner, Partition, TaskContext}
-import org.apache.spark.carpool.{Internals, Packer}
+import org.apache.spark.carpool.Packer
+import org.apache.spark.carpool.core.Internals
 import org.apache.spark.rdd.RDD
 import org.assertj.core.api.Assertions.assertThat
 import org.junit.jupiter.api.Test

@@ -9,7 +9,7 @@ import scala.jdk.CollectionConverters._
 import scala.util.Try
 
 import carpool.link.Threads
-import carpool.spark.program.compat.BytecodePatch
+import carpool.spark.patch.BytecodePatch
 import com.google.common.collect.MapMaker
 import org.apache.spark.carpool.JdkBridge
 

@@ -5,7 +5,7 @@ import java.util.function.Consumer
 import scala.collection.concurrent.TrieMap
 import scala.concurrent.duration._
 
-import carpool.spark.program.compat.BytecodePatch
+import carpool.spark.patch.BytecodePatch
 import org.apache.spark.carpool.JdkBridge
 
 /**

@@ -7,7 +7,8 @@ import java.util.function.BiConsumer
 import scala.jdk.CollectionConverters._
 import scala.util.Try
 
-import carpool.spark.program.compat.{BytecodePatch, ProgramClassLoader}
+import carpool.spark.patch.BytecodePatch
+import carpool.spark.program.compat.ProgramClassLoader
 import com.google.common.collect.MapMaker
 import org.apache.spark.carpool.JdkBridge
 

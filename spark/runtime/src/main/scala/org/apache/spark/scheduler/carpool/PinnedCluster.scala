@@ -5,7 +5,7 @@ import java.util.concurrent.ConcurrentHashMap
 import scala.concurrent.Future
 
 import org.apache.spark.SparkContext
-import org.apache.spark.carpool.MonotonicHeartbeats
+import org.apache.spark.carpool.rpc.MonotonicHeartbeats
 import org.apache.spark.rpc.RpcEndpointAddress
 import org.apache.spark.scheduler._
 import org.apache.spark.scheduler.cluster.CoarseGrainedSchedulerBackend

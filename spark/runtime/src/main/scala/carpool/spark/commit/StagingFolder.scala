@@ -1,0 +1,237 @@
+package carpool.spark.commit
+
+import java.io.IOException
+
+import scala.annotation.tailrec
+import scala.concurrent.duration.FiniteDuration
+import scala.util.Try
+
+import carpool.metadata.jobs.WriteLog.Write
+import carpool.spark.commit.CommitFiles.below
+import org.apache.hadoop.fs.{FileAlreadyExistsException, FileSystem, Path}
+
+/**
+ * One write of files to a folder. The files are prepared in a hidden folder that no other write
+ * uses, and are then synced and moved into place. Making this object records the write as begun.
+ *
+ * The commit holds a [[CommitLock]] and follows a [[CommitPlan]], so the write happens wholly or not
+ * at all. A try that is deposed cannot commit, wherever it was paused. It checks the journal once it
+ * has the lock, and a later try takes the lock from it before it changes anything.
+ *
+ * @param replaced the target, or folders in it, whose contents the write replaces if they exist
+ * @param replacesPartitions whether it also replaces each partition that it has files for
+ * @param ifExists what to do if the target exists when the write commits
+ */
+final class StagingFolder(
+    recorder: WriteRecorder,
+    fileSystem: FileSystem,
+    target: Path,
+    replaced: Seq[Path] = Nil,
+    replacesPartitions: Boolean = false,
+    ifExists: StagingFolder.IfExists = StagingFolder.IfExists.Proceed,
+    patience: FiniteDuration = CommitLock.Patience
+) {
+  import StagingFolder._
+
+  private val files = new CommitFiles(fileSystem)
+  settleEarlierWrites(recorder, fileSystem, target, patience)
+
+  /** Beside a target that is to be made or replaced whole, so that one rename makes it appear. */
+  private val isBeside = !target.isRoot && (replaced.contains(target) || !files.exists(target))
+
+  private val base = if (isBeside) target.getParent else target
+
+  /** The staging folder itself, which exists until the write ends. */
+  val root: Path = below(base, recorder.stagingPrefix + CommitLock.randomId())
+
+  /** Where the writer puts what belongs in the target. It does not exist yet. */
+  val output: Path = below(root, "output")
+
+  /** Tasks make the staging folder again if someone removes it, but nothing makes this again. */
+  private val marker = below(root, "begun")
+
+  private val lock = lockAt(if (isBeside) CommitLock.beside(target) else CommitLock.inside(target))
+  private var mayHaveChangedTarget = false
+
+  private val pending = {
+    val operation =
+      if (replaced.exists(files.exists)) "overwrite files in"
+      else if (replacesPartitions) "overwrite partitions in"
+      else "write files to"
+    recorder.begin(new Write(operation, target.toString), Some(root))
+  }
+
+  orAbort(HadoopWrites.unobserved(files.write(base, marker, Array.emptyByteArray)))
+
+  /**
+   * When this returns, the files are on disk.
+   *
+   * @param expectedFiles how many data files the tasks have made, if that is known
+   * @throws FileAlreadyExistsException if the target has appeared, and `ifExists` is `Fail`
+   */
+  def commit(expectedFiles: Int = 0): Unit = {
+    HadoopWrites.unobserved {
+      requireIntact(output, expectedFiles = 0)
+      files.syncTree(output)
+      val hold = acquire()
+      hold.showingLife(commitUnder(hold, expectedFiles))
+      Try(files.delete(base, root))
+    }
+    if (mayHaveChangedTarget) pending.confirm() else pending.withdraw()
+  }
+
+  /** Removes nothing but this write's own folder, which never has old files. It never throws. */
+  def abort(): Unit = Try {
+    HadoopWrites.unobserved(files.delete(base, root))
+    if (!mayHaveChangedTarget) pending.withdraw()
+  }
+
+  def orAbort[T](body: => T): T =
+    try body
+    catch {
+      case failure: Exception =>
+        abort()
+        throw failure
+    }
+
+  /** Gives way to the commits above it, which in turn wait for those below them. */
+  @tailrec private def acquire(): CommitLock#Hold = {
+    def heldAbove = heldLocks(CommitLock.above(target, lock.path).map(lockAt))
+    recorder.requireFresh()
+    (heldAbove :+ lock).foreach(_.awaitFree())
+    lock.tryAcquire() match {
+      case Some(hold) if heldAbove.isEmpty => hold
+      case other =>
+        other.foreach(_.release())
+        CommitLock.pause()
+        acquire()
+    }
+  }
+
+  private def commitUnder(
+      hold: CommitLock#Hold,
+      expectedFiles: Int
+  ): Unit = {
+    val plan =
+      try {
+        pending.beginCommit()
+        Option.unless(isPreempted)(putInPlace(hold.folder, expectedFiles))
+      } catch {
+        case failure: Exception =>
+          val wasInterrupted = Thread.interrupted() // A sync would fail.
+          val wasTaken = Try(!files.exists(hold.folder)).getOrElse(false)
+          if (Try(hold.settle()).getOrElse(false)) mayHaveChangedTarget = false
+          if (wasInterrupted) Thread.currentThread.interrupt()
+          throw if (wasTaken && failure.isInstanceOf[IOException]) overtaken(failure) else failure
+      }
+    plan.foreach(_.finish())
+    Try(hold.release()) // Otherwise the next write does it.
+  }
+
+  private def isPreempted: Boolean = ifExists match {
+    case IfExists.Fail if files.exists(target) =>
+      throw new FileAlreadyExistsException(s"$target already exists: another write has made it")
+    case IfExists.Skip => files.exists(target)
+    case _ => false
+  }
+
+  private def putInPlace(folder: Path, expectedFiles: Int): CommitPlan = {
+    val ready = below(folder, CommitPlan.NewFiles)
+    files.move(base, output, ready)
+    requireIntact(ready, expectedFiles)
+    val plan =
+      new CommitPlanner(files, folder, target, replacesPartitions, awaitCommitsIn).plan(replaced)
+    plan.store(below(root, CommitPlan.PlanFile))
+    mayHaveChangedTarget = true
+    plan.carryOut()
+    plan
+  }
+
+  private def requireIntact(prepared: Path, expectedFiles: Int): Unit = {
+    def dataFiles = files.filesIn(prepared).filter(isDataFile)
+    if (!files.exists(marker) || dataFiles.take(expectedFiles).size < expectedFiles) {
+      throw new IOException(
+        s"nothing was saved to $target, because files that had been prepared in $root were " +
+          "removed meanwhile, perhaps by an overwrite. Run the write again."
+      )
+    }
+  }
+
+  private def overtaken(cause: Exception) =
+    new IOException(s"nothing was saved to $target: another write has overtaken this one", cause)
+
+  private def awaitCommitsIn(folder: Path, children: Seq[String]): Unit =
+    heldLocks(CommitLock.in(files, folder, children).filter(_ != lock.path).map(lockAt))
+      .foreach(_.awaitFree())
+
+  private def lockAt(path: Path) = new CommitLock(files, path, root.getName, patience)
+}
+
+object StagingFolder {
+  val Patience: FiniteDuration = CommitLock.Patience
+
+  sealed trait IfExists
+
+  object IfExists {
+    case object Proceed extends IfExists
+    case object Fail extends IfExists
+    case object Skip extends IfExists
+  }
+
+  /** Readers skip the files whose names begin with a dot or an underscore. */
+  def isDataFile(path: String): Boolean = !path.matches("(.*/)?[._][^/]*")
+
+  /** Call it before asking whether a target exists: an interrupted commit may have moved it away. */
+  def settleEarlierWrites(
+      recorder: WriteRecorder,
+      fileSystem: FileSystem,
+      target: Path,
+      patience: FiniteDuration = CommitLock.Patience
+  ): Unit = {
+    recorder.revokeEarlierTries(fileSystem, target)
+    val files = new CommitFiles(fileSystem)
+    val locks = CommitLock.above(target, CommitLock.inside(target)) :+ CommitLock.inside(target)
+    HadoopWrites.unobserved {
+      // One by one, since settling a commit may bring back a folder with another lock in it.
+      for (path <- locks) {
+        heldLocks(Seq(new CommitLock(files, path, recorder.stagingPrefix, patience)))
+          .foreach(_.awaitFree())
+      }
+    }
+  }
+
+  /** Removes an earlier try's staging folder, and stops and settles any commit of that write. */
+  def revoke(fileSystem: FileSystem, folder: Path, onCall: () => Unit = () => ()): Unit =
+    HadoopWrites.unobserved {
+      val (files, revoked) = (new CommitFiles(fileSystem, onCall), folder.suffix("-revoked"))
+      val base = folder.getParent
+      def discard(): Unit =
+        if (hasReplacedFiles(files, revoked)) CommitLock.keep(files, revoked, base)
+        else files.delete(base, revoked)
+      discard()
+      try
+        if (files.hasAtomicRename(base)) files.move(base, folder, revoked)
+        else files.delete(base, folder)
+      catch { case _: IOException if !files.exists(folder) => () }
+      discard()
+      for (path <- CommitLock.in(files, base, Nil)) {
+        val lock = new CommitLock(files, path, folder.getName, CommitLock.Patience)
+        heldLocks(Seq(lock)).flatMap(_.holders).filter(_.startsWith(folder.getName)).foreach {
+          lock.takeOver
+        }
+      }
+    }
+
+  /** Earlier releases moved old files into the staging folder, and did not record from where. */
+  private def hasReplacedFiles(files: CommitFiles, folder: Path) =
+    files.list(below(folder, "sealed")).exists(_.name.startsWith("replaced-"))
+
+  /** A lock that we may not even look at belongs to no write of ours. */
+  private def heldLocks(locks: Seq[CommitLock]): Seq[CommitLock] = locks.filter { lock =>
+    try lock.holders.nonEmpty && !lock.isAnotherUsers
+    catch {
+      case _: java.nio.file.AccessDeniedException => false
+      case _: org.apache.hadoop.security.AccessControlException => false
+    }
+  }
+}
