@@ -23,6 +23,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  */
 class DocsTest {
   private static final Path ROOT = Path.of("..");
+  private static final Path SPARK = ROOT.resolve("spark");
   private static final Pattern VARIABLE = Pattern.compile("CARPOOL_[A-Z_]+");
   private static final Pattern LOCAL_LINK = Pattern.compile("]\\(([\\w./-]*)(?:#([\\w-]+))?\\)");
   private static final Pattern HEADING = Pattern.compile("(?m)^#+ (.*)");
@@ -40,7 +41,7 @@ class DocsTest {
   void everyVariableThatIsNamedIsDeclared() throws IOException {
     List<Path> files = new ArrayList<>(pages());
     files.add(ROOT.resolve("carpool"));
-    for (Path module : list(ROOT)) {
+    for (Path module : Stream.concat(list(ROOT).stream(), list(SPARK).stream()).toList()) {
       Path sources = module.resolve("src/main");
       if (Files.exists(sources)) {
         try (Stream<Path> all = Files.walk(sources)) {
@@ -76,7 +77,7 @@ class DocsTest {
 
   static List<Path> pages() throws IOException {
     List<Path> pages = new ArrayList<>();
-    for (String folder : List.of("", "docs", "journal", "journal/bugs")) {
+    for (String folder : List.of("", "docs", "journal", "journal/bugs", "known-bugs")) {
       pages.addAll(pagesIn(folder));
     }
     return pages;
