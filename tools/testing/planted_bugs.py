@@ -100,7 +100,7 @@ BUGS = [
         test="RepliesTest", method="aDedupeSendsItsKeysAndGetsBackTheNumbersOfTheRowsThatStay"),
     PlantedBug(
         "reply-drops-a-needed-sort", "does not get its rows in order", "Replies",
-        "withLastMarked(withMissingSorts(best))", "withLastMarked(if (revision < 0) withMissingSorts(best) else best)",
+        "withLastMarked(withMissingSorts(best))", "withLastMarked(if (minRows < 0) withMissingSorts(best) else best)",
         test="RepliesTest", method="aRankingOrASortAggregateAboveAJoinGetsItsRowsInOrder"),
     PlantedBug(
         "bound-stage-drops-a-needed-sort", "does not get its rows in order", "RedundantSteps",

@@ -68,7 +68,37 @@ class HotKeysTest {
     assertThat(pool.carpool("explain", even, whole).succeeds().out())
         .containsSubsequence(
             "It would split the hot keys of the join on client (7: about",
-            "Warning: it could not split the hot keys of the join on client");
+            "Warning: it could not split the hot keys of the join on client")
+        .containsPattern("optional: .*SplitJoins\\*.*CompiledMergeJoins")
+        .containsPattern("required: .*Repeatable");
+  }
+
+  @Test
+  void aProgramHasTheRulesOfAnSqlJobAndMayTurnThemOff() {
+    String script =
+        """
+        from pyspark.sql import SparkSession
+        spark = SparkSession.builder.getOrCreate()
+        spark.conf.set("spark.carpool.hotKeys.minRows", 10000)
+        def total():
+            groups = "SELECT id, client, count(*) AS n FROM parcels GROUP BY 1, 2"
+            return spark.sql(f"SELECT sum(n), max(name) > '' FROM ({groups}) JOIN clients ON id = clients.client")
+        spark.sql("SET spark.carpool.disabledRules = SplitJoin")
+        try:
+            total().collect()
+        except Exception as refusal:
+            print("no rule is named 'SplitJoin'" in str(refusal))
+        spark.sql("SET spark.carpool.disabledRules = SplitJoins")
+        print(tuple(total().collect()[0]))
+        print(spark.sql("SELECT count(name) FROM parcels JOIN clients USING (client)").first()[0])
+        """;
+
+    var run = pool.carpool("run", pool.folder().write("ruled.py", script)).succeeds();
+
+    assertThat(run.out()).isEqualTo("True\n(190000, True)\n1552000\n");
+    assertThat(pool.carpool("report", "--stages").succeeds().out())
+        .contains("parcels to hash(parcels.id)")
+        .doesNotContain("split the hot keys");
   }
 
   @Test

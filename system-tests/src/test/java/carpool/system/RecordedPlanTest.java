@@ -46,6 +46,10 @@ class RecordedPlanTest {
       sql = "SELECT /*+ SKEW */ id, name FROM parcels LEFT JOIN depots ON parcel = depot"
       conf = { "spark.sql.autoBroadcastJoinThreshold" = -1 }
 
+      [jobs.unsplit]
+      sql = "SELECT /*+ SKEW */ id, name FROM parcels LEFT JOIN depots ON parcel = depot"
+      conf = { "spark.sql.autoBroadcastJoinThreshold" = -1, "spark.carpool.disabledRules" = "SplitJoins" }
+
       [jobs.words]
       input = "notes"
       mapper = "sh words.sh"
@@ -89,7 +93,7 @@ class RecordedPlanTest {
             "--option",
             "sep=;")
         .succeeds();
-    for (String job : List.of("filtered_4", "summary", "clock", "depots")) {
+    for (String job : List.of("filtered_4", "summary", "clock", "depots", "unsplit")) {
       pool.carpool("get-plan", job, planOf(job)).succeeds();
     }
     pool.carpool("drop", "scratch").succeeds();
@@ -145,6 +149,15 @@ class RecordedPlanTest {
   }
 
   @Test
+  void aRuleThatWasOffStaysOff() throws IOException {
+    JsonNode choices = recorded("unsplit").at("/jobs/0/choices");
+
+    assertThat(choices.at("/others/disabledRules/0/values/0").asText()).isEqualTo("SplitJoins");
+    assertThat(choices.get("skewSplits")).isEmpty();
+    reproduce("unsplit", planOf("unsplit")).succeeds();
+  }
+
+  @Test
   void aStreamingJobIsMadeAgainWithItsScript() throws IOException {
     Files.deleteIfExists(folder.root().resolve("words.sh"));
     reproduce("words", planOf("summary")).succeeds();
@@ -176,6 +189,9 @@ class RecordedPlanTest {
             "reference", "--plan", planOf("clock"), "clock", folder.root().resolve("made/clock"))
         .failsSaying("not deterministic");
     reproduce("clock", folder.write("later.json", later)).failsSaying("version 2");
+    String earlier =
+        Files.readString(planOf("clock")).replaceAll("\"revision\" : \\d+", "\"revision\" : 3");
+    reproduce("clock", folder.write("earlier.json", earlier)).failsSaying("by Carpool 0.4.0");
     reproduce("other", planOf("clock")).failsSaying("no job named other");
   }
 

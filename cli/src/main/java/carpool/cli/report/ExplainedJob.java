@@ -11,6 +11,7 @@ import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -71,10 +72,32 @@ record ExplainedJob(Job job, Forecast forecast, PastRun lastRun) {
           + "\n";
     }
     return (forecast.shuffles().isEmpty() ? " shuffles nothing.\n" : ", by itself:\n" + table())
-        + Stream.of(forecast.hotKeys(), forecast.fallbacks(), forecast.keptRuns())
+        + Stream.of(
+                forecast.hotKeys(),
+                forecast.fallbacks(),
+                forecast.keptRuns(),
+                firedRules(),
+                forecast.rules().failures())
             .flatMap(List::stream)
             .map(line -> line + "\n")
             .collect(Collectors.joining());
+  }
+
+  private List<String> firedRules() {
+    Map<Boolean, String> names =
+        forecast.rules().fired().stream()
+            .collect(
+                Collectors.groupingBy(
+                    Forecast.Rule::required,
+                    Collectors.mapping(
+                        rule -> rule.name() + (rule.changesBytes() ? "*" : ""),
+                        Collectors.joining(", "))));
+    return names.isEmpty()
+        ? List.of()
+        : List.of(
+            "Rules that fired (* can change the output's bytes):",
+            "  optional: " + names.getOrDefault(false, "none"),
+            "  required: " + names.getOrDefault(true, "none"));
   }
 
   private String whyNotRun() {

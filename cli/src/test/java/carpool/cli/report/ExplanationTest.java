@@ -50,11 +50,35 @@ class ExplanationTest {
   @Test
   void anOperatorThatIsLeftToSparkIsShownWithItsReason() {
     var forecast =
-        new Forecast("job", null, List.of(), List.of("k has a collation."), List.of(), List.of());
+        new Forecast(
+            "job",
+            null,
+            List.of(),
+            List.of("k has a collation."),
+            List.of(),
+            List.of(),
+            Forecast.Rules.NONE);
     var explanation = Explanation.of(List.of(QUERY), List.of(forecast), Map.of());
 
     assertThat(explanation.toText()).contains("k has a collation.\n");
     assertThat(explanation.toJson()).contains("\"fallbacks\"", "k has a collation.");
+  }
+
+  @Test
+  void theRulesThatFiredOrFailedAreNamed() {
+    var fired =
+        List.of(
+            new Forecast.Rule("Replies", false, true),
+            new Forecast.Rule("Repeatable", true, true),
+            new Forecast.Rule("SortInputs", false, false));
+    var rules = new Forecast.Rules(fired, List.of("Warning: SplitJoins failed."));
+    var forecast = new Forecast("job", null, List.of(), List.of(), List.of(), List.of(), rules);
+    var explanation = Explanation.of(List.of(QUERY), List.of(forecast), Map.of());
+
+    assertThat(explanation.toText())
+        .contains(
+            "optional: Replies*, SortInputs\n", "required: Repeatable*\n", "SplitJoins failed");
+    assertThat(explanation.toJson()).contains("\"changes_bytes\" : true", "SplitJoins failed");
   }
 
   @Test

@@ -17,6 +17,9 @@ public enum Variable {
   CARPOOL_KEEP_RUNS(
       "`0`: the drivers that `up` and `node` start keep no shuffled rows for later nights, and use"
           + " none that were kept."),
+  CARPOOL_STRICT_RULES(
+      "`1`: an optional planning rule that throws fails its job, instead of being left out. It is for"
+          + " tests. Set it for `up` and for every other command."),
   CARPOOL_DASHBOARD_USERS(
       "The accounts that may see a dashboard on the loopback address, besides root and the pool's own."
           + " Separate them by commas, and set it for `up`. Default: `prometheus`."),

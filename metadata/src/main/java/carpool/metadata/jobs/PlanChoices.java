@@ -15,7 +15,7 @@ import java.util.stream.Stream;
  * What a run chose that shapes its output's bytes. This is part of a recorded plan's format.
  *
  * @param engine names the version of Spark, and of all in Carpool that shapes the bytes
- * @param revision of the planning rules. It is 0 in the plans of releases up to 0.3.0.
+ * @param revision of the planning rules: see {@link PlanRevisions}
  * @param partitions of each shuffle, unless the job or its range bounds say otherwise
  * @param rangeBounds of each sort. A partition takes the keys above one bound, up to the next.
  * @param skewSplits of each join that was split: its hot keys
@@ -37,7 +37,8 @@ public record PlanChoices(
           "unsplit", "could not split the hot keys of",
           "broadcasts", "broadcast a small side of",
           "emptySides", "found an empty side of",
-          "prunedScans", "read only some folders of");
+          "prunedScans", "read only some folders of",
+          "disabledRules", "turned off");
 
   /**
    * @param stage says to a reader where it was made

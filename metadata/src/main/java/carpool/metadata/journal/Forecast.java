@@ -10,6 +10,7 @@ import java.util.List;
  * @param fallbacks a sentence for each operator that is left to Spark's slower one, with the reason
  * @param hotKeys a sentence for each join or window that has hot keys, split or not
  * @param keptRuns a sentence for each shuffle of a large table: whether it is kept for later nights
+ * @param rules the planning rules that changed its plan, and those that failed
  */
 public record Forecast(
     String job,
@@ -17,10 +18,24 @@ public record Forecast(
     List<Shuffle> shuffles,
     List<String> fallbacks,
     List<String> hotKeys,
-    List<String> keptRuns) {
+    List<String> keptRuns,
+    Rules rules) {
   public Forecast(String job, String error, List<Shuffle> shuffles) {
-    this(job, error, shuffles, List.of(), List.of(), List.of());
+    this(job, error, shuffles, List.of(), List.of(), List.of(), Rules.NONE);
   }
+
+  /**
+   * @param fired in the order in which they run
+   * @param failures a sentence for each optional rule that threw, and was left out
+   */
+  public record Rules(List<Rule> fired, List<String> failures) {
+    public static final Rules NONE = new Rules(List.of(), List.of());
+  }
+
+  /**
+   * @param changesBytes whether it can change the bytes of a job's output
+   */
+  public record Rule(String name, boolean required, boolean changesBytes) {}
 
   /**
    * What {@code carpool explain} asks. A {@code coding} of 0 is auto, and a deadline of 0 is none.

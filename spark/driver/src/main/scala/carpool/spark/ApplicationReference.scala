@@ -16,7 +16,7 @@ import carpool.metadata.jobs.{ApplicationSpec, JobRecord}
 import carpool.metadata.spec.StoredFile
 import carpool.shuffle.worker.storage.Folders
 import carpool.spark.output.ParquetPart
-import carpool.spark.plan.{Choices, JobPlan, Stage}
+import carpool.spark.plan.Stage
 import carpool.spark.program.protocol.{
   ApplicationProcess,
   LocalChild,
@@ -26,7 +26,7 @@ import carpool.spark.program.protocol.{
   ProgramService,
   Request
 }
-import carpool.spark.task.BlockSource
+import carpool.spark.task.{BlockSource, PartFormat}
 import org.apache.spark.carpool.ProgramEnvironment
 import org.apache.parquet.hadoop.ParquetFileReader
 import org.apache.parquet.io.LocalInputFile
@@ -45,7 +45,6 @@ private[spark] final class ApplicationReference(
   private val launch =
     Launch(Json.toBytes(record.job), record.decisions.partitions, "", null, None, None)
       .asReplayOf(record, Some(scratch))
-      .copy(revision = Choices.revisionOf(record))
 
   def write(session: SparkSession, poolDir: Path, folder: Path): Unit = {
     val (job, decisions) = (record.job, record.decisions)
@@ -100,7 +99,7 @@ private[spark] final class ApplicationReference(
 
   private def writeParts(stage: Stage): Seq[StoredFile] = synchronized {
     val parts = Files.createTempDirectory(scratch, "parts")
-    val format = JobPlan.parquet(ParquetPart.withDistinctNames(stage.schema), launch.revision)
+    val format = PartFormat.Parquet(ParquetPart.withDistinctNames(stage.schema))
     reference.write(stage, format, parts)
     Folders.list(parts).asScala.toSeq.sorted.map { part =>
       val file = new StoredFile(

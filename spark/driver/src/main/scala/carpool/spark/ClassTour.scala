@@ -6,7 +6,7 @@ import scala.util.Using
 
 import carpool.shuffle.worker.storage.Folders
 import carpool.spark.common.Settings
-import carpool.spark.plan.Exercises
+import carpool.spark.plan.jobs.Exercises
 import org.apache.spark.carpool.rpc.{LocalHostName, TransportGuard}
 import org.apache.spark.sql.SparkSession
 

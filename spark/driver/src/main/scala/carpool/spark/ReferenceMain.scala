@@ -9,14 +9,13 @@ import scala.jdk.CollectionConverters._
 import scala.jdk.OptionConverters._
 import scala.util.Using
 
-import carpool.spark.adaptive.AdaptivePlanner
 import carpool.metadata.Pool
 import carpool.metadata.common.{UnavailableException, UserError}
-import carpool.metadata.jobs.{Job, JobRecord, Preparation}
+import carpool.metadata.jobs.{Job, Preparation}
 import carpool.metadata.spec.StoredFile
-import carpool.planner.Limits.ENOUGH_PARTITIONS
 import carpool.spark.columnar.{BlockDecoder, BlockSink, Shares}
-import carpool.spark.plan.{Binder, Choices, JobPlan, Stage}
+import carpool.spark.plan.{Binder, Stage, StageRules}
+import carpool.spark.plan.jobs.{AdaptivePlanner, JobPlan, PlanRules}
 import carpool.spark.process.CommandMain
 import carpool.spark.program.compat.PortableEnums
 import carpool.spark.task._
@@ -57,37 +56,11 @@ object ReferenceMain {
           application.write(session, Path.of(args(0)), folder)
         } else {
           val plan =
-            JobPlan(
-              session,
-              record.job,
-              tables,
-              _ => decisions,
-              clock = Option(decisions.clock),
-              revision = Choices.revisionOf(record)
-            )
-          requireSameRanges(record, plan)
+            JobPlan(session, record.job, tables, _ => decisions, clock = Option(decisions.clock))
           reference.write(plan, folder)
         }
       }
     }
-  }
-
-  /**
-   * The releases that recorded no choices drew a sort's sample from each chunk separately. Some
-   * later ones cut fewer ranges on a very wide pod.
-   */
-  private def requireSameRanges(record: JobRecord, plan: JobPlan): Unit = {
-    val sorts = plan.stages.lineage.filter(stage => stage.isByRange && stage.scans.nonEmpty)
-    def hadOtherRanges(sort: Stage) = Option(record.output.choices).forall { choices =>
-      // A sort of no rows has no bounds.
-      val counts = choices.rangeBounds.asScala.map(_.values.size + 1)
-      sort.partitions > ENOUGH_PARTITIONS && !counts.exists(Set(1, sort.partitions))
-    }
-    if (record.state == JobRecord.State.COMPLETE && sorts.exists(hadOtherRanges))
-      throw new UserError(
-        s"job '${record.job.name}' was sorted by an earlier release of Carpool, which put the same " +
-          "rows in other files: run the job again first"
-      )
   }
 }
 
@@ -123,6 +96,8 @@ private[spark] class Reference(download: (StoredFile, Path) => Unit, scratch: Pa
         StandardCopyOption.REPLACE_EXISTING
       )
   }
+
+  override def rules: StageRules = PlanRules
 
   override def chunk(file: StoredFile): BlockSource = {
     val copy = scratch.resolve(file.digest.hex)

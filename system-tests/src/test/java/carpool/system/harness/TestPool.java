@@ -29,6 +29,7 @@ public final class TestPool implements AutoCloseable {
     folder = new FileTree(Unchecked.call(() -> Files.createTempDirectory("carpool-" + name)));
     oracle = new Oracle(folder.root().resolve("data"));
     export("PYSPARK_PYTHON", Python.COMMAND);
+    export("CARPOOL_STRICT_RULES", 1);
     export("CARPOOL_DIR", folder.root().resolve("pool"));
     Runtime.getRuntime().addShutdownHook(stopOnExit);
     carpool("--version").succeeds(); // Builds, so that no later command's output tells of that.

@@ -11,6 +11,7 @@ import carpool.metadata.common.UserError;
 import carpool.metadata.jobs.ApplicationSpec;
 import carpool.metadata.jobs.JobRecord;
 import carpool.metadata.jobs.Output;
+import carpool.metadata.jobs.PlanRevisions;
 import carpool.metadata.journal.RecordedPlan;
 import carpool.metadata.journal.RecordedPlan.RecordedJob;
 import carpool.metadata.spec.StoredFile;
@@ -50,6 +51,8 @@ public final class ReferenceCommand extends PoolCommand {
       "If it is safe to repeat all that its own code writes and deletes, give --run-code.";
   private static final String WHY_PROGRAMS_DIFFER =
       "Either the program is not deterministic, or it did not find its inputs as the job found them.";
+  private static final String WHY_RELEASES_DIFFER =
+      "The job was planned by %s, whose rules may put the same rows in other files. To check it, run it again first.";
   private static final String WHY_JOBS_DIFFER = "See docs/guarantees.md for what can cause that.";
 
   @Parameters(
@@ -165,11 +168,18 @@ public final class ReferenceCommand extends PoolCommand {
                       target,
                       differing.size(),
                       PackedText.plainName(differing.first()),
-                      isProgram ? WHY_PROGRAMS_DIFFER : WHY_JOBS_DIFFER));
+                      whyItDiffers(committed.get(), isProgram)));
         }
       }
       return status;
     }
+  }
+
+  /** No earlier release can open this pool, so an old output is tried with this release's rules. */
+  private static String whyItDiffers(Output output, boolean isProgram) {
+    return PlanRevisions.otherRelease(output)
+        .map(WHY_RELEASES_DIFFER::formatted)
+        .orElse(isProgram ? WHY_PROGRAMS_DIFFER : WHY_JOBS_DIFFER);
   }
 
   private static SortedSet<String> filesThatDiffer(Output output, Path folder) throws IOException {

@@ -140,7 +140,7 @@ public final class ParquetPart {
     return write(rows, schema, file, MAX_TRIAL_BYTES);
   }
 
-  /** The same, for a recorded plan from a build that had no {@link #MAX_TRIAL_BYTES}. */
+  /** The same, for tests that compare {@link #MAX_TRIAL_BYTES} with trials of all the values. */
   public static long write(
       Iterator<InternalRow> rows, StructType schema, OutputStream file, int maxTrialBytes)
       throws IOException {

@@ -1,9 +1,10 @@
 package carpool.spark.explain
 
-import carpool.spark.adaptive.AdaptivePlanner
 import carpool.spark.OneProcess
 import carpool.spark.columnar.Shares
 import carpool.spark.plan.{Snapshot, Stage}
+import carpool.spark.plan.jobs.AdaptivePlanner
+import carpool.spark.plan.rules.RuleLog
 
 /**
  * What a stage would give and take on all its rows.
@@ -35,7 +36,7 @@ private final class Estimator(process: OneProcess, sharesOf: Stage => Shares) {
   /** The last stage as a driver would probably plan it, once it has seen the hot keys. */
   def foresee(last: Stage): Stage = {
     def scaleOf(stage: Stage) = sample.scale(tablesOf(Seq(stage)).maxByOption(_.bytes).toSeq)
-    AdaptivePlanner.foresee(last, scaleOf).await(sample.blocks)
+    AdaptivePlanner.foresee(last, scaleOf).await(stage => RuleLog.unwatched(sample.blocks(stage)))
   }
 
   private def growth(stage: Stage): Double = {

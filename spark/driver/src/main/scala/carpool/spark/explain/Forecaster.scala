@@ -7,7 +7,6 @@ import scala.jdk.OptionConverters._
 import scala.util.control.NonFatal
 
 import carpool.spark.kept.Keepable
-import carpool.spark.plan.Choices
 import carpool.coding.Family
 import carpool.metadata.Pool
 import carpool.metadata.common.UserError
@@ -18,7 +17,9 @@ import carpool.node.client.MulticastCheck
 import carpool.spark.OneProcess
 import carpool.spark.columnar.Shares
 import carpool.spark.common.Failures
-import carpool.spark.plan.{JobPlan, Snapshot, Stage, StageBroadcast}
+import carpool.spark.plan.{Snapshot, Stage, StageBroadcast}
+import carpool.spark.plan.jobs.{Choices, JobPlan}
+import carpool.spark.plan.rules.RuleLog
 import carpool.spark.stage.{
   Audiences,
   CodingRules,
@@ -63,7 +64,8 @@ private final class Forecaster(
         throw new UserError(s"it needs the output of $needed, which has not run yet")
       }
       val tables = pool.journal.inputs.tablesOf(job, loaded.asJava).asScala.toSeq
-      val plan = JobPlan(process.session, job, tables, decide)
+      val log = new RuleLog
+      val plan = log.watch(JobPlan(process.session, job, tables, decide))
       if (plan.isRecursive)
         throw new UserError("a recursion's shuffles are known only once it has run")
       val earlier = pool.journal.job(job.name).toScala.flatMap(record => Option(record.output))
@@ -73,13 +75,15 @@ private final class Forecaster(
           forecast(stage, nodes, ExpectedOutput.of(stage, plan.stages, earlier).toSeq)
         }
       }
+      val foreseen = log.watch(estimator.foresee(plan.stages))
       new Forecast(
         job.name,
         null,
         shuffles.asJava,
         Fallbacks.of(plan.stages).asJava,
-        hotKeysOf(plan).asJava,
-        plan.stages.lineage.filter(KeptStage.isCandidate).map(keptRunsOf).asJava
+        Choices.fromRows(foreseen).map(HotKeyNotes.of(_, secondsLeft)).asJava,
+        plan.stages.lineage.filter(KeptStage.isCandidate).map(keptRunsOf).asJava,
+        FiredRules.of(foreseen, log)
       )
     } catch { case NonFatal(e) => new Forecast(job.name, Failures.explain(e), java.util.List.of()) }
 
@@ -89,9 +93,6 @@ private final class Forecaster(
       s"Stage ${stage.shortId} can be kept, so that later nights shuffle only its new rows. " +
         "The figures above are for all of them."
   }
-
-  private def hotKeysOf(plan: JobPlan): Seq[String] =
-    Choices.fromRows(estimator.foresee(plan.stages)).map(HotKeyNotes.of(_, secondsLeft))
 
   /** As a driver would choose them. Of a later stage, whose input is not known yet, none merge. */
   private def sharesOf(stage: Stage): Shares = {

@@ -84,7 +84,7 @@ private final class Sampling(
 }
 
 private object Sampling {
-  private case object Skipped extends BlockSource {
+  case object Skipped extends BlockSource {
     override def open() = throw new IllegalStateException("this chunk is not in the sample")
   }
 }

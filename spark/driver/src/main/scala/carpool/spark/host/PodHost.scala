@@ -18,7 +18,8 @@ import carpool.node.client.Uploader
 import carpool.shuffle.health.{Setback, StageFailure}
 import carpool.shuffle.health.StageFailure.FailureKind
 import carpool.shuffle.tasks.Reruns
-import carpool.spark.plan.{JobPlan, Stage}
+import carpool.spark.plan.Stage
+import carpool.spark.plan.jobs.JobPlan
 import carpool.spark.program.protocol.{Host, Request}
 import carpool.spark.stage.{Fetch, ReplicaLocator, Shuffled, StageOptions, StageRun, StageRuns}
 import carpool.spark.stage.job.JobRun

@@ -18,7 +18,9 @@ import carpool.metadata.jobs.{Decisions, JobRecord, Night, Output, Redactor, Sha
 import carpool.metadata.journal.CrashMarkers.Phase
 import carpool.planner.Prices
 import carpool.spark.common.RedactedConsole
-import carpool.spark.plan.{JobPlan, KeyStripes, Snapshot}
+import carpool.spark.plan.Snapshot
+import carpool.spark.plan.jobs.JobPlan
+import carpool.spark.plan.sharing.SharedSorts
 import carpool.spark.stage.UnusedStages
 import org.apache.spark.internal.Logging
 
@@ -73,7 +75,7 @@ private[spark] final class JobPlanner(podContext: NightContext) extends Logging 
     }
     def isSettled(at: Int) =
       Option(records(at).decisions).exists(_.tableSegments == tries(at).get.decisions.tableSegments)
-    val chosen = sound.zip(KeyStripes.choose(sound.map(tries(_).get), sound.map(isSettled))).toMap
+    val chosen = sound.zip(SharedSorts.choose(sound.map(tries(_).get), sound.map(isSettled))).toMap
     tries.indices.map(at => tries(at).map(chosen.getOrElse(at, _)))
   }
 

@@ -6,7 +6,9 @@ import scala.util.control.NonFatal
 import carpool.link.Digest
 import carpool.metadata.jobs.{Night, Output, SharedStages}
 import carpool.planner.Prices
-import carpool.spark.plan.{JobPlan, SharedScans, Stage}
+import carpool.spark.plan.Stage
+import carpool.spark.plan.jobs.JobPlan
+import carpool.spark.plan.sharing.SharedScans
 import carpool.spark.stage.{CostEstimate, ExpectedOutput, KeptStage, StageOptions}
 import org.slf4j.LoggerFactory
 

@@ -12,7 +12,7 @@ import carpool.planner.Prices
 import carpool.spark.common.RedactedConsole
 import carpool.spark.host.{ApplicationRun, ProgramTries, ScriptGroup}
 import carpool.spark.kept.DroppedTables
-import carpool.spark.plan.JobPlan
+import carpool.spark.plan.jobs.JobPlan
 import carpool.spark.stage._
 import carpool.spark.stage.job.JobRun
 

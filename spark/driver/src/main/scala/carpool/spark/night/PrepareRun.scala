@@ -7,7 +7,8 @@ import carpool.metadata.metrics.StageReport
 import carpool.metadata.spec.StoredFile
 import carpool.shuffle.health.{Setback, StageFailure}
 import carpool.shuffle.health.StageFailure.FailureKind
-import carpool.spark.plan.{JobPlan, Stage, StageScan}
+import carpool.spark.plan.{Stage, StageScan}
+import carpool.spark.plan.jobs.JobPlan
 import carpool.spark.stage._
 import carpool.spark.stage.context.StageContext
 import carpool.spark.stage.job.JobStages

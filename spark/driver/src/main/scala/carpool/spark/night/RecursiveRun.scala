@@ -5,7 +5,8 @@ import scala.collection.mutable
 import carpool.link.Digest
 import carpool.metadata.jobs.{Decisions, Output}
 import carpool.spark.host.{HostContext, HostedRun}
-import carpool.spark.plan.{JobPlan, Stage}
+import carpool.spark.plan.Stage
+import carpool.spark.plan.jobs.JobPlan
 import carpool.spark.stage.{StageOptions, StageRuns}
 
 /** One try at an SQL job with a recursion, whose levels are planned one by one. */

@@ -21,7 +21,7 @@ import carpool.shuffle.health.StageFailure
 import carpool.shuffle.health.StageFailure.FailureKind
 import carpool.spark.common.Failures
 import carpool.spark.host.{HostedRun, ProgramTries}
-import carpool.spark.plan.JobPlan
+import carpool.spark.plan.jobs.JobPlan
 import carpool.spark.stage.{Run, StageAccounting}
 import carpool.spark.stage.job.JobRun
 import org.apache.spark.internal.Logging

@@ -11,7 +11,8 @@ import scala.util.Using
 import carpool.metadata.common.Variable
 import carpool.planner.Prices
 import carpool.shuffle.tasks.SamplingRun
-import carpool.spark.plan.{Exercises, Stage}
+import carpool.spark.plan.Stage
+import carpool.spark.plan.jobs.Exercises
 import carpool.spark.stage.{SparkWork, StageInputs, StageOptions, StageRuns}
 import carpool.spark.task.{InputWriter, SampleWriter, ScrapWriter}
 import org.slf4j.LoggerFactory

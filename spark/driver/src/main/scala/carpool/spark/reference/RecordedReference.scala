@@ -9,7 +9,7 @@ import scala.util.Using
 
 import carpool.link.Digest
 import carpool.metadata.common.UserError
-import carpool.metadata.jobs.Job
+import carpool.metadata.jobs.{Job, PlanRevisions}
 import carpool.metadata.journal.RecordedPlan
 import carpool.metadata.journal.RecordedPlan.RecordedJob
 import carpool.shuffle.worker.storage.Folders
@@ -17,7 +17,8 @@ import carpool.spark.{OneProcess, Reference}
 import carpool.spark.hadoop.{FileSystems, RecordLimit}
 import carpool.spark.load.LoadMain
 import carpool.spark.load.source.Workers
-import carpool.spark.plan.{Choices, JobPlan, Stage}
+import carpool.spark.plan.Stage
+import carpool.spark.plan.jobs.{Choices, JobPlan}
 import carpool.spark.process.CommandMain
 import org.apache.spark.sql.SparkSession
 
@@ -75,10 +76,12 @@ private final class RecordedReference(
 
   /** Of a job whose logic is deterministic, it is for the caller to compare the files. */
   def write(job: RecordedJob, folder: Path): Unit = {
-    if (job.choices.revision > Choices.Revision)
+    PlanRevisions.otherRelease(job.choices).ifPresent { release =>
       throw new UserError(
-        s"job ${job.name} was planned by a later release of Carpool. Use the release that ran it"
+        s"job ${job.name} was planned by $release, whose rules may write other bytes than " +
+          "this release's. Use that one to replay its plan"
       )
+    }
     if (job.choices.engine != Choices.Engine)
       throw new UserError(
         s"job ${job.name} ran on ${job.choices.engine}, and this Carpool has ${Choices.Engine}, " +
@@ -89,8 +92,7 @@ private final class RecordedReference(
     val inputs = new RecordedInputs(plan, job, reader, moved, workers, scratch)
     val submitted = new Job(job.name, job.kind, job.text, job.settings, inputs.shippedFiles.asJava)
     val decisions = Choices.decisions(job.choices, job.name)
-    val planned =
-      JobPlan(session, submitted, inputs.tables, _ => decisions, revision = job.choices.revision)
+    val planned = JobPlan(session, submitted, inputs.tables, _ => decisions)
     // All at once where the plan shows them, so that a missing file is found before any work.
     inputs.rebuild(
       if (planned.isRecursive) inputs.tables.flatMap(_.chunks.asScala)

@@ -12,6 +12,7 @@ import carpool.shuffle.tasks.Reruns
 import carpool.spark.columnar.Shares
 import carpool.spark.columnar.codebook.Codebook
 import carpool.spark.plan.{Binder, Snapshot, Stage, ToHolders}
+import carpool.spark.plan.jobs.PlanRules
 import carpool.spark.plan.rules.UserFunctions
 import carpool.spark.stage.context.StageContext
 import carpool.spark.task._
@@ -84,6 +85,7 @@ private[spark] final class StageInputs(
     stage.joined.distinctBy(_.id).map(earlier).filter(_.isOnEveryNode)
 
   val bound: Stage.Bound = stage.bind(new Binder {
+    override def rules = PlanRules
     // A file that was shipped with the job is no table's.
     override def chunk(file: StoredFile) =
       ChunkSource(planned.get(file).fold(replicaLocator.of(file))(_.file))

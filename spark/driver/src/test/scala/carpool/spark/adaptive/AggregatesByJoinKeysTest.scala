@@ -2,7 +2,10 @@ package carpool.spark.adaptive
 
 import java.nio.file.Path
 
-import carpool.spark.plan.{JobSettings, Stage}
+import carpool.spark.plan.{JobSettings, LastStage, Stage}
+import carpool.spark.plan.exchanges.QueryUse
+import carpool.spark.plan.jobs.{JobPlan, PlanRules}
+import carpool.spark.plan.rules.DisabledRules
 import org.junit.jupiter.api._
 import org.junit.jupiter.api.Assertions.{assertEquals, assertTrue}
 import org.junit.jupiter.api.io.TempDir
@@ -64,7 +67,7 @@ class AggregatesByJoinKeysTest {
       jobs.plan(joined(loads(rest = "GROUP BY 1, 2, 3 HAVING kg > 40")), Settings),
       jobs.plan(s"SELECT * FROM ${loads()} JOIN bills b ON b.parcel = l.k + l.day", Settings),
       jobs.plan(joined(loads()), LocalJobs.NoBroadcasts),
-      jobs.plan(joined(loads()), Settings, revision = 2)
+      jobs.plan(joined(loads()), Settings + (DisabledRules.Key -> "AggregatesByJoinKeys"))
     )
     assertEquals(Seq(3, 3, 3, 3), plans.map(it => shuffles(it.stages)))
   }
@@ -76,6 +79,21 @@ class AggregatesByJoinKeysTest {
     assertEquals(jobs.checked(sql, Settings).parts, shared.parts)
     assertEquals(2, shuffles(shared.last))
     assertTrue(shared.last.inputs.exists(_.schema.fieldNames.contains("hub")))
+  }
+
+  /** Whatever a program does with the rows, each partition has those that it would have had. */
+  @Test def aProgramsQueryIsPlannedAlike(): Unit = {
+    val sql = joined(loads())
+    val sparks = jobs.plan(sql, Settings + (DisabledRules.Key -> "AggregatesByJoinKeys")).stages
+    val query = sparks.asInstanceOf[LastStage].draft.get.executed
+    val expected = jobs.run(sparks)
+    query.session.conf.unset(DisabledRules.Key)
+    val result = query.session.withActive {
+      val use = QueryUse(isOnlySaved = false, isObserved = true)
+      jobs.run(JobPlan.stagesOf(PlanRules.exchanges(query, use), ""))
+    }
+    assertEquals((3, 2), (shuffles(expected.last), shuffles(result.last)))
+    assertEquals(expected.parts.map(_.sorted), result.parts.map(_.sorted))
   }
 
   private def shuffles(last: Stage): Int = last.lineage.count(_.partitions > 1)

@@ -4,7 +4,7 @@ import java.nio.file.Path
 
 import carpool.spark.adaptive.Decision.Made
 import carpool.spark.plan.{ByStripes, ChunkScan, Draft, KeyStripes, LastStage, StripedColumn}
-import carpool.spark.plan.rules.Checked
+import carpool.spark.plan.rules.{PlanFlaws, PlanRule, RuleLog, RuleRunner}
 import carpool.spark.task.{Choice, InputCountExec}
 import org.apache.spark.sql.catalyst.plans.physical.HashPartitioning
 import org.apache.spark.sql.execution.{ProjectExec, SortExec, SparkPlan}
@@ -51,10 +51,16 @@ class CheckedRulesTest {
     )
   }
 
-  private def lenient = new AdaptiveContext(draft, None, new Checked(isStrict = false))
+  private def lenient = new AdaptiveContext(draft, None, LenientRunner)
+
+  private val LenientRunner = new RuleRunner(isStrict = false)
+  private val Optional = PlanRule.optional("Rule", PlanRule.ChangesBytes, ())
+
+  private def run(runner: RuleRunner, rule: PlanRule[Unit] = Optional)(rewrite: => SparkPlan) =
+    runner(Seq(rule), plan, PlanFlaws.inAQuery)((_, _) => rewrite)
 
   @Test def anInvalidPlanFailsATest(): Unit = for ((invalid, flaw) <- invalidPlans) {
-    val failure = assertThrows(classOf[IllegalStateException], () => Checked("Rule", plan)(invalid))
+    val failure = assertThrows(classOf[IllegalStateException], () => run(RuleRunner)(invalid))
     assertTrue(failure.getMessage.contains(flaw), failure.getMessage)
   }
 
@@ -68,14 +74,8 @@ class CheckedRulesTest {
           if rows.output.exists(it => sides(it.name)) =>
         exchange.copy(outputPartitioning = ByStripes(key, column))
     }
-    val both = striped(Set("id", "j"))
-    assertSame(both, KeyStripes.checked(join)(both))
-    val failure =
-      assertThrows(
-        classOf[IllegalStateException],
-        () => KeyStripes.checked(join)(striped(Set("j")))
-      )
-    assertTrue(failure.getMessage.contains("the partitions"), failure.getMessage)
+    assertEquals(Nil, KeyStripes.flaws(join, striped(Set("id", "j"))))
+    assertTrue(KeyStripes.flaws(join, striped(Set("j"))).head.contains("the partitions"))
   }
 
   /** The table is in order of each column, so only the validation notices a missing sort. */
@@ -98,7 +98,7 @@ class CheckedRulesTest {
 
   @Test def anInvalidPlanIsDroppedWithItsChoices(): Unit = for ((invalid, _) <- invalidPlans) {
     val context = lenient
-    val decision = context.checked("Rule", plan) { own =>
+    val decision = context.checked(Optional, plan) { own =>
       own.record(Choice(Choice.Broadcasts, "a join", Nil))
       Made(invalid)
     }
@@ -111,14 +111,25 @@ class CheckedRulesTest {
 
   @Test def aRuleThatThrowsBeforeOrAfterItsSampleLeavesThePlan(): Unit = {
     val fetch = jobs.newReference().fetch _
-    assertSame(plan, new Checked(isStrict = false)("Rule", plan)(Seq(plan)(-1)))
-    assertSame(plan, lenient.checked("Rule", plan)(_ => Made(Seq(plan)(-1))).await(fetch))
-    assertSame(plan, lenient.checked("Rule", plan)(sampling).await(fetch))
-    assertSame(draft, lenient.redrafted("Rule")(sampling(_).map(_ => null)).await(fetch).draft)
+    assertSame(plan, run(LenientRunner)(Seq(plan)(-1)))
+    assertSame(plan, lenient.checked(Optional, plan)(_ => Made(Seq(plan)(-1))).await(fetch))
+    assertSame(plan, lenient.checked(Optional, plan)(sampling).await(fetch))
+    val redrafting = Optional.copy(code = sampling(_: AdaptiveContext).map[Draft](_ => null))
+    assertSame(draft, lenient.redrafted(redrafting).await(fetch).draft)
+  }
+
+  @Test def aRuleThatIsLeftOutIsLoggedAndARequiredOneFailsTheJob(): Unit = {
+    val log = new RuleLog
+    log.watch(run(LenientRunner)(invalidPlans.head._1))
+    assertEquals((Seq("Rule"), false), (log.failures.map(_._1), log.hasFired(Optional)))
+    assertThrows(
+      classOf[IllegalStateException],
+      () => run(LenientRunner, Optional.copy(isRequired = true))(invalidPlans.head._1)
+    )
   }
 
   @Test def aSampleThatFailsStillFailsTheJob(): Unit = assertThrows(
     classOf[java.io.IOException],
-    () => lenient.checked("Rule", plan)(sampling).await(_ => throw new java.io.IOException)
+    () => lenient.checked(Optional, plan)(sampling).await(_ => throw new java.io.IOException)
   )
 }

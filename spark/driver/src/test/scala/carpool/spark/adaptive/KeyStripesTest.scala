@@ -3,7 +3,9 @@ package carpool.spark.adaptive
 import java.nio.file.Path
 
 import carpool.link.Digest
-import carpool.spark.plan.{Choices, JobPlan, JobSettings, KeyStripes, SharedScans, Stage}
+import carpool.spark.plan.{JobSettings, Stage}
+import carpool.spark.plan.jobs.{AdaptivePlanner, Choices, JobPlan}
+import carpool.spark.plan.sharing.{SharedScans, SharedSorts}
 import org.junit.jupiter.api.{AfterAll, BeforeAll, Test, TestInstance}
 import org.junit.jupiter.api.Assertions.{assertEquals, assertTrue}
 import org.junit.jupiter.api.io.TempDir
@@ -32,7 +34,7 @@ class KeyStripesTest {
   private def window(key: String) =
     s"SELECT $key, lag(id) OVER (PARTITION BY $key ORDER BY id) AS before FROM scans"
 
-  private def night(queries: String*) = KeyStripes.choose(queries.map(jobs.plan(_, settings, 4)))
+  private def night(queries: String*) = SharedSorts.choose(queries.map(jobs.plan(_, settings, 4)))
 
   private def rows(files: Seq[Path]) =
     files.flatMap(file => jobs.session.read.parquet(s"$file").collect()).map(_.mkString("|"))
@@ -107,8 +109,8 @@ class KeyStripesTest {
     ) assertEquals(Nil, keys(night(other, window("parcel"))), other)
     assertEquals(Nil, keys(night(sort, window("hub"))))
     val plans = Seq(sort, window("parcel")).map(jobs.plan(_, settings))
-    for (settled <- plans.indices) assertEquals(Nil, keys(KeyStripes.choose(plans, Set(settled))))
-    assertEquals(2, keys(KeyStripes.choose(plans)).size)
+    for (settled <- plans.indices) assertEquals(Nil, keys(SharedSorts.choose(plans, Set(settled))))
+    assertEquals(2, keys(SharedSorts.choose(plans)).size)
   }
 
   @Test def aJobThatCanReadTheStripesSendsNoRequest(): Unit = {

@@ -6,6 +6,9 @@ import scala.collection.mutable
 import scala.jdk.CollectionConverters._
 import scala.util.Using
 
+import carpool.spark.plan.{JobSettings, LastStage, LocalSpark, Stage}
+import carpool.spark.plan.jobs.{AdaptivePlanner, JobPlan}
+import carpool.spark.plan.sharing.SharedScans
 import org.junit.jupiter.api.Assertions.assertEquals
 import carpool.coding.{Layout, Member}
 import carpool.link.Digest
@@ -15,7 +18,6 @@ import carpool.metadata.spec.StoredFile
 import carpool.spark.Reference
 import carpool.spark.columnar.PartitionedEncoder
 import carpool.spark.common.Settings
-import carpool.spark.plan.{Choices, JobPlan, JobSettings, LastStage, LocalSpark, SharedScans, Stage}
 import carpool.spark.task.Choice
 import org.apache.spark.sql.{Row, SparkSession}
 import org.apache.spark.sql.catalyst.CatalystTypeConverters
@@ -65,15 +67,13 @@ private[spark] final class LocalJobs(folder: Path, more: (String, String)*) exte
   def plan(
       sql: String,
       settings: Map[String, String] = SplitAll,
-      partitions: Int = 8,
-      revision: Int = Choices.Revision
+      partitions: Int = 8
   ): JobPlan =
     JobPlan(
       session,
       new Job("job", Job.SQL, sql, settings.asJava, java.util.List.of()),
       tables.values.toSeq,
-      read => new Decisions(partitions, "", JobPlan.segmentsOf(read)),
-      revision = revision
+      read => new Decisions(partitions, "", JobPlan.segmentsOf(read))
     )
 
   def run(sql: String, settings: Map[String, String] = SplitAll, partitions: Int = 8): Result =

@@ -4,7 +4,8 @@ import java.nio.file.Path
 
 import scala.util.Using
 
-import carpool.spark.plan.{Choices, JobSettings, Stage, ToHolders}
+import carpool.spark.plan.{JobSettings, Stage, ToHolders}
+import carpool.spark.plan.jobs.Choices
 import carpool.spark.task.Choice
 import org.junit.jupiter.api.Assertions.assertEquals
 import org.junit.jupiter.api.Test

@@ -57,8 +57,7 @@ class PlansFromRowsTest {
         plan(join) -> plan(s"$join DISTRIBUTE BY parcel"),
         plan(join) -> plan(join.replace("SELECT parcel", "SELECT /*+ MERGE(p) */ parcel")),
         plan(window) -> plan(s"$window DISTRIBUTE BY hub"),
-        plan(variable, "hint" -> "OTHER(p)") -> plan(variable, "hint" -> "MERGE(p)"),
-        jobs.plan(join, Scaled, revision = 3) -> plan(join)
+        plan(variable, "hint" -> "OTHER(p)") -> plan(variable, "hint" -> "MERGE(p)")
       )
     ) {
       assertEquals(before.stages.id, after.stages.id)

@@ -3,7 +3,8 @@ package carpool.spark.adaptive
 import java.nio.file.Path
 
 import carpool.spark.expression.AsInSpark
-import carpool.spark.plan.{JobPlan, JobSettings}
+import carpool.spark.plan.JobSettings
+import carpool.spark.plan.jobs.JobPlan
 import org.junit.jupiter.api.{AfterAll, BeforeAll, Test, TestInstance}
 import org.junit.jupiter.api.Assertions.assertEquals
 import org.junit.jupiter.api.io.TempDir

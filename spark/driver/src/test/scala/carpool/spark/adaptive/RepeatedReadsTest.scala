@@ -3,7 +3,7 @@ package carpool.spark.adaptive
 import java.nio.file.Path
 
 import carpool.spark.adaptive.LocalJobs.NoBroadcasts
-import carpool.spark.plan.{Choices, JobSettings}
+import carpool.spark.plan.JobSettings
 import carpool.spark.task.Choice
 import org.junit.jupiter.api.{AfterAll, BeforeAll, Test, TestInstance}
 import org.junit.jupiter.api.Assertions.{assertAll, assertEquals, assertTrue}
@@ -92,14 +92,9 @@ class RepeatedReadsTest {
     assertEquals(1, jobs.run(sql, Scaled).choices(Choice.PrunedScans).size)
   }
 
-  @Test def aPlanOfAnEarlierRevisionIsMadeAsItWas(): Unit = {
+  @Test def randomRowsThatASubqueryReadsTooAreNotPruned(): Unit = {
     val sql = s"WITH v AS (SELECT rand(7) AS x FROM (${Sources.head})) " +
       "SELECT min(x), (SELECT max(x) FROM v) FROM v"
-    def prunes(revision: Int) =
-      jobs
-        .runWith(Seq(jobs.plan(sql, Scaled, revision = revision)))
-        .choices(Choice.PrunedScans)
-        .size
-    assertEquals((1, 0), (prunes(3), prunes(Choices.Revision)))
+    assertEquals(Nil, jobs.run(sql, Scaled).choices(Choice.PrunedScans))
   }
 }

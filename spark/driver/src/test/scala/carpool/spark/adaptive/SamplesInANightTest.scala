@@ -4,7 +4,8 @@ import java.nio.file.Path
 
 import carpool.spark.adaptive.LocalJobs.Result
 import carpool.spark.aggregate.PartitionedExec
-import carpool.spark.plan.{Choices, JobSettings, StageScan}
+import carpool.spark.plan.{JobSettings, StageScan}
+import carpool.spark.plan.rules.DisabledRules
 import carpool.spark.task.Choice
 import carpool.spark.window.RouteToRangesExec
 import org.junit.jupiter.api.{AfterAll, BeforeAll, Test, TestInstance}
@@ -64,12 +65,11 @@ class SamplesInANightTest {
     check(hotJoin(rows), Choice.SkewSplits)
   }: _*)
 
-  @Test def anEarlierRevisionDrawsTheSampleThatItDrew(): Unit = {
-    def alone(revision: Int) =
-      jobs.runWith(Seq(jobs.plan(ranking(Distincts), Settings, revision = revision)))
-    val (before, now) = (alone(3), alone(Choices.Revision))
-    assertTrue(now.last.lineage.exists(_.plan.exists(_.isInstanceOf[PartitionedExec])))
-    assertNotEquals(before.choices(Choice.SplitWindows), now.choices(Choice.SplitWindows))
+  @Test def aRuleWhoseChoiceIsNotRecordedChangesNoSample(): Unit = {
+    val withRule = jobs.run(ranking(Distincts), Settings)
+    val without = jobs.run(ranking(Distincts), Settings + (DisabledRules.Key -> "DistinctsByGroup"))
+    assertTrue(withRule.last.lineage.exists(_.plan.exists(_.isInstanceOf[PartitionedExec])))
+    assertEquals(without.choices(Choice.SplitWindows), withRule.choices(Choice.SplitWindows))
   }
 
   /** A retry adopts only the files of a last stage that has its own name. */

@@ -8,8 +8,9 @@ import scala.util.Random
 
 import carpool.metadata.common.UserError
 import carpool.spark.adaptive.LocalJobs.{NoBroadcasts, SplitAll}
-import carpool.spark.plan.{Choices, JobSettings}
-import carpool.spark.task.{Choice, HotKeysExec}
+import carpool.spark.plan.JobSettings
+import carpool.spark.plan.jobs.{AdaptivePlanner, Choices}
+import carpool.spark.task.Choice
 import org.assertj.core.api.Assertions.assertThat
 import org.junit.jupiter.api.{AfterAll, BeforeAll, Test, TestInstance}
 import org.junit.jupiter.api.Assertions.{assertEquals, assertThrows, assertTrue}
@@ -123,14 +124,9 @@ class SplitJoinsTest {
     assertThat(Choices.explain(last).mkString).containsPattern("7: about 2[2-5]\\d{3} rows")
   }
 
-  @Test def theHintLowersTheLimitAndTheFirstRevisionKeepsItsOwnSplit(): Unit = {
+  @Test def theHintLowersTheLimit(): Unit = {
     val sql = "SELECT /*+ SKEW */ a.id FROM hot a JOIN even b ON a.k = b.k"
-    val (now, before) =
-      (check(sql, NoBroadcasts), jobs.runWith(Seq(jobs.plan(sql, NoBroadcasts, revision = 0))))
-
-    assertEquals(1, now.choices(Choice.SkewSplits).size)
-    assertEquals((Nil, now.sorted), (before.probes, before.sorted))
-    assertTrue(before.last.lineage.exists(_.plan.exists(_.isInstanceOf[HotKeysExec])))
+    assertEquals(1, check(sql, NoBroadcasts).choices(Choice.SkewSplits).size)
   }
 
   @Test def aLimitThatIsNoNumberIsRefused(): Unit = {

@@ -79,12 +79,6 @@ class SplitWindowsTest {
     assert(isSplit(jobs.checked(lists)), lists)
   }
 
-  @Test def anEarlierRevisionDealsItsRangesToThePartitionsInTurn(): Unit = {
-    val plan = jobs.plan("SELECT row_number() OVER (ORDER BY id) FROM large", revision = 3)
-    val numbers = jobs.run(plan.stages).parts.map(_.map(_.toInt))
-    assert(numbers.forall(part => part.min < 15000 && part.max > 25000))
-  }
-
   @Test def worksWithoutGeneratedCode(): Unit = {
     val w = "PARTITION BY k ORDER BY l"
     val sql = s"""SELECT id, count(*) OVER ($w RANGE BETWEEN 2 PRECEDING AND 1 FOLLOWING),

@@ -15,7 +15,7 @@ import carpool.spark.Reference
 import carpool.spark.common.Settings
 import carpool.spark.load.{LoadRequest, Loads, SourceFinder, TableLoad}
 import carpool.spark.load.source.Workers
-import carpool.spark.plan.JobPlan
+import carpool.spark.plan.jobs.JobPlan
 import carpool.spark.process.Progress
 import carpool.spark.stage.context.TaskLauncher
 import carpool.spark.task.LocalNode

@@ -12,7 +12,8 @@ import carpool.metadata.jobs.{Job, Night, Output}
 import carpool.planner.Limits
 import carpool.spark.driver.WideDriver.isLarkspur
 import carpool.spark.night.NightPlan
-import carpool.spark.plan.{JobPlan, KeyStripes}
+import carpool.spark.plan.jobs.JobPlan
+import carpool.spark.plan.sharing.SharedSorts
 import carpool.spark.stage.{KeptStage, StageRuns}
 import carpool.spark.stage.job.JobRun
 import org.assertj.core.api.Assertions.assertThat
@@ -67,7 +68,7 @@ class WideBenchmarkNightTest {
     val plans =
       jobs
         .map(_.name)
-        .zip(KeyStripes.choose(jobs.map(job => driver.plan(settings + job.text, salt = 0))))
+        .zip(SharedSorts.choose(jobs.map(job => driver.plan(settings + job.text, salt = 0))))
     val night = new Night("night", jobs.asJava, 4, true, false, 0)
     new NightPlan(night, plans, driver.prices, mayShare = true, Map.empty) -> plans.toMap
   }

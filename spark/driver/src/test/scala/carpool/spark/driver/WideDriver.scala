@@ -16,7 +16,7 @@ import carpool.metadata.spec.{NodeSpec, PoolSpec, StoredFile}
 import carpool.metadata.zookeeper.EmbeddedZooKeeper
 import carpool.planner.Prices
 import carpool.spark.common.Settings
-import carpool.spark.plan.JobPlan
+import carpool.spark.plan.jobs.JobPlan
 import org.apache.hadoop.util.ShutdownHookManager
 import org.apache.spark.scheduler.carpool.PinnedCluster
 import org.apache.spark.sql.SparkSession

@@ -9,8 +9,9 @@ import carpool.spark.adaptive.LocalJobs
 import carpool.spark.adaptive.LocalJobs.Result
 import carpool.spark.aggregate.{BatchedAggregateExec, BatchedAggregates}
 import carpool.spark.operators.StableSortExec
-import carpool.spark.plan.{JobSettings, SharedScans, Stage}
+import carpool.spark.plan.{JobSettings, Stage}
 import carpool.spark.plan.rules.TopRowsExec
+import carpool.spark.plan.sharing.SharedScans
 import carpool.spark.task.{AttachExec, Choice}
 import carpool.spark.window.{CompiledWindowExec, CompiledWindows}
 import org.apache.spark.sql.execution.{ExpandExec, GenerateExec, SparkPlan}

@@ -5,7 +5,8 @@ import scala.jdk.CollectionConverters._
 import carpool.metadata.catalog.{Segment, Table}
 import carpool.metadata.jobs.{Decisions, Job, Night, StreamSpec}
 import carpool.planner.Prices
-import carpool.spark.plan.{JobPlan, LocalSpark}
+import carpool.spark.plan.LocalSpark
+import carpool.spark.plan.jobs.JobPlan
 import org.apache.spark.sql.types.StructType
 import org.junit.jupiter.api.{AfterAll, Test, TestInstance}
 import org.junit.jupiter.api.Assertions.{assertEquals, assertNotEquals}

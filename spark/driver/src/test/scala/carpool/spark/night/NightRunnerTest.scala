@@ -13,7 +13,7 @@ import carpool.node.TwoNodes
 import carpool.planner.Prices
 import carpool.shuffle.health.StageFailure
 import carpool.spark.driver.{InProcessDriver, InProcessPool, LocalTaskLauncher}
-import carpool.spark.plan.JobPlan
+import carpool.spark.plan.jobs.JobPlan
 import carpool.spark.stage.{StageOptions, StageRuns}
 import carpool.spark.stage.job.JobRun
 import org.assertj.core.api.Assertions.assertThat

@@ -14,6 +14,8 @@ import carpool.metadata.spec.StoredFile
 import carpool.spark.Reference
 import carpool.spark.columnar.{BlockSink, Shares}
 import carpool.spark.common.Settings
+import carpool.spark.plan.jobs.JobPlan
+import carpool.spark.plan.rules.DisabledRules
 import carpool.spark.task.{BlockSource, RoutedEncoder, Router}
 import org.apache.spark.sql.{DataFrame, Row, SparkSession}
 
@@ -54,18 +56,16 @@ private[spark] final class ChunkedTables(folder: Path, partitions: Int = 5) exte
     tables += new Table(name, schema.json, Seq(new Segment(name, layout, chunks.asJava)).asJava)
   }
 
-  def plan(sql: String, revision: Int = Choices.Revision): JobPlan = JobPlan(
+  def plan(sql: String): JobPlan = JobPlan(
     session,
     new Job("job", Job.SQL, sql),
     tables.toSeq,
-    read => new Decisions(partitions, "", JobPlan.segmentsOf(read)),
-    revision = revision
+    read => new Decisions(partitions, "", JobPlan.segmentsOf(read))
   )
 
-  /** @param revision 0 leaves out the rules that change a job's bytes */
-  def run(sql: String, revision: Int = Choices.Revision): ChunkedTables.Run = {
+  def run(sql: String): ChunkedTables.Run = {
     val scratch = Files.createTempDirectory(folder, "run")
-    val planned = plan(sql, revision)
+    val planned = plan(sql)
     val reference = new Reference(download, scratch)
     val last = reference.lastStageOf(planned)
     val output = Files.createDirectory(scratch.resolve("output"))
@@ -106,6 +106,10 @@ private[spark] final class ChunkedTables(folder: Path, partitions: Int = 5) exte
 }
 
 private[spark] object ChunkedTables {
+
+  /** A statement to put before a query. */
+  def without(rules: String*): String = s"SET ${DisabledRules.Key} = ${rules.mkString(", ")};"
+
   final class Run(
       val last: Stage,
       val bytesByStage: Seq[(Stage, Long)],

@@ -10,6 +10,7 @@ import carpool.metadata.jobs.{Decisions, Job}
 import carpool.shuffle.worker.storage.Folders
 import carpool.spark.Reference
 import carpool.spark.common.Settings
+import carpool.spark.plan.jobs.JobPlan
 import org.apache.spark.sql.Row
 import org.junit.jupiter.api.{AfterAll, TestInstance}
 import org.junit.jupiter.api.Assertions.assertEquals

@@ -3,6 +3,8 @@ package carpool.spark.plan
 import java.nio.file.Path
 
 import carpool.spark.plan.ParcelTables.NoBroadcasts
+import carpool.spark.plan.jobs.PlanRules
+import carpool.spark.plan.rules.RuleLog
 import org.junit.jupiter.api.{AfterAll, BeforeAll, Test, TestInstance}
 import org.junit.jupiter.api.Assertions.{assertEquals, assertTrue}
 import org.junit.jupiter.api.io.TempDir
@@ -30,7 +32,10 @@ class FewerExchangesTest {
     run
   }
 
-  private def asSparkPlansIt(sql: String) = tables.run(NoBroadcasts + sql, revision = 0)
+  private def asSparkPlansIt(sql: String) = {
+    val rules = Seq("SmallerJoinsFirst", "EarlyLookups", "KeptPartitions", "FiltersAtHolders")
+    tables.run(NoBroadcasts + ChunkedTables.without(rules: _*) + sql)
+  }
 
   private val Windowed =
     "(SELECT *, max(at) OVER (PARTITION BY truck ORDER BY id ROWS 1 PRECEDING) AS latest FROM scans) s"
@@ -75,7 +80,12 @@ class FewerExchangesTest {
     for (from <- Seq("scans s LEFT", "(SELECT * FROM scans WHERE id < 90) s")) {
       val sql = s"""SELECT s.note, c.since FROM $from JOIN parcels p ON p.parcel = s.parcel
                    |LEFT JOIN customers c ON c.customer = p.customer""".stripMargin
-      assertEquals(asSparkPlansIt(sql).last.id, checked(sql).last.id)
+      val log = new RuleLog
+      log.watch(checked(sql))
+      assertEquals(
+        Nil,
+        PlanRules.All.filter(it => it.changesBytes && !it.isRequired).filter(log.hasFired)
+      )
     }
 
   @Test def aColumnWithTwoNamesIsSentOnce(): Unit = {

@@ -37,7 +37,9 @@ class RepliesTest {
     val run = checked(Dedupe, WhereTheyPay)
     assertEquals(1, run.replies)
     assertEquals(7, run.files.size)
-    assertTrue(run.shuffledBytes < tables.run(Dedupe, revision = 0).shuffledBytes / 3)
+    assertTrue(
+      run.shuffledBytes < tables.run(ChunkedTables.without("Replies") + Dedupe).shuffledBytes / 3
+    )
   }
 
   @Test def aSecondWindowStartsAtTheTableAgain(): Unit = {
@@ -51,7 +53,6 @@ class RepliesTest {
   @Test def anAggregateOfStringsAfterADedupeStartsAtTheTable(): Unit = {
     val sql = s"SELECT parcel, max(note) AS note FROM ($Dedupe) GROUP BY parcel"
     assertEquals(1, checked(sql).replies)
-    assertEquals(0, tables.run(Always + sql, revision = 1).replies)
   }
 
   @Test def jobsShareADedupeWhateverTheyTestForNullsAfterIt(): Unit = {
@@ -62,8 +63,6 @@ class RepliesTest {
     )
     def repliesOf(last: Stage) = last.lineage.filter(ToHolders.of(_).nonEmpty).map(_.id)
     assertEquals(1, queries.flatMap(sql => repliesOf(checked(sql).last)).distinct.size)
-    val earlier = queries.flatMap(sql => repliesOf(tables.plan(Always + sql, revision = 2).stages))
-    assertEquals(3, earlier.distinct.size)
   }
 
   @Test def rowsThatALaterFilterDropsGetBlankReplies(): Unit = {
@@ -76,7 +75,8 @@ class RepliesTest {
     def repliedBytes(run: ChunkedTables.Run) =
       run.bytesByStage.collect { case (stage, bytes) if ToHolders.of(stage).nonEmpty => bytes }.sum
     val plain = query("count(*)", "kind = 'IN'")
-    assertTrue(repliedBytes(checked(plain)) < 0.6 * repliedBytes(tables.run(Always + plain, 2)))
+    val keepsAll = query("count(*)", "kind > 'A'")
+    assertTrue(repliedBytes(checked(plain)) < 0.6 * repliedBytes(checked(keepsAll)))
     // In these, something reads the first window's results in rows that are dropped later.
     checked(query("lag(first)", "kind = 'IN'"))
     checked(query("sum(100 DIV n)", "id > 5000"))

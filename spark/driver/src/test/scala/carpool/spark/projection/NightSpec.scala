@@ -4,7 +4,6 @@ import java.nio.file.{Files, Path}
 
 import scala.jdk.CollectionConverters._
 
-import carpool.spark.adaptive.AdaptivePlanner
 import carpool.coding.Member
 import carpool.link.Digest
 import carpool.metadata.catalog.{Segment, Table}
@@ -12,7 +11,9 @@ import carpool.metadata.jobs.{Decisions, Job}
 import carpool.metadata.spec.StoredFile
 import carpool.planner.Storage
 import carpool.spark.columnar.Shares
-import carpool.spark.plan.{JobPlan, KeyStripes, SharedScans, Snapshot, Stage}
+import carpool.spark.plan.{Snapshot, Stage}
+import carpool.spark.plan.jobs.{AdaptivePlanner, JobPlan}
+import carpool.spark.plan.sharing.{SharedScans, SharedSorts}
 import carpool.spark.stage.{Destinations, ShareRules}
 import org.apache.spark.sql.SparkSession
 
@@ -74,7 +75,7 @@ private final case class NightSpec(
     def decide(read: Seq[Snapshot]) =
       new Decisions(Snapshot.partitionsFor(read, cores), "", JobPlan.segmentsOf(read))
     val plans =
-      KeyStripes.choose(
+      SharedSorts.choose(
         jobNames.map(name => JobPlan(session, new Job(name, Job.SQL, sqlOf(name)), tables, decide))
       )
     FullSizeNight.inParallel("plans", jobNames.zip(plans.map(new SharedScans(plans).stagesOf))) {

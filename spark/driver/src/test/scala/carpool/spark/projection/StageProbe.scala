@@ -11,6 +11,7 @@ import carpool.spark.columnar.{CodebookSample, Shares}
 import carpool.spark.columnar.codebook.Codebook
 import carpool.spark.output.ParquetPart
 import carpool.spark.plan.{Binder, Stage}
+import carpool.spark.plan.jobs.PlanRules
 import carpool.spark.task.{
   BlockSampleWriter,
   BlockSource,
@@ -44,6 +45,7 @@ private final class StageProbe(
   import StageProbe._
 
   private val bound = stage.bind(new Binder {
+    override def rules = PlanRules
     override def chunk(file: StoredFile): BlockSource = Source(Seq(table(file.name).path))
     private val filesOf = new Memo[Stage, Seq[RowFile]]
     override def partition(from: Stage, partition: Int): BlockSource = {

@@ -9,6 +9,7 @@ import carpool.spark.Reference
 import carpool.spark.adaptive.LocalJobs
 import carpool.spark.adaptive.LocalJobs.NoBroadcasts
 import carpool.spark.plan.{Binder, JobSettings, Stage}
+import carpool.spark.plan.jobs.PlanRules
 import carpool.spark.task.Counters
 import org.junit.jupiter.api._
 import org.junit.jupiter.api.Assertions.assertEquals
@@ -55,6 +56,7 @@ class PagedRowsTest {
   private def files(sql: String, settings: Map[String, String]): Seq[(Boolean, String)] = {
     val (plan, reference) = (jobs.plan(sql, settings, partitions = 2), jobs.newReference())
     val binder = new Binder {
+      override def rules = PlanRules
       override def chunk(file: StoredFile) = reference.chunk(file)
       override def partition(stage: Stage, partition: Int) = reference.partition(stage, partition)
       override def fetch(stage: Stage) = reference.fetch(stage)

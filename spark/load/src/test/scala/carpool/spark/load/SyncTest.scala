@@ -2,6 +2,7 @@ package carpool.spark.load
 
 import scala.jdk.CollectionConverters._
 
+import carpool.spark.plan.{PruneFolders, Snapshot, StoredTable}
 import org.apache.spark.sql.catalyst.expressions.{EqualTo, Literal}
 import org.apache.spark.sql.catalyst.plans.logical.Filter
 import org.assertj.core.api.Assertions.assertThat
@@ -9,7 +10,6 @@ import org.junit.jupiter.api.Assertions.{assertEquals, assertNotEquals}
 import org.junit.jupiter.api.Test
 
 import carpool.metadata.journal.RecordedPlan
-import carpool.spark.plan.{Choices, PruneFolders, Snapshot, StoredTable}
 
 class SyncTest extends SourceChanges {
   @Test def onlyThePartitionsThatDifferChange(): Unit = {
@@ -292,7 +292,7 @@ class SyncTest extends SourceChanges {
   private def identityOfDay(day: Int): String = {
     val scan = StoredTable(new Snapshot(table))
     val pruned =
-      PruneFolders(Choices.Revision)(Filter(EqualTo(scan.output.last, Literal(day)), scan))
+      PruneFolders(Filter(EqualTo(scan.output.last, Literal(day)), scan))
     pruned.collectFirst { case StoredTable(snapshot, _) => snapshot.identity }.get
   }
 }

@@ -16,20 +16,12 @@ object Total {
 
   def apply(expression: Expression): Boolean = !expression.exists(!isListed(_))
 
-  /** By the list that releases up to 0.3.0 had, on which their recorded plans depend. */
-  def inRevision0(expression: Expression): Boolean = !expression.exists(!isOnFirstList(_))
-
   /** Whether this node is listed, whatever its children are. */
   def isListed(node: Expression): Boolean = node match {
     // Its elements may be dates that become timestamps.
     case cast: Cast if isNested(cast.dataType) => false
     case _: BoundReference | _: StringPredicate | _: Length | _: Substring | _: IsNaN => true
     case _: Year | _: Quarter | _: Month | _: DayOfMonth | _: DayOfWeek => true
-    case _ => isOnFirstList(node)
-  }
-
-  /** Never change it: add to [[isListed]]. */
-  private def isOnFirstList(node: Expression): Boolean = node match {
     // A distant date overflows a timestamp, although Spark counts that cast as a widening.
     case Cast(_, TimestampType | TimestampNTZType, _, _) => false
     case cast: Cast => Cast.canUpCast(cast.child.dataType, cast.dataType)

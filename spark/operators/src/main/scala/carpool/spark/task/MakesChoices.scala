@@ -22,6 +22,7 @@ object Choice {
   val Broadcasts = "broadcasts"
   val EmptySides = "emptySides"
   val PrunedScans = "prunedScans"
+  val RulesOff = "disabledRules"
 }
 
 /** An operator whose choices go into the recorded plan of each job that runs it. */

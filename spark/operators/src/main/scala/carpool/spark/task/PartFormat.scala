@@ -24,8 +24,7 @@ sealed trait PartFormat extends Serializable {
 }
 
 object PartFormat {
-  final case class Parquet(columns: StructType, maxTrialBytes: Int = ParquetPart.MAX_TRIAL_BYTES)
-      extends PartFormat {
+  final case class Parquet(columns: StructType) extends PartFormat {
     override def fileName(input: Int): String = f"part-$input%05d.parquet"
 
     /** The first part is written even if it is empty, so that an empty result has its schema. */
@@ -33,7 +32,7 @@ object PartFormat {
       input == 0 || rows.hasNext
 
     override def write(rows: Iterator[InternalRow], file: OutputStream, counters: Counters): Long =
-      ParquetPart.write(rows, columns, file, maxTrialBytes)
+      ParquetPart.write(rows, columns, file)
   }
 
   /** [[Lines]]. They are kept gzipped, since every copy crosses the link; `get` unpacks them. */

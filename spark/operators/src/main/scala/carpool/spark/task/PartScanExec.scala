@@ -31,7 +31,7 @@ final case class PartScanExec(
     val wanted = StructType(columns.map(format.columns))
     val read = format match {
       case PartFormat.Text => PartScanExec.lines _
-      case PartFormat.Parquet(stored, _) => PartScanExec.fromCopy(parquetReader(stored, wanted)) _
+      case PartFormat.Parquet(stored) => PartScanExec.fromCopy(parquetReader(stored, wanted)) _
     }
     new PartRDD(sparkContext, wanted, read, parts)
   }

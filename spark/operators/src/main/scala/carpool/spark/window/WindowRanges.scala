@@ -11,20 +11,19 @@ import org.apache.spark.sql.catalyst.expressions.codegen.CodeGenerator
  * `partitions` are for all the other keys, which are hashed and stay whole.
  *
  * @param splitsPeers whether rows with equal `ORDER BY` values may go to several ranges
- * @param keepsOrder whether a key's rows come in the window's order if the partitions are read in
- *   turn, as they do in Spark. Plans before revision 4 did not keep that order.
  */
 final case class WindowRanges(
     partitions: Int,
     hot: Seq[KeyRanges],
-    splitsPeers: Boolean,
-    keepsOrder: Boolean = true
+    splitsPeers: Boolean
 ) {
 
-  /** The partition of each range, by its number. All partitions get about equally many. */
+  /**
+   * The partition of each range, by its number. All partitions get about equally many. If they are read
+   * in turn, a key's rows come in the window's order, as they do in Spark.
+   */
   def partitionOfEach: Vector[Int] = Vector.range(0, partitions) ++ hot.flatMap { key =>
-    val inTurn = (key.first until key.first + key.count).map(_ % partitions)
-    if (keepsOrder) inTurn.sorted else inTurn
+    (key.first until key.first + key.count).map(_ % partitions).sorted
   }
 
   override def toString: String = s"${hot.map(_.count).sum} ranges of ${hot.size} keys"

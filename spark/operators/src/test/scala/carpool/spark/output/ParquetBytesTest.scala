@@ -70,7 +70,7 @@ class ParquetBytesTest {
   @Test def flatTypes(): Unit =
     assertDigest("ef20c3355f48792f", randomFiles(Flat, (0 to 20) ++ (3000 to 3020) :+ 70000))
 
-  /** Since revision 3 of plans, strings of over 64 bytes can get another encoding. */
+  /** With short trials, strings of over 64 bytes can get another encoding. */
   @Test def flatTypesWithShortTrials(): Unit = assertDigest(
     "b64ab08359fa66e9",
     randomFiles(Flat, (0 to 20) ++ (3000 to 3020) :+ 70000),

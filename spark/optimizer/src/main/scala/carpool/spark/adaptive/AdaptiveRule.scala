@@ -3,7 +3,7 @@ package carpool.spark.adaptive
 import scala.collection.mutable
 
 import carpool.spark.plan.{Draft, JobSettings, Stage}
-import carpool.spark.plan.rules.Checked
+import carpool.spark.plan.rules.{PlanFlaws, PlanRule, RuleRunner}
 import carpool.spark.task.{Choice, RowsBroadcast}
 import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.execution.SparkPlan
@@ -25,17 +25,21 @@ trait AdaptiveRule {
    * @param operator has its exchanges, and all beneath it has been decided
    */
   def apply(operator: SparkPlan, context: AdaptiveContext): Decision[SparkPlan]
+
+  /** Is called instead where something relies on the operator's partitioning and order. */
+  def keepingLayout(operator: SparkPlan, context: AdaptiveContext): Decision[SparkPlan] =
+    Decision.Made(operator)
 }
 
 /**
  * What the rules may ask while they plan one query.
  *
- * @param scaleOf present if the stages run on only some of the rows: see [[AdaptivePlanner.foresee]]
+ * @param scaleOf present if the stages run on only some of the rows: see `AdaptivePlanner.foresee`
  */
-final class AdaptiveContext private[adaptive] (
-    private[adaptive] val draft: Draft,
+final class AdaptiveContext private[spark] (
+    private[spark] val draft: Draft,
     private[adaptive] val scaleOf: Option[Stage => Double],
-    check: Checked = Checked
+    runner: RuleRunner = RuleRunner
 ) {
   private val made = mutable.Buffer.empty[Choice]
 
@@ -44,27 +48,35 @@ final class AdaptiveContext private[adaptive] (
 
   def record(choice: Choice): Unit = made += choice
 
-  private[adaptive] def choices: Seq[Choice] = made.toSeq
+  private[spark] def choices: Seq[Choice] = made.toSeq
 
-  /** The rule's plan, or `before` if the rule fails. Its choices are recorded only with its plan. */
-  private[adaptive] def checked(rule: String, before: SparkPlan)(
+  /** The rule's plan, or `before` if it is off or fails. Its choices are recorded only with its plan. */
+  private[spark] def checked(rule: PlanRule[_], before: SparkPlan)(
       rewrite: AdaptiveContext => Decision[SparkPlan]
   ): Decision[SparkPlan] = {
-    val own = new AdaptiveContext(draft, scaleOf, check)
-    Decision.attempt(rewrite(own)).map { outcome =>
-      check.unlessFailed(rule, outcome.map(check.required(rule, before)(_))).fold(before) { after =>
-        made ++= own.choices
-        after
-      }
+    val own = new AdaptiveContext(draft, scaleOf, runner)
+    accepted(rule, before, PlanFlaws.inAQuery)(rewrite(own)).map { after =>
+      if (after.nonEmpty) made ++= own.choices
+      after.getOrElse(before)
     }
   }
 
-  /** The context for the draft that the rule gives, or for this one if the rule fails. */
-  private[adaptive] def redrafted(rule: String)(
-      change: AdaptiveContext => Decision[Draft]
-  ): Decision[AdaptiveContext] = Decision.attempt(change(this)).map { outcome =>
-    check.unlessFailed(rule, outcome).fold(this)(new AdaptiveContext(_, scaleOf, check))
-  }
+  /** The context for the draft that the rule gives, or this one if the rule is off or fails. */
+  private[spark] def redrafted(
+      rule: PlanRule[AdaptiveContext => Decision[Draft]]
+  ): Decision[AdaptiveContext] =
+    accepted(rule, draft, PlanFlaws.unchecked[Draft])(rule.code(this))
+      .map(_.fold(this)(new AdaptiveContext(_, scaleOf, runner)))
+
+  private def accepted[Plan <: AnyRef](
+      rule: PlanRule[_],
+      before: Plan,
+      check: PlanFlaws.Check[Plan]
+  )(
+      decide: => Decision[Plan]
+  ): Decision[Option[Plan]] =
+    if (!rule.isOn(draft.executed.conf)) Decision.Made(None)
+    else Decision.attempt(decide).map(runner.accepted(rule, before, check))
 
   /** Runs a plan that gives few rows, and that [[Draft.cut]] has cut at its exchanges. */
   def rowsOf(cut: SparkPlan): Decision[Array[InternalRow]] = {
@@ -73,9 +85,9 @@ final class AdaptiveContext private[adaptive] (
   }
 
   /** The rows that are shuffled for this child's parent, if a rule may shuffle them otherwise. */
-  def shuffledRows(child: SparkPlan): Option[SparkPlan] = AdaptivePlanner.unsorted(child) match {
+  def shuffledRows(child: SparkPlan): Option[SparkPlan] = PlanFacts.unsorted(child) match {
     case exchange @ ShuffleExchangeExec(_, rows, ENSURE_REQUIREMENTS, _) =>
-      Option.unless(draft.isFixed(exchange))(rows)
+      Option.unless(draft.fixed.contains(exchange))(rows)
     case _ => None
   }
 }

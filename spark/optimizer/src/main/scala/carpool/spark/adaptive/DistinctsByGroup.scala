@@ -20,7 +20,7 @@ import org.apache.spark.sql.execution.exchange.{ENSURE_REQUIREMENTS, ShuffleExch
  * Each group ends in the same partition with the same result, so the job's bytes do not depend on the
  * choice, and it is not recorded. See journal/distinct-counts.md.
  */
-private[adaptive] object DistinctsByGroup extends AdaptiveRule {
+private[spark] object DistinctsByGroup extends AdaptiveRule {
 
   /** The fullest partition may have so many times the rows of the mean one. */
   private val MaxSkew = 3
@@ -61,12 +61,12 @@ private[adaptive] object DistinctsByGroup extends AdaptiveRule {
     for {
       last <- aggregate(operator)
       counts <- context.shuffledRows(last.child).flatMap(aggregate)
-      merged <- aggregate(AdaptivePlanner.unsorted(counts.child))
+      merged <- aggregate(PlanFacts.unsorted(counts.child))
       partial <- context.shuffledRows(merged.child).flatMap(aggregate).collect {
         case hash: HashAggregateExec => hash
       }
       expand <- Some(partial.child).collect { case expand: ExpandExec => expand }
-      byGroup = AdaptivePlanner.unsorted(last.child)
+      byGroup = PlanFacts.unsorted(last.child)
       groups <- Some(byGroup.outputPartitioning).collect { case hash: HashPartitioning => hash }
       // A user's function would see the sampled rows twice.
       if !UserFunctions.areIn(expand) &&

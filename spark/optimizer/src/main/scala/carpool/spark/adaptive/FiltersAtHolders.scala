@@ -13,7 +13,7 @@ import org.apache.spark.sql.types.{IntegerType, LongType}
  * filter and a projection leave little of them, this has the holders apply those, and shuffles what
  * is left to the same tasks, in the same order. See journal/fewer-exchanges.md.
  */
-private[adaptive] object FiltersAtHolders extends AdaptiveRule {
+private[spark] object FiltersAtHolders extends AdaptiveRule {
 
   /** A node holds some of its chunks, and widths are only estimates. */
   private val MaxPartLeft = 0.25

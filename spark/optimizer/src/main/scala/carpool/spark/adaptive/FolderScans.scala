@@ -13,13 +13,13 @@ import org.apache.spark.sql.execution.python.EvalPythonExec
 import org.apache.spark.sql.execution.window.{WindowExecBase, WindowGroupLimitExec}
 
 /** Follows a join's key down to the scans whose partition folders give its value. */
-private object FolderScans extends AliasHelper {
+private[spark] object FolderScans extends AliasHelper {
 
   /**
    * @param value in terms of the rows that have been reached
    * @param sparkPrunes whether Spark may leave folders unread because of this key
    * @param mayThrow whether anything between those rows and the join may throw
-   * @param isDirect whether the key's column was only passed on, by the operators that revision 3 knew
+   * @param isDirect whether the key's column was only passed on, by operators such as filters and joins
    */
   final case class Key(
       value: Expression,
@@ -60,7 +60,9 @@ private object FolderScans extends AliasHelper {
       if (!columns.forall(column => passed.exists(column.semanticEquals))) plan
       else plan.mapChildren(beneath(_, isDirect = false))
     plan match {
-      case _ if columns.isEmpty || !columns.subsetOf(plan.outputSet) || draft.isFixed(plan) => plan
+      case _
+          if columns.isEmpty || !columns.subsetOf(plan.outputSet) || draft.fixed.contains(plan) =>
+        plan
       case _ if !plan.expressions.forall(_.deterministic) => plan
       case scan @ (_: LeafExecNode | _: ColumnarToRowExec) =>
         if (columns.subsetOf(folderColumns(scan))) change(scan, above) else scan
@@ -78,7 +80,7 @@ private object FolderScans extends AliasHelper {
         else through(aggregate.resultExpressions, aggregate.groupingExpressions)
       case join: BaseJoinExec =>
         val kept =
-          PlanFacts.sidesWithoutNulls(join).filterNot(PruningJoin.wasPrunedBy(_, join, draft))
+          PlanFacts.sidesWithoutNulls(join).filterNot(PruningJoin.wasPrunedBy(_, join))
         join.mapChildren(side => if (kept.exists(_ eq side)) beneath(side) else side)
       case window: WindowExecBase => ifAmong(window.partitionSpec)
       case limit: WindowGroupLimitExec => ifAmong(limit.partitionSpec)

@@ -34,7 +34,7 @@ private object FolderSemiJoins {
       else secondBroadcast(rows, own, draft)
     val large = keysOf(side).zip(keysOf(1 - side)).foldLeft(join.children(1 - side)) {
       case (plan, (own, other)) =>
-        val key = Key(other, sparkPrunesBy(rows, draft), keysMayThrow, isDirect = false)
+        val key = Key(other, sparkPrunesBy(rows), keysMayThrow, isDirect = false)
         FolderScans.changed(plan, key, draft) { (scan, atScan) =>
           def isKnown = scan.isInstanceOf[ChunkScan] && !mayDiffer(rows, draft)
           if (!atScan.needsFilter || isKnown || !PruneFolders.canBeTestedNow(atScan.value)) scan

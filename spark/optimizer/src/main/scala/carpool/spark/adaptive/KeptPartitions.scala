@@ -19,7 +19,7 @@ import org.apache.spark.sql.execution.joins.SortMergeJoinExec
  * the side that stays must be the larger, so its partitions are no worse than they were. See
  * journal/fewer-exchanges.md.
  */
-private[adaptive] object KeptPartitions extends AdaptiveRule {
+private[spark] object KeptPartitions extends AdaptiveRule {
   private final case class Side(sorted: SparkPlan, rows: SparkPlan, keys: Seq[Expression]) {
     def withInput(input: SparkPlan): SparkPlan = sorted match {
       case sort: SortExec => sort.withNewChildren(Seq(input))

@@ -2,6 +2,7 @@ package carpool.spark.adaptive
 
 import carpool.spark.adaptive.Decision.Made
 import carpool.spark.plan.Draft
+import carpool.spark.plan.exchanges.Replies
 import carpool.spark.task.RowNumbersExec
 import org.apache.spark.sql.catalyst.expressions.{Attribute, Expression}
 import org.apache.spark.sql.catalyst.plans.LeftExistence
@@ -13,13 +14,14 @@ import org.apache.spark.sql.execution.joins.ShuffledJoin
  * without them if a table's sample shows dozens, each of which would be sorted and sent back as a reply
  * of its own. See journal/plans-from-the-rows.md.
  */
-private object MultiplyingJoins {
+private[spark] object MultiplyingJoins {
   private val MaxMatches = 32
 
   def apply(context: AdaptiveContext): Decision[Draft] = {
     val draft = context.draft
     // Scaling up a few chunks would overstate the keys whose rows lie together.
-    draft.withoutReplies.filter(_ => context.scaleOf.isEmpty).fold[Decision[Draft]](Made(draft)) {
+    val withoutReplies = Replies.originalOf(draft.executed).map(draft.withQuery)
+    withoutReplies.filter(_ => context.scaleOf.isEmpty).fold[Decision[Draft]](Made(draft)) {
       plain =>
         val numbers = draft.executed.collect { case request: RowNumbersExec => request.number }
         def isRequest(side: SparkPlan) = numbers.exists(side.outputSet.contains)

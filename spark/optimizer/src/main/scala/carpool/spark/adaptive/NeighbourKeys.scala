@@ -22,7 +22,7 @@ import org.apache.spark.sql.types.LongType
  * It changes only a shuffle of a table whose readers regroup all their results at once. The job's bytes
  * then do not depend on the choice, and it is not recorded. See journal/neighbour-keys.md.
  */
-private object NeighbourKeys extends AdaptiveRule {
+private[spark] object NeighbourKeys extends AdaptiveRule {
 
   /** The job waits for two samples, so only a table that hides their time gets them. */
   private val TimesMinRows = 100
@@ -61,7 +61,7 @@ private object NeighbourKeys extends AdaptiveRule {
 
   /** An exchange whose reader cannot tell which task gave it a row. */
   private def regroupingUnder(operator: SparkPlan): Option[ShuffleExchangeExec] =
-    operator.children.map(AdaptivePlanner.unsorted).collectFirst {
+    operator.children.map(PlanFacts.unsorted).collectFirst {
       case reply @ ShuffleExchangeExec(_: ToHolders, _: ReplyExec, _, _) => reply
       case groups @ ShuffleExchangeExec(_, partial: BaseAggregateExec, ENSURE_REQUIREMENTS, _)
           if partial.requiredChildDistributionExpressions.isEmpty && ignoresOrder(operator) =>
@@ -75,7 +75,8 @@ private object NeighbourKeys extends AdaptiveRule {
   ): Option[ShuffleExchangeExec] = {
     def below = exchangeUnder(plan.children.head, context)
     plan match {
-      case _ if context.draft.isFixed(plan) || !plan.expressions.forall(_.deterministic) => None
+      case _ if context.draft.fixed.contains(plan) || !plan.expressions.forall(_.deterministic) =>
+        None
       case exchange @ ShuffleExchangeExec(_, _, ENSURE_REQUIREMENTS, _) => Some(exchange)
       case _: ProjectExec | _: FilterExec | _: SortExec | _: ReplyExec => below
       case _: WindowExec | _: WindowGroupLimitExec => below

@@ -117,4 +117,11 @@ object PlanFacts {
       case same: Attribute => same
       case Alias(renamed: Attribute, _) => renamed
     }
+
+  /** Without the sort that was put there only for its parent. */
+  def unsorted(child: SparkPlan): SparkPlan = child match {
+    case SortExec(_, false, rows, _) if child.getTagValue(SparkPlan.LOGICAL_PLAN_TAG).isEmpty =>
+      rows
+    case _ => child
+  }
 }

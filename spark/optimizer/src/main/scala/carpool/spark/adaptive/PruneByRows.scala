@@ -4,7 +4,7 @@ import scala.util.Try
 
 import carpool.spark.adaptive.Decision.{Made, Pending}
 import carpool.spark.plan.{ChunkScan, Draft, PruneFolders, Subqueries}
-import carpool.spark.plan.rules.UserFunctions
+import carpool.spark.plan.rules.{DisabledRules, UserFunctions}
 import carpool.spark.task.{Choice, RowsBroadcast}
 import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.catalyst.expressions._
@@ -18,7 +18,9 @@ import org.apache.spark.sql.execution._
  * Spark never reads such a folder. So if anything between the scan and the join may throw, a filter
  * first drops the folder's rows, whether or not any chunk is left out.
  */
-private object PruneByRows extends PredicateHelper {
+private[spark] object PruneByRows extends AdaptiveRule with PredicateHelper {
+
+  val Name = "PruneByRows"
 
   /** A scan that is pruned no longer shares its shuffle with other jobs. */
   private val MaxPartLeft = 0.75
@@ -27,16 +29,17 @@ private object PruneByRows extends PredicateHelper {
    * An aggregate on a shared shuffle is sampled before this rule, and so with the rows of every folder.
    * This takes such aggregates off the shuffle if some of those rows may have to be dropped.
    */
-  def withoutEarlySamples(draft: Draft): Draft = {
+  def withoutEarlySamples(context: AdaptiveContext): Decision[Draft] = {
+    val draft = context.draft
     val rides = draft.shortcuts.aggregates.filter(ride => hasFolders(ride.table))
     def mayDropRows(operator: SparkPlan) = PruningJoin.of(operator, draft).exists(_.mayDropRows)
-    if (rides.isEmpty || !draft.executed.exists(mayDropRows)) draft
-    else draft.withShortcuts(draft.shortcuts.withoutAggregatesOn(rides.map(_.keys)))
+    if (rides.isEmpty || !draft.executed.exists(mayDropRows)) Made(draft)
+    else Made(draft.withShortcuts(draft.shortcuts.withoutAggregatesOn(rides.map(_.keys))))
   }
 
   /** It comes before all other rules, which may run the scans. */
-  def apply(plan: SparkPlan, context: AdaptiveContext): Decision[SparkPlan] =
-    if (context.scaleOf.nonEmpty || context.draft.isFixed(plan) || !plan.exists(hasFolders))
+  override def apply(plan: SparkPlan, context: AdaptiveContext): Decision[SparkPlan] =
+    if (context.scaleOf.nonEmpty || context.draft.fixed.contains(plan) || !plan.exists(hasFolders))
       Made(plan)
     else
       Decision.all(plan.children.map(apply(_, context))).map(plan.withNewChildren).flatMap {
@@ -65,7 +68,11 @@ private object PruneByRows extends PredicateHelper {
     }
   }
 
-  def ofJoin(operator: SparkPlan, context: AdaptiveContext): Decision[SparkPlan] =
+  /** For a rule that has made the join's side a broadcast, after this one has run. */
+  def ofNewBroadcast(join: SparkPlan, context: AdaptiveContext): Decision[SparkPlan] =
+    if (DisabledRules.in(join.conf).contains(Name)) Made(join) else ofJoin(join, context)
+
+  private def ofJoin(operator: SparkPlan, context: AdaptiveContext): Decision[SparkPlan] =
     PruningJoin.of(operator, context.draft).fold[Decision[SparkPlan]](Made(operator)) { join =>
       context.rowsOf(context.draft.cut(join.small)).map { rows =>
         join.withLarge(prunedBy(rows, join, context))

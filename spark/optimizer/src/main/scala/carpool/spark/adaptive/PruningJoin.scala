@@ -3,7 +3,7 @@ package carpool.spark.adaptive
 import carpool.spark.adaptive.FolderScans.Key
 import carpool.spark.expression.Total
 import carpool.spark.plan.{ChunkScan, Draft, PruneFolders}
-import carpool.spark.plan.rules.{HiddenRandomness, UserFunctions}
+import carpool.spark.plan.rules.HiddenRandomness
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.optimizer.BuildLeft
 import org.apache.spark.sql.catalyst.plans.{Inner, LeftSemi}
@@ -21,7 +21,7 @@ import org.apache.spark.sql.types._
  * @param keys each key of the small side that may do so, with its counterpart
  * @param mayDropRows whether the rows of a rejected folder could make an expression throw
  */
-private final class PruningJoin(
+private[spark] final class PruningJoin(
     join: BaseJoinExec,
     smallSide: Int,
     val keys: Seq[(Expression, Key)],
@@ -33,7 +33,7 @@ private final class PruningJoin(
   def withLarge(pruned: SparkPlan): SparkPlan = PruningJoin.withPruned(pruned, smallSide, join)
 }
 
-private object PruningJoin extends PredicateHelper {
+private[spark] object PruningJoin extends PredicateHelper {
 
   /** Spark broadcasts a side of up to this size, and prunes by it. Carpool's threshold is lower. */
   private val SparksThresholdBytes = 10L << 20
@@ -49,8 +49,8 @@ private object PruningJoin extends PredicateHelper {
    * Whether folders were pruned by this child's rows. No rule may change it any more: in another layout,
    * a limit, a tie or `rand()` could give other keys, whose folders are gone.
    */
-  def wasPrunedBy(child: SparkPlan, parent: SparkPlan, draft: Draft): Boolean =
-    draft.revision > 3 && parent.getTagValue(PrunedBy).exists(_.exists(parent.children(_) eq child))
+  def wasPrunedBy(child: SparkPlan, parent: SparkPlan): Boolean =
+    parent.getTagValue(PrunedBy).exists(_.exists(parent.children(_) eq child))
 
   def markedAsPrunedBy(side: Int, join: SparkPlan): SparkPlan = {
     join.setTagValue(PrunedBy, join.getTagValue(PrunedBy).getOrElse(Set.empty) + side)
@@ -70,14 +70,13 @@ private object PruningJoin extends PredicateHelper {
 
   /** Whether computing the rows once more may give others, or would show in what `observe()` counts. */
   def mayDiffer(rows: SparkPlan, draft: Draft): Boolean =
-    if (draft.revision < 4) UserFunctions.areIn(rows)
-    else !draft.mayBeSkipped(rows) || HiddenRandomness.isIn(rows)
+    !draft.mayBeSkipped(rows) || HiddenRandomness.isIn(rows)
 
   private def by(side: Int, join: BaseJoinExec, draft: Draft): Option[PruningJoin] = {
     val rows = beforeExchange(join.children(side))
     val keysOf = Seq(join.leftKeys, join.rightKeys)
     val isBroadcast = broadcastSide(join).contains(side)
-    val sparkPrunes = sparkPrunesBy(rows, draft)
+    val sparkPrunes = sparkPrunesBy(rows)
     val keysMayThrow = !keysOf(1 - side).forall(Total(_))
     val usable = for {
       (own, other) <- keysOf(side).zip(keysOf(1 - side)) if canBeLookedUp(own)
@@ -103,19 +102,19 @@ private object PruningJoin extends PredicateHelper {
     if logical.children(side).stats.sizeInBytes <= SparksThresholdBytes
   } yield side
 
-  def beforeExchange(side: SparkPlan): SparkPlan = AdaptivePlanner.unsorted(side) match {
+  def beforeExchange(side: SparkPlan): SparkPlan = PlanFacts.unsorted(side) match {
     case exchange: Exchange => exchange.child
     case rows => rows
   }
 
   /** Spark prunes only by a side that has a filter. */
-  def sparkPrunesBy(rows: SparkPlan, draft: Draft): Boolean = {
+  def sparkPrunesBy(rows: SparkPlan): Boolean = {
     val tests = rows.flatMap {
       case FilterExec(test, _) => splitConjunctivePredicates(test)
       case scan: LeafExecNode => scan.expressions.filter(_.isInstanceOf[Predicate])
       case _ => Nil
     }
-    draft.revision > 3 && !tests.forall(_.isInstanceOf[IsNotNull])
+    !tests.forall(_.isInstanceOf[IsNotNull])
   }
 
   /** Whether the driver may compute the key, and its equal values are equal objects. */

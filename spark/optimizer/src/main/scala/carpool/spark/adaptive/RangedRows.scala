@@ -73,7 +73,7 @@ private final class RangedRows(
     val terms = new RangeTotals(window.orderSpec, isHot)
     val values = (computed ++ needs.unbounded.map(call => call -> terms.valueOf(call))).toMap
     // Spark sorts a window's rows even if no frame depends on their order.
-    val lacksItsSort = ranges.keepsOrder && window.orderSpec.nonEmpty && computed.isEmpty
+    val lacksItsSort = window.orderSpec.nonEmpty && computed.isEmpty
     val local =
       if (terms.locals.nonEmpty) byRange(terms.locals, window.orderSpec, rows)
       else if (!lacksItsSort) rows

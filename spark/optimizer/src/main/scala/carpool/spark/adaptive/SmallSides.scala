@@ -19,7 +19,7 @@ import org.apache.spark.sql.internal.SQLConf
  * If it is small it is broadcast, and the large side is not shuffled. If it is empty, the large side
  * may not even be read. See journal/plans-from-the-rows.md.
  */
-private object SmallSides extends AdaptiveRule with JoinSelectionHelper {
+private[spark] object SmallSides extends AdaptiveRule with JoinSelectionHelper {
 
   /** Every node gets a copy of a broadcast. */
   private val MinRatioOfBytes = 16
@@ -35,7 +35,7 @@ private object SmallSides extends AdaptiveRule with JoinSelectionHelper {
       case join: ShuffledJoin if mayBeBroadcast(join) && context.scaleOf.isEmpty =>
         smallerSide(join, context).fold[Decision[SparkPlan]](Made(join)) { case (side, large) =>
           val maxBytes = maxBytesBeside(large, join)
-          val shuffled = AdaptivePlanner.unsorted(join.children(side))
+          val shuffled = PlanFacts.unsorted(join.children(side))
           context.rowsOf(SizeExec(maxBytes, context.draft.cut(shuffled))).flatMap { sizes =>
             val bytes = sizes.map(_.getLong(0)).sum
             if (bytes > maxBytes) Made(join)
@@ -49,7 +49,7 @@ private object SmallSides extends AdaptiveRule with JoinSelectionHelper {
               val broadcast = withBroadcast(join, side, join.children(side), large)
               // The stages beneath may have run already.
               if (large.exists(_.isInstanceOf[Exchange])) Made(broadcast)
-              else PruneByRows.ofJoin(broadcast, context)
+              else PruneByRows.ofNewBroadcast(broadcast, context)
             }
           }
         }

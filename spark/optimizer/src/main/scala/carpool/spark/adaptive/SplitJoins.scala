@@ -13,7 +13,7 @@ import org.apache.spark.sql.types.IntegerType
  * Spreads each key of a shuffled join that is more work than a mean partition over many partitions.
  * The result is partitioned by no key, and says so. See journal/skew.md.
  */
-private object SplitJoins extends AdaptiveRule {
+private[spark] object SplitJoins extends AdaptiveRule {
 
   override def apply(operator: SparkPlan, context: AdaptiveContext): Decision[SparkPlan] =
     operator match {
@@ -63,7 +63,7 @@ private object SplitJoins extends AdaptiveRule {
     val keepsTargets = lanes.dropsLeftCopies || lanes.dropsRightCopies
     def spread(side: Int, keys: Seq[Expression], plan: SpreadPlan) = {
       val child = join.children(side)
-      val rows = context.shuffledRows(child).getOrElse(AdaptivePlanner.unsorted(child))
+      val rows = context.shuffledRows(child).getOrElse(PlanFacts.unsorted(child))
       val target = AttributeReference("lane", IntegerType, nullable = false)()
       val shuffled = ShuffleExchangeExec(
         ShufflePartitionIdPassThrough(DirectShufflePartitionID(target), plan.partitions),

@@ -17,7 +17,7 @@ import org.apache.spark.sql.types.{BinaryType, StringType}
  * Cuts each key of a window that is larger than a mean partition into ranges of its `ORDER BY`. The
  * result is partitioned by no key, and says so. See journal/hot-windows.md.
  */
-private object SplitWindows extends AdaptiveRule {
+private[spark] object SplitWindows extends AdaptiveRule {
 
   /** A split costs a sample, a second look at the key's rows, and any sharing of the shuffle. */
   private val MinRowsFactor = 10
@@ -39,11 +39,11 @@ private object SplitWindows extends AdaptiveRule {
           case Some((ranged, withRange)) => Made(ranged.planLater(window, needs, withRange))
           case None => splitIfHot(window, needs, rows, context)
         }
-      case _ => leaveWhole(operator, context)
+      case _ => keepingLayout(operator, context)
     }
 
   /** Gives the operator itself. If that is a window with hot keys, it records why they stay whole. */
-  def leaveWhole(operator: SparkPlan, context: AdaptiveContext): Decision[SparkPlan] =
+  override def keepingLayout(operator: SparkPlan, context: AdaptiveContext): Decision[SparkPlan] =
     operator match {
       case window: WindowExecBase =>
         context
@@ -63,7 +63,7 @@ private object SplitWindows extends AdaptiveRule {
   private def beforeAskedShuffle(rows: SparkPlan, context: AdaptiveContext): Option[SparkPlan] =
     rows match {
       case exchange: ShuffleExchangeExec if exchange.shuffleOrigin != ENSURE_REQUIREMENTS =>
-        Some(if (context.draft.isFixed(exchange)) exchange else exchange.child)
+        Some(if (context.draft.fixed.contains(exchange)) exchange else exchange.child)
       case _: SortExec | _: WindowGroupLimitExec => beforeAskedShuffle(rows.children.head, context)
       case _: ProjectExec | _: FilterExec | _: GenerateExec | _: BroadcastHashJoinExec =>
         val streamed = rows.children.indexWhere(!_.isInstanceOf[BroadcastExchangeExec])
@@ -178,8 +178,7 @@ private object SplitWindows extends AdaptiveRule {
         s"${describe(key)} in ${key.ranges.count} ranges, cuts $digest"
       }
       context.record(Choice(Choice.SplitWindows, place, described))
-      val ranges = cuts.ranges.copy(keepsOrder = context.draft.revision > 3)
-      new RangedRows(rows, keys, window.orderSpec, ranges).plan(window, needs)
+      new RangedRows(rows, keys, window.orderSpec, cuts.ranges).plan(window, needs)
     }
   }
 }

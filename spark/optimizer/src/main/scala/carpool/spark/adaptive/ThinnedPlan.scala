@@ -53,15 +53,15 @@ private object ThinnedPlan {
    */
   def of(rows: SparkPlan, maxWeight: Int, partitions: Int, draft: Draft): Option[ThinnedPlan] = {
     val (plan, standIns) = draft.cutAsIfAlone(rows)
-    val (wanted, revision) = (plan.outputSet, draft.revision)
+    val wanted = plan.outputSet
     Some(pruned(plan, wanted)).filter(mayRunTwice).map { needed =>
       val readsShuffles = needed.exists(_.isInstanceOf[StageScan])
       val weight = if (readsShuffles) maxWeight.min(MaxWeightOfKeys) else maxWeight
       val some =
         if (weight == 1) needed
-        else if (revision > 2 && mayTakeWholePartitions(plan, weight, revision))
+        else if (mayTakeWholePartitions(plan, weight))
           SomeInputsExec(weight, needed)
-        else pruned(thinned(plan, weight, (2 * partitions).max(MinChunks), revision), wanted)
+        else pruned(thinned(plan, weight, (2 * partitions).max(MinChunks)), wanted)
       ThinnedPlan(reading(standIns, some), weight, chunksOf(some).toDouble / chunksOf(plan))
     }
   }
@@ -76,20 +76,20 @@ private object ThinnedPlan {
     plan.collect { case scan: ChunkScan => scan.snapshot.chunks.size }.sum.max(1)
 
   /** That reads only a part of the shuffles, where a part of each partition's keys reads them all. */
-  private def mayTakeWholePartitions(plan: SparkPlan, weight: Int, revision: Int): Boolean =
-    keepsKeysApart(plan, revision) && plan
+  private def mayTakeWholePartitions(plan: SparkPlan, weight: Int): Boolean =
+    keepsKeysApart(plan) && plan
       .collectFirst { case scan: StageScan => scan.stage.partitions }
       .flatMap(SomeInputsExec.stepFor)
       .exists(_ >= weight)
 
   /** @param maxChunks of each table that are read, evenly spread */
-  private def thinned(plan: SparkPlan, weight: Int, maxChunks: Int, revision: Int): SparkPlan = {
+  private def thinned(plan: SparkPlan, weight: Int, maxChunks: Int): SparkPlan = {
     def only(side: SparkPlan) =
-      plan.mapChildren(it => if (it eq side) thinned(it, weight, maxChunks, revision) else it)
+      plan.mapChildren(it => if (it eq side) thinned(it, weight, maxChunks) else it)
     plan match {
       case _: ProjectExec | _: FilterExec | _: StableSortExec | _: UnionExec | _: ExpandExec |
           _: GenerateExec | _: EvalPythonExec =>
-        plan.mapChildren(thinned(_, weight, maxChunks, revision))
+        plan.mapChildren(thinned(_, weight, maxChunks))
       case scan: ChunkScan =>
         val (all, random) = (scan.snapshot, new SplittableRandom(Seed))
         val step = (all.chunks.size / maxChunks).max(1).min(weight / 2).max(1)
@@ -99,7 +99,7 @@ private object ThinnedPlan {
         SampleExec(0, part.min(1), withReplacement = false, Seed, scan.copy(snapshot = read))
       case join: BroadcastHashJoinExec =>
         only(if (join.buildSide == BuildLeft) join.right else join.left)
-      case _ if plan.children.nonEmpty && keepsKeysApart(plan, revision) =>
+      case _ if plan.children.nonEmpty && keepsKeysApart(plan) =>
         plan.transformUp { case scan: StageScan =>
           val hash = keysOf(scan).get
           val finer = hash.copy(numPartitions = hash.numPartitions * weight)
@@ -121,13 +121,13 @@ private object ThinnedPlan {
   }.sum
 
   /** Whether it reads only shuffles by keys, and the rows of one key do not affect another's. */
-  private def keepsKeysApart(plan: SparkPlan, revision: Int): Boolean = !plan.exists {
+  private def keepsKeysApart(plan: SparkPlan): Boolean = !plan.exists {
     case scan: StageScan => keysOf(scan).isEmpty
     case _: StageBroadcast | _: ProjectExec | _: FilterExec | _: StableSortExec => false
     case _: WindowExecBase | _: WindowGroupLimitExec | _: BaseAggregateExec => false
     case _: ShuffledJoin | _: BroadcastHashJoinExec | _: GenerateExec | _: ExpandExec => false
     // It comes and goes with DistinctsByGroup, which must not change the sample.
-    case _: PartitionedExec => revision < 4
+    case _: PartitionedExec => false
     case _ => true
   }
 

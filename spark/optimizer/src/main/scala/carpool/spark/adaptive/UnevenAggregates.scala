@@ -11,7 +11,7 @@ import org.apache.spark.sql.execution.exchange.{ENSURE_REQUIREMENTS, ShuffleExch
  * Shuffles an aggregate by all its keys again, where `AggregatesByJoinKeys` has chosen some that a
  * sample shows to be hot or few. The join above can then split those keys, or broadcast the groups.
  */
-private object UnevenAggregates extends AdaptiveRule {
+private[spark] object UnevenAggregates extends AdaptiveRule {
 
   override def apply(operator: SparkPlan, context: AdaptiveContext): Decision[SparkPlan] = {
     val decision = for {

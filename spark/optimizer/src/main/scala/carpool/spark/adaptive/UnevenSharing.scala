@@ -5,27 +5,14 @@ import carpool.spark.plan.{Draft, Shortcuts}
 /**
  * Keeps a job off a shared shuffle by fewer keys than its own, if one of those is hot. Sharing changes
  * no byte, so this is not recorded. See journal/sharing.md.
- *
- * It also gives a sort its own shuffle, if its leading key is too uneven for stripes.
  */
-private object UnevenSharing {
+private[spark] object UnevenSharing {
 
   /** A shuffle of its own costs the job as much as several mean tasks, and some seconds at least. */
   private val MaxOverMean = 3
   private val MaxOverMinRows = 10
 
-  def apply(context: AdaptiveContext): Decision[Draft] = ofFewerKeys(context).flatMap { draft =>
-    draft.sortsByStripes.fold[Decision[Draft]](Decision.Made(draft)) { column =>
-      // A sample of a few chunks has gaps that the table has not.
-      if (context.scaleOf.nonEmpty) Decision.Made(draft)
-      else
-        context.rowsOf(column.samplePlan).map { sample =>
-          if (column.stripes(sample).nonEmpty) draft else draft.sortingByRanges
-        }
-    }
-  }
-
-  private def ofFewerKeys(context: AdaptiveContext): Decision[Draft] = {
+  def apply(context: AdaptiveContext): Decision[Draft] = {
     val draft = context.draft
     val maxRows = MaxOverMinRows * context.minRows.toDouble
     def ifUneven(keys: Shortcuts.Keys) =

@@ -17,7 +17,7 @@ import org.apache.spark.sql.execution.exchange.ShuffleExchangeExec
  * The functions ignore order, so the job's bytes do not depend on the choice, and it is not recorded.
  * See journal/distinct-counts.md.
  */
-private[adaptive] object UselessPartials extends AdaptiveRule {
+private[spark] object UselessPartials extends AdaptiveRule {
   private val MinGroupsPerRow = 0.97
 
   /** Most partial aggregates do shrink, so only a table that hides the sample's time gets one. */

@@ -11,7 +11,7 @@ import org.apache.spark.sql.execution.{FilterExec, SparkPlan}
  * than in the table's chunks. That changes no byte, so it is not recorded. See
  * journal/aggregate-rides.md.
  */
-private object UselessRides {
+private[spark] object UselessRides {
 
   /** An aggregate that leaves less of a chunk sends too little to wait for a shared stage. */
   private val MinGroupsPerRow = 0.1

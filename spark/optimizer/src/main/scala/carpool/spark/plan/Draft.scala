@@ -2,48 +2,45 @@ package carpool.spark.plan
 
 import scala.collection.mutable
 
-import carpool.spark.plan.rules.{RepeatedReads, UserFunctions}
+import carpool.spark.plan.rules.UserFunctions
 import carpool.spark.task.Choice
 import org.apache.spark.sql.execution.SparkPlan
 import org.apache.spark.sql.execution.exchange.{Exchange, ShuffleExchangeExec}
-import org.apache.spark.sql.execution.joins.BaseJoinExec
-import org.apache.spark.sql.execution.window.WindowExecBase
 
 /**
  * A query that may still be planned otherwise, once some of its rows have been looked at. All the
  * plans that one draft cuts get the same stage for the same exchange. For one thread at a time.
  *
  * @param executed as Spark planned it, with its exchanges and without code generation
- * @param revision see [[Choices.Revision]]
  */
 final class Draft private[plan] (
+    rules: StageRules,
     val executed: SparkPlan,
-    val revision: Int,
     salt: String,
     val shortcuts: Shortcuts,
     stripes: Option[KeyStripes] = None,
     known: StageCutter.Known = new StageCutter.Known
 ) {
-  private val canonical = new CanonicalPlans
+  val fixed = new FixedParts(executed)
 
   def without(avoided: Seq[Shortcuts.Keys]): Draft = withShortcuts(shortcuts.without(avoided))
 
   def withShortcuts(others: Shortcuts): Draft =
-    new Draft(executed, revision, salt, others, stripes, known)
+    new Draft(rules, executed, salt, others, stripes, known)
 
   /** The column by whose stripes it expects to sort. */
   def sortsByStripes: Option[StripedColumn] =
-    stripes.map(_.inQuery(JobPlan.prepare(executed))).collect { case it: StripeFilesExec => it.of }
+    stripes.map(_ => prepareWhole(executed)).collect { case it: StripeFilesExec => it.of }
 
   def sortingByRanges: Draft =
-    new Draft(executed, revision, salt, shortcuts, stripes.map(_.copy(servesSort = false)), known)
+    new Draft(rules, executed, salt, shortcuts, stripes.map(_.withoutSort), known)
 
   /** The last stage, if nothing is changed. */
   private[plan] def asPlanned(prepared: SparkPlan): LastStage =
     new LastStage(cutter(prepared).cut(prepared), salt, Some(this), Nil)
 
   def lastStage(changed: SparkPlan, choices: Seq[Choice]): LastStage = {
-    val prepared = stripes.foldRight(JobPlan.prepare(changed))(_.inQuery(_))
+    val prepared = prepareWhole(changed)
     new LastStage(cutter(prepared).cut(prepared), salt, None, choices)
   }
 
@@ -64,7 +61,7 @@ final class Draft private[plan] (
       val (sharing, standIns) = (cutter(prepared), mutable.Map.empty[Stage, SparkPlan])
       def withOwnShuffles(step: SparkPlan): SparkPlan = step match {
         case exchange: ShuffleExchangeExec =>
-          val own = new StageCutter(salt, _ => None).scanOf(exchange)
+          val own = new StageCutter(rules, salt, _ => None).scanOf(exchange)
           standIns(own.stage) = sharing.cut(exchange)
           own
         case _: Exchange => step
@@ -74,26 +71,17 @@ final class Draft private[plan] (
       alone -> standIns.toMap
     }
 
-  private def prepare(rows: SparkPlan) = stripes.foldRight(JobPlan.prepare(rows))(_.inPart(_))
+  private def prepareWhole(query: SparkPlan) =
+    rules.withStripes(rules.beforeCutting(query), stripes)
 
-  /** None if it has no replies. */
-  def withoutReplies: Option[Draft] =
-    Replies.originalOf(executed).map(new Draft(_, revision, salt, shortcuts, stripes, known))
+  private def prepare(rows: SparkPlan) =
+    rules.withStripes(rules.beforeCutting(rows), stripes.map(_.withoutSort))
+
+  /** @param other has the same rows as [[executed]] */
+  def withQuery(other: SparkPlan): Draft = new Draft(rules, other, salt, shortcuts, stripes, known)
 
   /** A stage that brings the rows of a plan that has been [[cut]] to one partition. */
   def gather(rows: SparkPlan): Stage = cutter(rows).gather(rows)
-
-  /**
-   * Whether the operator must stay as it is, with all beneath it, because another copy of it has to
-   * give the very same rows. That holds for a cached query, for users' code that two parts of the
-   * query read, for what a subquery computes too, since subqueries are never changed, and for
-   * [[RepeatedReads]].
-   */
-  def isFixed(operator: SparkPlan): Boolean =
-    CachedTables.isRoot(operator) || repeatedReads.isOne(operator) || (operator match {
-      case _: Exchange => readTwice.nonEmpty && readTwice(canonical.of(operator))
-      case _ => mayChange(operator) && inSubqueries.nonEmpty && inSubqueries(canonical.of(operator))
-    })
 
   /** Whether a stage that other jobs share stands in for any exchange in this part of the query. */
   def isShared(rows: SparkPlan): Boolean = {
@@ -109,37 +97,8 @@ final class Draft private[plan] (
   def mayBeSkipped(rows: SparkPlan): Boolean =
     !UserFunctions.areIn(rows) && !StageCutter.holdsAnAccumulator(rows)
 
-  private lazy val repeatedReads = Draft.repeatedReadsIn(executed, revision)
-
-  private lazy val readTwice = {
-    val all = executed.collectWithSubqueries {
-      case exchange: Exchange if UserFunctions.areIn(exchange) => canonical.of(exchange)
-    }
-    all.diff(all.distinct).toSet
-  }
-
-  private lazy val inSubqueries = executed.subqueriesAll
-    .flatMap(JobPlan.withoutCodegen(_).collect { case operator if mayChange(operator) => operator })
-    .map(canonical.of)
-    .toSet
-
-  private def mayChange(operator: SparkPlan) =
-    operator.isInstanceOf[BaseJoinExec] || operator.isInstanceOf[WindowExecBase]
-
-  private def cutter(prepared: SparkPlan) = new StageCutter(salt, shortcuts.in(prepared), known)
-}
-
-private[plan] object Draft {
-
-  /** Every rewrite that lays out rows otherwise asks this first. */
-  def repeatedReadsIn(query: SparkPlan, revision: Int): RepeatedReads = new RepeatedReads(
-    query,
-    revision,
-    {
-      case scan: ChunkScan => scan.snapshot.table.name
-      case other => other.nodeName
-    }
-  )
+  private def cutter(prepared: SparkPlan) =
+    new StageCutter(rules, salt, shortcuts.in(prepared), known)
 }
 
 /**

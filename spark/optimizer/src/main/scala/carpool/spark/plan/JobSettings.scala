@@ -5,6 +5,7 @@ import java.util.Locale
 import carpool.metadata.jobs.{MetastoreSettings, SparkSettings}
 import carpool.metadata.jobs.SparkSettings.Scope
 import carpool.spark.common.Settings
+import carpool.spark.plan.rules.DisabledRules
 import carpool.spark.plan.sandbox.SqlSandbox
 import org.apache.spark.{Partition, SPARK_VERSION_SHORT, TaskContext}
 import org.apache.spark.carpool.SettingsRegistry
@@ -82,6 +83,11 @@ private[spark] object JobSettings {
     } else if (key == RepliesKey || key == StripesKey) {
       session.conf.set(key, value)
       session.conf.set(Mark + key, fromRows(session, key).fold("never")(_.toString))
+    } else if (key == DisabledRules.Key) {
+      session.conf.set(key, value)
+      val names = DisabledRules.in(session.sessionState.conf)
+      if (names.isEmpty) session.conf.unset(Mark + key)
+      else session.conf.set(Mark + key, names.mkString(","))
     } else if (key.startsWith("spark.")) SparkSettings.ruleFor(key).scope match {
       case Scope.SQL => setSql(session, key, value)
       case Scope.USER_DEFINED =>
@@ -113,7 +119,7 @@ private[spark] object JobSettings {
   private val DefaultFromRows = 500000L
 
   /**
-   * The rows that a table needs for [[Replies]], if the job may have any. One that has chosen its
+   * The rows that a table needs for replies, if the job may have any. One that has chosen its
    * number of partitions gets so many files, which a reply would change.
    */
   def repliesFromRows(session: SparkSession): Option[Long] = fromRows(session, RepliesKey)
@@ -134,6 +140,12 @@ private[spark] object JobSettings {
             .refusal(key, s"it takes a number of rows or never, not '$value'")
         }
     }
+
+  /** A program's code sets them unchecked, and a rule that threw on one would only be left out. */
+  def requireValidThresholds(session: SparkSession): Unit = {
+    minRowsToSplit(session)
+    repliesFromRows(session)
+  }
 
   /** The number of partitions of every shuffle, if the job has chosen it. */
   def chosenPartitions(session: SparkSession): Option[Int] =

@@ -1,12 +1,9 @@
 package carpool.spark.plan
 
-import scala.util.Try
-import scala.util.chaining._
-
 import carpool.metadata.jobs.Decisions.StripedKey
 import carpool.spark.common.Identified
 import carpool.spark.operators.StableSortExec
-import carpool.spark.plan.rules.Checked
+import carpool.spark.plan.rules.PlanFlaws
 import carpool.spark.task.{KeySpanExec, Stripes}
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.InternalRow
@@ -102,27 +99,30 @@ final case class StripeFilesExec(order: SortOrder, of: StripedColumn, child: Spa
  * @param keys the job's columns that are the table's key, or that are joined with it
  * @param servesSort false if the job's sort keeps its own shuffle
  */
-private[plan] final case class KeyStripes(
+private[spark] final case class KeyStripes(
     of: StripedColumn,
     keys: Set[ExprId],
     servesSort: Boolean
 ) {
   import KeyStripes._
 
-  /** For a whole query that has been prepared. */
-  def inQuery(plan: SparkPlan): SparkPlan = checked(plan) {
-    sortOf(plan).filter(sort => servesSort && isOf(of)(sort.use)).fold(inStages(plan)) { sort =>
-      val striped = sort.exchange.copy(outputPartitioning = ByStripes(sort.first.child, of))
-      StripeFilesExec(
-        sort.order,
-        of,
-        plan.transformDown { case it if it eq sort.exchange => striped }
-      )
-    }
-  }
+  /** For a part of the query, and for a sort whose key has turned out uneven. */
+  def withoutSort: KeyStripes = copy(servesSort = false)
 
-  /** For a part of such a query. */
-  def inPart(plan: SparkPlan): SparkPlan = checked(plan)(inStages(plan))
+  /** @param plan has been prepared for cutting */
+  def applyTo(plan: SparkPlan): SparkPlan =
+    Option
+      .when(servesSort)(plan)
+      .flatMap(sortOf)
+      .filter(sort => isOf(of)(sort.use))
+      .fold(inStages(plan)) { sort =>
+        val striped = sort.exchange.copy(outputPartitioning = ByStripes(sort.first.child, of))
+        StripeFilesExec(
+          sort.order,
+          of,
+          plan.transformDown { case it if it eq sort.exchange => striped }
+        )
+      }
 
   /** All the shuffles that one stage reads change together, so equal keys still meet. */
   private def inStages(plan: SparkPlan): SparkPlan = {
@@ -139,48 +139,8 @@ private[plan] final case class KeyStripes(
 
 object KeyStripes {
 
-  /** The tables that are joined to the sorted one may lose their coding, so they must be far smaller. */
-  private val MaxJoinedPart = 1.0 / 3
-
-  /**
-   * Gives stripes to each sort of a whole table that could share a shuffle by its leading key, and to the
-   * jobs that read that shuffle.
-   *
-   * @param isSettled by position, whether a job must keep the decisions that it has
-   */
-  def choose(jobs: Seq[JobPlan], isSettled: Int => Boolean = _ => false): Seq[JobPlan] = {
-    val sorts = for {
-      (job, at) <- jobs.zipWithIndex if job.mayHaveStripes
-      sort <- job.physical.session.withActive(sortOf(job.prepared))
-      minRows <- JobSettings.stripesFromRows(job.physical.session)
-      table = sort.use.scan.snapshot
-      if table.plannedRows >= minRows && table.chunks.size == table.table.chunks.size &&
-        sort.use.takesNearlyAllRows
-    } yield at -> sort.use
-    sorts.sortBy(-_._2.scan.snapshot.plannedBytes).foldLeft(jobs) { case (plans, (at, sort)) =>
-      val table = sort.scan.snapshot
-      val key = new StripedKey(table.table.name, table.schema(sort.keys.head).name)
-      val isFree = plans.indices.filter { it =>
-        plans(it).mayHaveStripes &&
-        Option(plans(it).decisions.stripedKey).fold(!isSettled(it))(_ == key)
-      }.toSet
-      val riders = SharedScans
-        .ridersBeside(plans(at), sort, plans.map(_.forStripes))
-        .filter(it => isFree(it._1))
-      val striped = riders.keys
-        .map(it => it -> plans(it).forStripes.withStripes(key))
-        .filter(it => stripedUses(it._2).nonEmpty)
-        .toMap
-      if (!isFree(at) || !pays(sort, striped.keys.toSeq.flatMap(riders), striped.values)) plans
-      else plans.indices.map((striped + (at -> plans(at).withStripes(key))).orElse(plans))
-    }
-  }
-
-  /** The plan with stripes if it is valid, and otherwise `plan`. */
-  private[spark] def checked(plan: SparkPlan)(withStripes: => SparkPlan): SparkPlan = {
-    val valid = Try(withStripes.tap(it => Checked.required("KeyStripes", plan)(asHashes(it))))
-    Checked.unlessFailed("KeyStripes", valid).getOrElse(plan)
-  }
+  private[spark] val flaws: PlanFlaws.Check[SparkPlan] =
+    (before, after) => PlanFlaws.inAQuery(before, asHashes(after))
 
   /**
    * Spark's operators cannot reason about stripes, so each is validated as a hash of its key. That hash
@@ -190,20 +150,6 @@ object KeyStripes {
     case exchange @ ShuffleExchangeExec(ByStripes(key, of), _, _, _) =>
       exchange.copy(outputPartitioning = HashPartitioning(Seq(key), of.partitions + 1))
   }
-
-  /** If the stripes turn out uneven, the sort's other columns have been sent for nothing. */
-  private def pays(sort: ScanUse, riders: Seq[ScanUse], striped: Iterable[JobPlan]): Boolean = {
-    val table = sort.scan.snapshot
-    val sentAnyway = riders.filter(_.takesNearlyAllRows).flatMap(_.scan.columns).toSet
-    val joined = striped
-      .flatMap(_.physical.collect { case ShuffleExchangeExec(_: ByStripes, rows, _, _) => rows })
-      .flatMap(_.collect { case scan: ChunkScan => scan.snapshot })
-      .groupMapReduce(_.table.name)(_.plannedBytes)(_ max _) - table.table.name
-    2 * sort.scan.columns.count(sentAnyway) >= sort.scan.columns.size &&
-    joined.values.sum <= MaxJoinedPart * table.plannedBytes
-  }
-
-  private def stripedUses(job: JobPlan) = ScanUse.in(job.physical).filter(_.stripes.nonEmpty)
 
   /** @param plan a whole query that has been prepared */
   private[plan] def find(key: StripedKey, partitions: Int, plan: SparkPlan): Option[KeyStripes] =
@@ -256,7 +202,7 @@ object KeyStripes {
    * @param copies the columns of the query's output that have that key's value
    * @param use of the table, as if it were shuffled by that key alone
    */
-  private final case class TableSort(
+  private[plan] final case class TableSort(
       exchange: ShuffleExchangeExec,
       first: SortOrder,
       copies: Seq[Attribute],
@@ -270,7 +216,7 @@ object KeyStripes {
     case column: Attribute if keys.exists(_.semanticEquals(column)) => column
   }
 
-  private def sortOf(plan: SparkPlan): Option[TableSort] = plan match {
+  private[plan] def sortOf(plan: SparkPlan): Option[TableSort] = plan match {
     case ProjectExec(columns, rows) =>
       for {
         sort <- sortOf(rows)

@@ -23,22 +23,18 @@ import org.apache.spark.sql.types._
  *
  * Spark never reads a rejected folder, so its rows must reach no test that they could make throw. The
  * tests of the folders therefore come first.
- *
- * @param revision see [[Choices.Revision]]
  */
-final case class PruneFolders(revision: Int) extends Rule[LogicalPlan] with PredicateHelper {
-  import PruneFolders._
+object PruneFolders extends Rule[LogicalPlan] with PredicateHelper {
 
   override def apply(plan: LogicalPlan): LogicalPlan = plan.transform {
-    case Filter(condition, table @ StoredTable(snapshot, output))
-        if snapshot.hasFolders && (condition.deterministic || revision > 3) =>
+    case Filter(condition, table @ StoredTable(snapshot, output)) if snapshot.hasFolders =>
       val segments = snapshot.table.segments.asScala.toSeq
       val inFolders = AttributeSet(segments.flatMap(folderColumns(_, output)))
       val (first, rest) = splitConjunctivePredicates(condition).partition { test =>
         test.deterministic && test.references.subsetOf(inFolders)
       }
       val parts =
-        if (revision < 4 || rest.forall(Total(_))) first ++ rest
+        if (rest.forall(Total(_))) first ++ rest
         else guarded(first ++ implied(rest, inFolders), rest, table)
       Filter(parts.reduce(And), table.copy(snapshot = by(condition, snapshot, output)))
   }
@@ -61,9 +57,6 @@ final case class PruneFolders(revision: Int) extends Rule[LogicalPlan] with Pred
       }
     }
   }
-}
-
-object PruneFolders extends PredicateHelper {
 
   /**
    * A test that cannot throw, and that drops the rows of the folders that `test` rejects. None if it

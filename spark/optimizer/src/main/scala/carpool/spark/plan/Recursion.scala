@@ -37,6 +37,7 @@ import carpool.spark.task.{CountExec, RowsBroadcast}
  * @param fetch runs a stage of one partition, and all that it needs, and gives its blocks
  */
 final class Recursion(
+    rules: StageRules,
     salt: String,
     planOf: LogicalPlan => SparkPlan,
     fetch: Stage => Array[Byte]
@@ -109,12 +110,12 @@ final class Recursion(
       }
 
   private def run(query: LogicalPlan, rowsWanted: Option[Long]): Level = unroll(
-    JobPlan.prepare(planOf(withFixedTables(query)))
+    rules.beforeCutting(planOf(withFixedTables(query)))
   ) match {
     case local: LocalTableScanExec => Few(local.executeCollect().toSeq)
     case plan =>
       val limited = rowsWanted.fold(plan)(rows => LocalLimitExec(rows.toInt, plan))
-      val cut = new StageCutter(salt, _ => None).lastStage(limited).plan
+      val cut = new StageCutter(rules, salt, _ => None).lastStage(limited).plan
       val inTurn = RoundRobinPartitioning(plan.conf.defaultNumShufflePartitions)
       val stage = new Stage(cut, Some(inTurn), None, salt)
       val count = gather(CountExec(StageScan(stage, Nil, Nil))).map(_.getLong(0)).sum

@@ -9,9 +9,9 @@ import carpool.shuffle.tasks.Reruns
 import carpool.spark.common.{Identified, Settings}
 import carpool.spark.operators.CheaperExpressions
 import carpool.spark.plan.rules.{
-  Checked,
   HiddenRandomness,
   KnownDeterministic,
+  PlanFlaws,
   PrecompiledExec,
   TodaysDate
 }
@@ -34,6 +34,8 @@ import org.apache.spark.sql.types.StructType
 
 /** Gives a stage the data that it names. Stages it asks about have been run, or are run now. */
 trait Binder {
+  def rules: StageRules
+
   def chunk(file: StoredFile): BlockSource
   def partition(stage: Stage, partition: Int): RowSource
 
@@ -231,17 +233,17 @@ class Stage(
       case files: StripeFilesExec => files.child
       case operator: Bindable => operator.bind(binder.chunk)
     }
-    val valid = Checked.withinAStage.required("Binding", plan)(bound)
-    val compiled =
-      CollapseCodegenStages()(FasterOperators(valid, partitioning.nonEmpty, binder.writesFiles))
+    PlanFlaws.requireNone("Binding", PlanFlaws.inAStage(plan, bound))
+    val output =
+      if (partitioning.nonEmpty) StageOutput.Shuffle
+      else if (binder.writesFiles) StageOutput.Files
+      else StageOutput.Rows
+    val compiled = CollapseCodegenStages()(binder.rules.withinAStage(bound, output))
     // Metrics are created lazily and need the session, which a task does not have. Some operators,
     // such as that of MERGE, first use theirs in a task.
     compiled.foreach(_.metrics)
     val rows =
       (if (binder.sendsBytecode) PrecompiledExec.throughout(compiled) else compiled).execute()
-    val hotKeys = fetched.filter(_.plan.exists(_.isInstanceOf[HotKeysExec])).map { stage =>
-      rowsOf(stage).head.getArray(0).toIntArray().toSeq
-    }
     val keys = partitioning.map(Subqueries.inKeys(_)(values))
     val route = router(keys, sample.map(rowsOf))
     val cuts = stripeFiles.fold[FileCuts](FileCuts.OneForEachInput) { files =>
@@ -252,7 +254,6 @@ class Stage(
     Stage.Bound(
       Stage.withAnInput(settings.around(rows, plan.session)),
       route,
-      hotKeys,
       broadcasts.result(),
       tables.result(),
       cuts
@@ -292,13 +293,11 @@ object Stage {
   /**
    * The partitions of `rows` are the stage's inputs.
    *
-   * @param hotKeys for each of its [[SkewedJoins]], the hashes of the keys that are split
    * @param joinTables the broadcasts that were made for this stage alone
    */
   final case class Bound(
       rows: RDD[InternalRow],
       router: Router,
-      hotKeys: Seq[Seq[Int]] = Nil,
       broadcasts: Seq[BroadcastCost] = Nil,
       joinTables: Seq[Broadcast[_]] = Nil,
       cuts: FileCuts = FileCuts.OneForEachInput

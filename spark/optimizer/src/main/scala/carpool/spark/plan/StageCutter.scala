@@ -5,7 +5,7 @@ import scala.util.chaining._
 
 import carpool.metadata.common.UserError
 import carpool.planner.Limits.ENOUGH_PARTITIONS
-import carpool.spark.plan.rules.{Checked, NeighbourPartitioning, UserFunctions}
+import carpool.spark.plan.rules.{NeighbourPartitioning, PlanFlaws, UserFunctions}
 import org.apache.spark.carpool.task.EnterFile
 import org.apache.spark.sql.catalyst.expressions.{ScalarSubquery => _, _}
 import org.apache.spark.sql.catalyst.plans.physical._
@@ -19,6 +19,7 @@ import org.apache.spark.util.AccumulatorV2
  * @param shortcut may give something else to read in place of an exchange
  */
 private[plan] final class StageCutter(
+    rules: StageRules,
     salt: String,
     shortcut: ShuffleExchangeExec => Option[SparkPlan],
     known: StageCutter.Known = new StageCutter.Known
@@ -36,7 +37,8 @@ private[plan] final class StageCutter(
         StageBroadcast(once(exchange)(broadcast(cut(child))), mode, child.output)
     }
     own.foreach(requireKnownFiles)
-    Checked.withinAStage.required("StageCutter", plan)(own).transformAllExpressions(cutSubquery)
+    PlanFlaws.requireNone("StageCutter", PlanFlaws.inAStage(plan, own))
+    own.transformAllExpressions(cutSubquery)
   }
 
   /** Reads the exchange's own stage, and not a shortcut. */
@@ -44,7 +46,7 @@ private[plan] final class StageCutter(
     StageScan(once(exchange)(shuffle(exchange))).copy(output = exchange.output)
 
   private val cutSubquery: Subqueries.Rewrite = { case subquery: ExecSubqueryExpression =>
-    val rows = StageScan(once(subquery.plan)(gather(cut(JobPlan.prepare(subquery.plan.child)))))
+    val rows = StageScan(once(subquery.plan)(gather(cut(rules.beforeCutting(subquery.plan.child)))))
     subquery.withNewPlan(SubqueryExec("value", rows))
   }
 

@@ -8,7 +8,8 @@ import carpool.metadata.catalog.{PartitionFolder, Segment, Table}
 import carpool.metadata.jobs.{Decisions, Job}
 import carpool.metadata.spec.StoredFile
 import carpool.spark.common.Settings
-import carpool.spark.plan.{JobPlan, RunOrder, LocalSpark, Stage}
+import carpool.spark.plan.{LocalSpark, RunOrder, Stage}
+import carpool.spark.plan.jobs.JobPlan
 import carpool.spark.task.Router
 import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.types.StructType

@@ -8,6 +8,7 @@ import scala.util.Using
 import carpool.metadata.common.Json
 import carpool.metadata.jobs.PlanChoices
 import carpool.spark.common.Settings
+import carpool.spark.plan.jobs.Choices
 import org.junit.jupiter.api.Assertions.{assertEquals, assertFalse, assertTrue}
 import org.junit.jupiter.api.Test
 

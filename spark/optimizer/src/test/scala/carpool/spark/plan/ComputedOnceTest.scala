@@ -3,6 +3,7 @@ package carpool.spark.plan
 import scala.collection.mutable
 
 import carpool.metadata.catalog.Table
+import carpool.spark.plan.jobs.{JobPlan, PlanRules}
 import carpool.spark.task.CountExec
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan
 import org.apache.spark.sql.execution._
@@ -90,7 +91,7 @@ class ComputedOnceTest {
       read ++= level.collect { case scan: StoredTable => scan.snapshot }
       LocalTableScanExec(level.output, Nil, None)
     }
-    new Recursion("", planOf, _ => Array.emptyByteArray).unroll(plan)
+    new Recursion(PlanRules, "", planOf, _ => Array.emptyByteArray).unroll(plan)
     assertEquals(Seq(followed.table), read.map(_.table).toSeq)
     assertNotSame(followed, read.head)
   }
@@ -98,6 +99,7 @@ class ComputedOnceTest {
   private def runsOfRecursions(plan: SparkPlan): Int = {
     val fetched = mutable.Buffer.empty[Stage]
     val recursion = new Recursion(
+      PlanRules,
       "",
       level => spark.session.sessionState.executePlan(level).executedPlan,
       stage => { fetched += stage; Array.emptyByteArray }

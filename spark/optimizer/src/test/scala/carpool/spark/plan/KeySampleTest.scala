@@ -2,6 +2,7 @@ package carpool.spark.plan
 
 import scala.util.Using
 
+import carpool.spark.plan.jobs.JobPlan
 import org.junit.jupiter.api.Assertions.assertEquals
 import org.junit.jupiter.api.Test
 

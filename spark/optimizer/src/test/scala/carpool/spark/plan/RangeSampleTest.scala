@@ -7,6 +7,7 @@ import carpool.link.Digest
 import carpool.metadata.catalog.{LoadRecord, PartitionFolder, Segment, Table}
 import carpool.metadata.jobs.{Decisions, Job}
 import carpool.metadata.spec.StoredFile
+import carpool.spark.plan.jobs.JobPlan
 import carpool.spark.task.RowSample
 import org.apache.spark.sql.types.StructType
 import org.junit.jupiter.api.{AfterAll, Test, TestInstance}

@@ -4,6 +4,7 @@ import scala.annotation.nowarn
 import scala.jdk.CollectionConverters._
 
 import carpool.metadata.jobs.{Decisions, Job}
+import carpool.spark.plan.jobs.{JobPlan, SqlScript}
 import carpool.spark.plan.text.SeedsAndClock
 import org.apache.spark.sql.classic.SparkSession
 import org.assertj.core.api.Assertions.assertThat

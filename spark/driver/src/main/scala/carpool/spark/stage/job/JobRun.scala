@@ -12,7 +12,8 @@ import carpool.metadata.spec.StoredFile
 import carpool.shuffle.health.{Setback, StageFailure}
 import carpool.shuffle.health.StageFailure.FailureKind
 import carpool.shuffle.output.{OutputCommitter, Part}
-import carpool.spark.plan.{Choices, JobPlan, Stage}
+import carpool.spark.plan.Stage
+import carpool.spark.plan.jobs.{Choices, JobPlan}
 import carpool.spark.stage.{
   CostEstimate,
   InputTraffic,

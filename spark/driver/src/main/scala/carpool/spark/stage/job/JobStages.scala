@@ -6,8 +6,9 @@ import carpool.link.Digest
 import carpool.metadata.metrics.StageReport
 import carpool.shuffle.health.StageFailure
 import carpool.shuffle.health.StageFailure.FailureKind
-import carpool.spark.adaptive.{AdaptivePlanner, Decision}
+import carpool.spark.adaptive.Decision
 import carpool.spark.plan.Stage
+import carpool.spark.plan.jobs.AdaptivePlanner
 import carpool.spark.stage.{ExpectedOutput, StageOptions, StageRuns}
 import carpool.spark.stage.context.StageContext
 

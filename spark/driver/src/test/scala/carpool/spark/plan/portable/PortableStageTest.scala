@@ -5,8 +5,9 @@ import java.nio.file.Files
 import scala.collection.mutable
 
 import carpool.link.Digest
-import carpool.spark.adaptive.{AdaptivePlanner, LocalJobs}
+import carpool.spark.adaptive.LocalJobs
 import carpool.spark.plan._
+import carpool.spark.plan.jobs.{AdaptivePlanner, JobPlan, PlanRules}
 import org.apache.spark.sql.execution.SparkPlan
 import org.junit.jupiter.api.Assertions._
 import org.junit.jupiter.api.{AfterAll, Test, TestInstance}
@@ -44,7 +45,7 @@ class PortableStageTest {
     jobs.plan(sql, settings).stages.asInstanceOf[LastStage].draft.get.executed
 
   private def bytesOf(last: SparkPlan): Seq[Byte] = last.session.withActive {
-    jobs.newReference().fetch(new StageCutter("", _ => None).gather(last)).toSeq
+    jobs.newReference().fetch(new StageCutter(PlanRules, "", _ => None).gather(last)).toSeq
   }
 
   private def sharing(
@@ -73,7 +74,8 @@ class PortableStageTest {
     )
   } {
     val last = AdaptivePlanner(jobs.plan(sql, settings).stages).await(jobs.newReference().fetch)
-    val whole = last.plan.session.withActive(new StageCutter("", _ => None).gather(last.plan))
+    val whole =
+      last.plan.session.withActive(new StageCutter(PlanRules, "", _ => None).gather(last.plan))
     assertArrayEquals(
       jobs.newReference().fetch(whole),
       jobs.newReference().fetch(inDriver(whole)),

@@ -1,7 +1,7 @@
 package carpool.spark.plan.portable
 
 import carpool.spark.plan._
-import carpool.spark.plan.rules.UserFunctions
+import carpool.spark.plan.rules.{DisabledRules, UserFunctions}
 import carpool.spark.plan.sandbox.SandboxedFunctions
 import org.apache.spark.carpool.SettingsRegistry
 import org.apache.spark.sql.SparkSession
@@ -91,10 +91,10 @@ object PortableStage {
     Packed(portable, tables, earlier)
   }
 
-  /** Those that could change what a stage's tasks compute. */
+  /** Those that could change what a stage's tasks compute, or how. */
   private[portable] def settingsOf(session: SparkSession): Seq[(String, String)] =
     session.conf.getAll.toList.sorted.filter { case (key, _) =>
-      key.startsWith("spark.sql.") && SettingsRegistry.hasSql(key) &&
+      key == DisabledRules.Key || key.startsWith("spark.sql.") && SettingsRegistry.hasSql(key) &&
       !SQLConf.isStaticConfigKey(key) && !NotOfStages.matches(key)
     }
 

@@ -4,6 +4,8 @@ import scala.util.Try
 
 import carpool.link.Digest
 import carpool.spark.plan._
+import carpool.spark.plan.jobs.{JobPlan, PlanRules}
+import carpool.spark.plan.sharing.SharedScans
 import org.apache.spark.sql.execution.SparkPlan
 
 /**
@@ -28,7 +30,7 @@ object ScanForecast {
   /** @param query as Spark has planned it */
   def of(job: String, query: SparkPlan): Seq[ForeseenScan] = query.session.withActive {
     for {
-      use <- usesIn(JobPlan.prepare(query))
+      use <- usesIn(PlanRules.beforeCutting(query))
       bare = use.copy(exchange = use.exchange.copy(child = use.scan), steps = use.scan)
       encoded <- Try(PlanCodec.encode(bare)).toOption
       if encoded.tables.size == 1 && encoded.stages.isEmpty
@@ -38,7 +40,7 @@ object ScanForecast {
   /** @param forecast is asked for only if the query has a shuffle that could be shared */
   def sharing(query: SparkPlan, salt: String, forecast: => Seq[ForeseenScan]): Sharing =
     query.session.withActive {
-      val physical = JobPlan.prepare(query)
+      val physical = PlanRules.beforeCutting(query)
       val tables = usesIn(physical).map(use => basisOf(use) -> use.scan.snapshot).toMap
       val uses = for {
         foreseen <- if (tables.isEmpty) Nil else forecast

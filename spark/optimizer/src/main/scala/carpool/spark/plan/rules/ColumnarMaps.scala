@@ -16,20 +16,18 @@ import org.apache.spark.sql.types.LongType
  */
 object ColumnarMaps {
 
-  /**
-   * @param transitions makes a plan that gives rows out of one that has columnar operators
-   */
-  def apply(plan: SparkPlan, transitions: SparkPlan => SparkPlan): SparkPlan = {
+  /** Neither plan has its [[RowTransitions]] yet. */
+  def apply(plan: SparkPlan): SparkPlan = {
     val columnOf = origins(plan)
     val copied = plan.output.map(columnOf.getOrElse(_, BatchRow.COMPUTED))
-    if (copied.forall(_ == BatchRow.COMPUTED)) transitions(plan)
+    if (copied.forall(_ == BatchRow.COMPUTED)) plan
     else {
       val computed = plan.output.zip(copied).collect { case (field, BatchRow.COMPUTED) => field }
       val child = onlyRenamed(plan).filter(_ => computed.isEmpty).getOrElse {
         val number = AttributeReference("row_number_in_scan", LongType, nullable = false)()
         val rows = ProjectExec(computed :+ number, narrowed(plan, AttributeSet(computed), number))
         val isFlat = computed.forall(it => BatchRow.canCopy(it.dataType))
-        transitions(if (isFlat) PagesOfBatchesExec(rows) else rows)
+        if (isFlat) PagesOfBatchesExec(rows) else rows
       }
       ColumnarMapExec(plan.output, copied, child)
     }

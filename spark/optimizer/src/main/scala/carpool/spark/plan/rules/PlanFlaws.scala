@@ -8,13 +8,27 @@ import org.apache.spark.sql.execution.exchange.ShuffleExchangeExec
 import org.apache.spark.sql.execution.joins.ShuffledJoin
 
 /** Compares what each operator of a physical plan requires with what its children declare. */
-private[plan] object PlanFlaws {
+private[spark] object PlanFlaws {
+
+  /** Says what is wrong with the second plan, which a rule has made of the first. */
+  type Check[Plan] = (Plan, Plan) => Seq[String]
+
+  val inAQuery: Check[SparkPlan] = added(_, _, checksPartitions = true)
+
+  /** Checks only columns and orders, since the leaves of a stage declare no partitioning. */
+  val inAStage: Check[SparkPlan] = added(_, _, checksPartitions = false)
+
+  def unchecked[Plan]: Check[Plan] = (_, _) => Nil
+
+  /** Throws rather than risk wrong rows. */
+  def requireNone(maker: String, flaws: Seq[String]): Unit = for (flaw <- flaws.headOption)
+    throw new IllegalStateException(s"$maker made an invalid plan, in which $flaw")
 
   /**
    * What is wrong with `after` that was not wrong with `before`, in words. Spark's own plans have a
    * few flaws in name only, such as an operator that does not declare the columns that it makes.
    */
-  def added(before: SparkPlan, after: SparkPlan, checksPartitions: Boolean): Seq[String] =
+  private def added(before: SparkPlan, after: SparkPlan, checksPartitions: Boolean): Seq[String] =
     if (after eq before) Nil
     else if (!haveSameColumns(before, after))
       Seq(

@@ -14,29 +14,25 @@ import org.apache.spark.sql.execution.window.WindowExecBase
  *
  * Operators count as copies if they compute the same kind of value from the same tables.
  *
- * @param revision plans before revision 4 were made without this rule
  * @param sourceOf names what a leaf reads, whichever of its columns and chunks
  */
 private[plan] final class RepeatedReads(
     query: SparkPlan,
-    revision: Int,
     sourceOf: SparkPlan => String
 ) {
   import RepeatedReads._
 
-  private val (drawnTwice, orderedTwice) =
-    if (revision < 4) (Set.empty[Reading], Set.empty[Reading])
-    else {
-      val subqueries = query.subqueriesAll
-      val draws = (query +: subqueries).flatMap(readingsIn(_, drawnBy))
-      // Spark does not promise that these agree. But a query that compares a value with its own
-      // maximum counts on it, and a subquery is never planned again.
-      val ordered = subqueries.flatMap(readingsIn(_, orderedBy)).toSet
-      (
-        draws.diff(draws.distinct).toSet,
-        if (ordered.isEmpty) ordered else readingsIn(query, orderedBy).filter(ordered).toSet
-      )
-    }
+  private val (drawnTwice, orderedTwice) = {
+    val subqueries = query.subqueriesAll
+    val draws = (query +: subqueries).flatMap(readingsIn(_, drawnBy))
+    // Spark does not promise that these agree. But a query that compares a value with its own
+    // maximum counts on it, and a subquery is never planned again.
+    val ordered = subqueries.flatMap(readingsIn(_, orderedBy)).toSet
+    (
+      draws.diff(draws.distinct).toSet,
+      if (ordered.isEmpty) ordered else readingsIn(query, orderedBy).filter(ordered).toSet
+    )
+  }
 
   def areAny: Boolean = drawnTwice.nonEmpty || orderedTwice.nonEmpty
 

@@ -122,7 +122,7 @@ class ColumnarMapsTest {
 
   @Test def anOperatorThatReadsAheadIsLeftAlone(): Unit = {
     val plan = planOf("SELECT * FROM t SORT BY kind", table(Log, Nil))
-    assertThat(ColumnarMaps(plan, identity) eq plan).isTrue
+    assertThat(ColumnarMaps(plan) eq plan).isTrue
   }
 
   /** Defines the views `t`, which is to be read from these blocks, and `d`. */
@@ -142,7 +142,7 @@ class ColumnarMapsTest {
     }
 
   private def columnar(plan: SparkPlan): RDD[InternalRow] = {
-    val map = ColumnarMaps(plan, ApplyColumnarRulesAndInsertTransitions(Nil, false)(_))
+    val map = RowTransitions(ColumnarMaps(plan))
     assertThat(map.isInstanceOf[ColumnarMapExec]).as(s"$plan").isTrue
     CollapseCodegenStages()(map).execute()
   }

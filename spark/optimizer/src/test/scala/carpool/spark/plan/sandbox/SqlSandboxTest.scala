@@ -6,6 +6,8 @@ import scala.annotation.nowarn
 import scala.io.Source
 import scala.jdk.CollectionConverters._
 
+import carpool.spark.plan.LocalSpark
+import carpool.spark.plan.jobs.JobPlan
 import org.apache.spark.sql.catalyst.analysis.{FunctionRegistry, TableFunctionRegistry}
 import org.assertj.core.api.Assertions.assertThat
 import org.junit.jupiter.api.{AfterAll, Test, TestInstance}
@@ -14,7 +16,6 @@ import org.junit.jupiter.api.io.TempDir
 
 import carpool.metadata.jobs.{Decisions, Job}
 import carpool.spark.common.{Failures, Settings}
-import carpool.spark.plan.{JobPlan, LocalSpark}
 
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 @nowarn("cat=lint-missing-interpolator")

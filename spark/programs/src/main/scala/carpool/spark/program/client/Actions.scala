@@ -10,6 +10,7 @@ import scala.util.Using
 import carpool.link.Digest
 import carpool.metadata.spec.StoredFile
 import carpool.spark.plan.{Binder, Stage, ToHolders}
+import carpool.spark.plan.jobs.PlanRules
 import carpool.spark.plan.rules.UserFunctions
 import carpool.spark.program.client.FileTables.Changes
 import carpool.spark.program.client.reads.{Locally, PartialReads}
@@ -156,6 +157,7 @@ private final class Actions(application: Application) extends Internals.Elsewher
     application.fileTables.changesTo(stage.lineage.flatMap(_.scans).map(_.snapshot))
 
   private def bind(stage: Stage, changes: Changes): Stage.Bound = stage.bind(new Binder {
+    override def rules = PlanRules
     private val earlier = stage.inputs.map(input => input.id -> shipped(input, changes)).toMap
     private val tables =
       stage.scans.flatMap(s => s.snapshot.chunks.map(_ -> s.snapshot)).toMap

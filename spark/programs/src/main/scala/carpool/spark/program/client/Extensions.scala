@@ -5,8 +5,8 @@ import carpool.metadata.jobs.ApplicationSpec
 import carpool.spark.common.Settings
 import carpool.spark.lake.{Metastore, NeededOutputs, TableWrites}
 import carpool.spark.operators.StableSortExec
-import carpool.spark.plan.{JobPlan, StoredTable}
-import carpool.spark.plan.rules.DistinctsInQueryOrder
+import carpool.spark.plan.StoredTable
+import carpool.spark.plan.jobs.PlanRules
 import carpool.spark.program.client.reads.Locally
 import carpool.spark.program.compat.ProgramSettings
 import carpool.spark.program.sinks.RecordedCommandExec
@@ -130,8 +130,8 @@ private object Extensions {
     Application.current.settings.checkSession(key => session.conf.get(key, Settings.Sql(key)))
     ProgramSettings.SessionKeys.foreach(key => session.conf.set(key, Settings.Sql(key)))
     val experimental = session.experimental
-    if (!experimental.extraOptimizations.contains(DistinctsInQueryOrder)) {
-      experimental.extraOptimizations ++= JobPlan.optimizations(Application.current.launch.revision)
+    if (!experimental.extraOptimizations.contains(PlanRules.AfterSparksOptimizer)) {
+      experimental.extraOptimizations :+= PlanRules.AfterSparksOptimizer
     }
     Application.current.tables.lostBy(plan).foreach { table =>
       throw new UserError(

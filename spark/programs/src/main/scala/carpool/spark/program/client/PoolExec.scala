@@ -2,11 +2,11 @@ package carpool.spark.program.client
 
 import java.util.UUID
 
-import carpool.spark.plan.{Choices, ChunkScan}
+import carpool.spark.plan.{ChunkScan, Recursion, Shortcuts, Stage}
+import carpool.spark.plan.exchanges.{QueryUse, Replies}
+import carpool.spark.plan.jobs.{AdaptivePlanner, Choices, JobPlan, PlanRules}
 import carpool.spark.program.protocol.Request
-import carpool.spark.adaptive.AdaptivePlanner
 import org.apache.spark.sql.catalyst.plans.physical.HashPartitioning
-import carpool.spark.plan.{JobPlan, Recursion, Shortcuts, Stage}
 import carpool.spark.plan.rules.UserFunctions
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.InternalRow
@@ -62,8 +62,6 @@ private final case class PoolExec(@transient query: SparkPlan, isWritten: Boolea
   @transient lazy val lastStageToCache: Stage =
     adapted(keepsLayout = query.outputPartitioning.isInstanceOf[HashPartitioning])
 
-  private def revision = Application.current.launch.revision
-
   private def adapted(keepsLayout: Boolean): Stage = {
     val last = AdaptivePlanner(planned, keepsLayout).await(Application.current.actions.fetch)
     // A program has no recorded plan from which its report could take these.
@@ -81,24 +79,25 @@ private final case class PoolExec(@transient query: SparkPlan, isWritten: Boolea
     val salt = (Shipper.settingsOf(session) ++ own).mkString
     def planOf(level: LogicalPlan) =
       PoolExec.inside(session.sessionState.executePlan(level).executedPlan)
-    val recursion = new Recursion(salt, planOf, Application.current.actions.fetch)
+    val recursion = new Recursion(PlanRules, salt, planOf, Application.current.actions.fetch)
     val shortcuts =
       Application.current.sharedWork
-        .fold[Shortcuts](Shortcuts.Absent)(_.shortcutsFor(withReplies, salt))
-    session.withActive(JobPlan.stagesOf(recursion.unroll(withReplies), salt, shortcuts, revision))
+        .fold[Shortcuts](Shortcuts.Absent)(_.shortcutsFor(withExchanges, salt))
+    session.withActive(JobPlan.stagesOf(recursion.unroll(withExchanges), salt, shortcuts))
   }
 
   /**
-   * The query with the replies that pay. It gets none if it observes rows, which a reply scans twice,
-   * or if its files have changed, since a reply needs the very chunks that the request came from.
+   * The query with Carpool's exchanges. It keeps no reply if its files have changed, since a reply needs
+   * the very chunks that the request came from. No rule may ask that, for the asking can fail.
    */
-  @transient lazy val withReplies: SparkPlan = {
+  @transient lazy val withExchanges: SparkPlan = {
     def tables = query.collect { case scan: ChunkScan => scan.snapshot }
-    Option
-      .when(isWritten && children.isEmpty)(session.withActive(JobPlan.withReplies(query, revision)))
-      .flatten
-      .filter(_ => Application.current.fileTables.changesTo(tables).isEmpty)
-      .getOrElse(query)
+    val use = QueryUse(isOnlySaved = isWritten, isObserved = children.nonEmpty)
+    val planned = session.withActive(PlanRules.exchanges(query, use))
+    Replies
+      .originalOf(planned)
+      .filter(_ => Application.current.fileTables.changesTo(tables).nonEmpty)
+      .getOrElse(planned)
   }
 
   def asWritten: PoolExec = session.withActive(copy(isWritten = true))

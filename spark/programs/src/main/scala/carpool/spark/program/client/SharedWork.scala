@@ -23,7 +23,7 @@ private final class SharedWork(host: HostLine, shipper: Shipper) {
     Iterator.continually(host(Request.NextToForesee)).takeWhile(_.nonEmpty).flatten.foreach {
       next =>
         val scans = ScriptPreview.of(SparkSession.active, next.file, next.sql) {
-          case whole: PoolExec => ScanForecast.of(next.job, whole.asWritten.withReplies)
+          case whole: PoolExec => ScanForecast.of(next.job, whole.asWritten.withExchanges)
           case _ => Nil
         }
         host(Request.Foresaw(next.job, scans.toList))

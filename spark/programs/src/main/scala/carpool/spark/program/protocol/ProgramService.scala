@@ -14,7 +14,7 @@ import scala.util.Try
 import carpool.link.Digest
 import carpool.metadata.catalog.Table
 import carpool.metadata.common.{Json, Names}
-import carpool.metadata.jobs.{ApplicationSpec, Job, Output, ProgramReads, Redactor}
+import carpool.metadata.jobs.{ApplicationSpec, Job, Output, PlanRevisions, ProgramReads, Redactor}
 import carpool.metadata.spec.StoredFile
 import carpool.spark.common.Failures
 import carpool.spark.plan.{BroadcastCost, Snapshot, Stage, ToHolders}
@@ -149,7 +149,7 @@ final class ProgramService(
     }
     val schema = Option.when(written.size == 1)(written.head._2._1.schema.json)
     new Output(launch.run, files.asJava, schema.orNull, java.util.Map.of())
-      .withProgramRevision(launch.revision)
+      .withProgramRevision(PlanRevisions.OF_PROGRAMS)
   }
 
   /** Call it once the application has ended. */

@@ -6,7 +6,7 @@ import scala.util.{Try, Using}
 
 import carpool.metadata.Pool
 import carpool.spark.common.Settings
-import carpool.spark.plan.Exercises
+import carpool.spark.plan.jobs.Exercises
 import org.apache.hadoop.fs.FileSystem
 import org.apache.spark.carpool.Packer
 import org.apache.spark.sql.classic.SparkSession

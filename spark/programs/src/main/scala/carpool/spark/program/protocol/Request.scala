@@ -10,7 +10,6 @@ import carpool.metadata.common.Json
 import carpool.metadata.jobs.{FencingToken, JobRecord, ProgramReads}
 import carpool.metadata.spec.StoredFile
 import carpool.shuffle.tasks.Reruns
-import carpool.spark.plan.Choices
 import carpool.spark.plan.portable.{ForeseenScan, PortableStage}
 
 /** What an application asks of its host. `A` is the answer. */
@@ -120,7 +119,6 @@ final case class Update(ids: IndexedSeq[Long], values: Array[Byte])
  * @param neededOutputs changes when a job that it needs has another result
  * @param hasPeers whether it may ask about its [[Peers]], and hand over plans
  * @param mayStay whether the host has use for the process afterwards: see [[Request.Finish]]
- * @param revision of the planning rules. Only the reference of an earlier release's run has an old one.
  */
 final case class Launch(
     job: Array[Byte],
@@ -133,8 +131,7 @@ final case class Launch(
     functionSalt: String = "",
     neededOutputs: String = "",
     hasPeers: Boolean = false,
-    mayStay: Boolean = false,
-    revision: Int = Choices.Revision
+    mayStay: Boolean = false
 ) {
 
   /** Begins the id of each segment that this try saves. The reference knows them by it. */

@@ -1,6 +1,7 @@
 package carpool.spark.program.client
 
-import carpool.spark.plan.{JobPlan, LocalSpark}
+import carpool.spark.plan.LocalSpark
+import carpool.spark.plan.jobs.JobPlan
 import org.apache.spark.sql.execution.{CollectMetricsExec, RangeExec}
 import org.apache.spark.sql.functions.{broadcast, col, count, udf}
 import org.junit.jupiter.api.{AfterAll, Test, TestInstance}

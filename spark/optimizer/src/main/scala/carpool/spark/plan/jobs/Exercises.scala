@@ -1,4 +1,4 @@
-package carpool.spark.plan
+package carpool.spark.plan.jobs
 
 import carpool.metadata.jobs.{Decisions, Job}
 import org.apache.spark.sql.SparkSession

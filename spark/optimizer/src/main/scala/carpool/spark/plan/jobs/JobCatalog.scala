@@ -1,4 +1,4 @@
-package carpool.spark.plan
+package carpool.spark.plan.jobs
 
 import java.util.Locale
 
@@ -6,6 +6,7 @@ import scala.collection.mutable
 
 import carpool.metadata.catalog.Table
 import carpool.metadata.common.{Names, UserError}
+import carpool.spark.plan.{Snapshot, StoredTable}
 import org.apache.spark.sql.catalyst.analysis.NoSuchTableException
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan
 import org.apache.spark.sql.classic.SparkSession

@@ -1,6 +1,7 @@
-package carpool.spark.plan
+package carpool.spark.plan.exchanges
 
 import carpool.spark.expression.Total
+import carpool.spark.plan.StoredTable
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.optimizer.JoinSelectionHelper
 import org.apache.spark.sql.catalyst.plans.{Inner, LeftOuter}

@@ -1,10 +1,11 @@
-package carpool.spark.plan
+package carpool.spark.plan.jobs
 
 import scala.collection.mutable
 import scala.util.matching.Regex
 
 import carpool.metadata.catalog.Table
 import carpool.metadata.common.UserError
+import carpool.spark.plan.{CachedTables, JobSettings, Snapshot}
 import carpool.spark.plan.text.SeedsAndClock
 import carpool.spark.plan.text.SqlText.{statementsOf, wordTextsOf, Reference, Statement, Variable}
 import carpool.spark.plan.sandbox.SqlSandbox

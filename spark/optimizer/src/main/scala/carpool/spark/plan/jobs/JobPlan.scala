@@ -1,4 +1,4 @@
-package carpool.spark.plan
+package carpool.spark.plan.jobs
 
 import java.time.Instant
 import java.util.UUID
@@ -10,24 +10,26 @@ import scala.util.Random
 import carpool.link.Digest
 import carpool.metadata.catalog.Table
 import carpool.metadata.common.UserError
-import carpool.metadata.jobs.{CodeInSql, Decisions, Job}
-import carpool.spark.expression.{KeptBrackets, SortedMaps}
+import carpool.metadata.jobs.{CodeInSql, Decisions, Job, PlanRevisions}
 import carpool.spark.output.ParquetPart
-import carpool.spark.plan.rules.{
-  AggregatesByJoinKeys,
-  Checked,
-  DistinctsInQueryOrder,
-  HiddenRandomness,
-  IntervalKeys,
-  LateColumns,
-  Repeatable,
-  TodaysDate,
-  UserFunctions
+import carpool.spark.plan.{
+  CachedTables,
+  Draft,
+  FixedParts,
+  JobSettings,
+  KeyStripes,
+  Recursion,
+  Shortcuts,
+  Snapshot,
+  Stage,
+  StageCutter,
+  StoredTable
 }
+import carpool.spark.plan.exchanges.QueryUse
+import carpool.spark.plan.rules.{HiddenRandomness, TodaysDate, UserFunctions, WithoutCodegen}
 import carpool.spark.plan.sandbox.SqlSandbox
 import carpool.spark.plan.text.SeedsAndClock
 import carpool.spark.task.{AttachExec, PartFormat}
-import org.apache.spark.sql.types.StructType
 import org.apache.spark.sql.{classic, AnalysisException, SparkSession}
 import org.apache.spark.sql.catalyst.expressions.Alias
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan
@@ -35,7 +37,6 @@ import org.apache.spark.sql.catalyst.trees.TreePattern.{CURRENT_LIKE, EXPRESSION
 import org.apache.spark.sql.catalyst.util.DateTimeUtils
 import org.apache.spark.sql.execution._
 import org.apache.spark.sql.execution.exchange.ShuffleExchangeExec
-import org.apache.spark.sql.catalyst.rules.Rule
 import org.apache.spark.sql.execution.joins.CartesianProductExec
 import org.apache.spark.sql.internal.SQLConf
 
@@ -44,7 +45,6 @@ import org.apache.spark.sql.internal.SQLConf
  *
  * @param executed as Spark planned it, without code generation
  * @param prepared the same, made independent of memory
- * @param revision see [[Choices.Revision]]
  * @param isRepeatable false if the job's own logic can give other rows each time
  * @param codeSalt part of the name of each of its stages, if it runs users' code
  * @param statements those of an SQL job, with their variables filled in
@@ -53,7 +53,6 @@ import org.apache.spark.sql.internal.SQLConf
 final class JobPlan private (
     executed: Option[SparkPlan],
     private[plan] val prepared: SparkPlan,
-    val revision: Int,
     val decisions: Decisions,
     val isRepeatable: Boolean,
     val format: PartFormat,
@@ -75,27 +74,28 @@ final class JobPlan private (
   /** Whether [[stages]] can't be run as they are, and say nothing of what the recursion reads. */
   val isRecursive: Boolean = Recursion.isIn(prepared)
 
-  /** Stripes change the order of rows, on which all readers of a cache or a subquery must agree. */
+  /** Stripes change the order of rows, and which of them a task that reads several partitions gets. */
   private[plan] def mayHaveStripes: Boolean =
-    executed.nonEmpty && revision > 0 && isRepeatable && mayShareStages && !isRecursive &&
-      prepared.subqueriesAll.isEmpty && !Draft.repeatedReadsIn(executed.get, revision).areAny &&
-      !executed.get.exists {
-        case _: CoalesceExec | _: CartesianProductExec => true
-        case step => CachedTables.isRoot(step)
-      }
+    PlanRules.Stripes.isOn(prepared.conf) && isRepeatable && mayShareStages && executed.exists {
+      query =>
+        new FixedParts(query).allowsNewShuffles && !query.exists {
+          case _: CoalesceExec | _: CartesianProductExec => true
+          case _ => false
+        }
+    }
 
   private val stripes = Option(decisions.stripedKey)
     .filter(_ => mayHaveStripes)
     .flatMap(KeyStripes.find(_, partitions, prepared))
 
-  val physical: SparkPlan = prepared.session.withActive(stripes.foldRight(prepared)(_.inQuery(_)))
+  val physical: SparkPlan = prepared.session.withActive(PlanRules.withStripes(prepared, stripes))
 
   /** A shuffle that a sort shares has whole rows, and so costs a job less than any request. */
   private[plan] lazy val forStripes: JobPlan = withoutReply.fold(this)(_())
 
   private[plan] def withStripes(key: Decisions.StripedKey): JobPlan = {
     val changed = decisions.withStripedKey(key)
-    new JobPlan(executed, prepared, revision, changed, isRepeatable, format, codeSalt, statements)
+    new JobPlan(executed, prepared, changed, isRepeatable, format, codeSalt, statements)
   }
 
   /** The last of the stages that the job has by itself. */
@@ -107,7 +107,10 @@ final class JobPlan private (
    */
   def outputId: String = {
     val name =
-      Digest.hasher.putDigest(stages.id).putLong(revision.toLong).putLong(partitions.toLong)
+      Digest.hasher
+        .putDigest(stages.id)
+        .putLong(PlanRevisions.OF_JOBS.toLong)
+        .putLong(partitions.toLong)
     statements.foldLeft(name)(_.putString(_)).finish.hex
   }
 
@@ -130,16 +133,17 @@ final class JobPlan private (
           beforeLevel()
           physical.session.sessionState.executePlan(level).executedPlan
         }
-        val whole = new Recursion(salted(decisions.salt), planOf, fetch).unroll(physical)
-        new StageCutter(salted(decisions.salt), _ => None).lastStage(whole)
+        val whole = new Recursion(PlanRules, salted(decisions.salt), planOf, fetch).unroll(physical)
+        new StageCutter(PlanRules, salted(decisions.salt), _ => None).lastStage(whole)
       }
 
   def cut(salt: String, shortcuts: Shortcuts = Shortcuts.Absent): Stage =
     physical.session.withActive {
-      executed.filter(_ => revision > 0 && !isRecursive) match {
+      executed.filter(_ => !isRecursive) match {
         case Some(query) =>
-          new Draft(query, revision, salted(salt), shortcuts, stripes).asPlanned(physical)
-        case None => new StageCutter(salted(salt), shortcuts.in(physical)).lastStage(physical)
+          new Draft(PlanRules, query, salted(salt), shortcuts, stripes).asPlanned(physical)
+        case None =>
+          new StageCutter(PlanRules, salted(salt), shortcuts.in(physical)).lastStage(physical)
       }
     }
 
@@ -147,6 +151,9 @@ final class JobPlan private (
 }
 
 object JobPlan {
+
+  /** Spark itself drops hints that it does not know, so the same text runs there too. */
+  private val SkewHint = """(?i)/\*\+[^*]*\bSKEW\b""".r
 
   /**
    * Throws [[UserError]] or Spark's own errors.
@@ -163,8 +170,7 @@ object JobPlan {
       decide: Seq[Snapshot] => Decisions,
       seed: Option[Long] = None,
       clock: Option[Decisions.Clock] = None,
-      codeSalt: String = "",
-      revision: Int = Choices.Revision
+      codeSalt: String = ""
   ): JobPlan = {
     val session = root.newSession().asInstanceOf[classic.SparkSession]
     session.withActive {
@@ -173,7 +179,7 @@ object JobPlan {
           val now = clock.fold(Instant.now)(it => DateTimeUtils.microsToInstant(it.micros))
           TodaysDate.setNight(session, now)
           val fixed = new SeedsAndClock(session, seed.getOrElse(Random.nextLong()), now)
-          ofSql(session, job, tables, decide, fixed, codeSalt, revision)
+          ofSql(session, job, tables, decide, fixed, codeSalt)
         case Job.STREAM =>
           job.settings.forEach(JobSettings.set(session, _, _))
           ofStream(new StreamPlan(job), tables, decide, codeSalt)
@@ -192,11 +198,11 @@ object JobPlan {
       new Snapshot(tables.find(_.name == name).getOrElse(throw noSuchTable(name)))
     }
     val decisions = decide(inputs)
-    val physical = prepare(job.physical(inputs, partitions(SparkSession.active, decisions)))
+    val physical =
+      PlanRules.beforeCutting(job.physical(inputs, partitions(SparkSession.active, decisions)))
     new JobPlan(
       None,
       physical,
-      Choices.Revision,
       decisions,
       isRepeatable = true,
       PartFormat.Text,
@@ -210,38 +216,30 @@ object JobPlan {
       tables: Seq[Table],
       decide: Seq[Snapshot] => Decisions,
       fixed: SeedsAndClock,
-      codeSalt: String,
-      revision: Int
+      codeSalt: String
   ) = {
     session.experimental.extraStrategies = Seq(StoredTable.Strategy, CachedTables.Strategy)
-    session.experimental.extraOptimizations = optimizations(revision)
+    session.experimental.extraOptimizations = Seq(PlanRules.AfterSparksOptimizer)
     SqlSandbox.install(session, job)
     if (CodeInSql.isAllowed(job)) session.conf.set(JobSettings.CallerKey, s"${UUID.randomUUID}")
     val script = new SqlScript(session, tables, fixed)
     job.settings.forEach(script.set(_, _))
-    val isHinted = SkewedJoins.areHinted(job.text)
-    if (isHinted && revision > 0) JobSettings.splitAnyHotKey(session)
+    if (SkewHint.findFirstIn(job.text).nonEmpty) JobSettings.splitAnyHotKey(session)
     val query = analyse(session, script, job)
     ParquetPart.check(ParquetPart.withDistinctNestedNames(query.analyzed.schema))
     val decisions = decide(tablesRead(session, query.analyzed, script.tablesNamed))
-    val count = partitions(session, decisions)
-    session.conf.set(SQLConf.SHUFFLE_PARTITIONS.key, count.toLong)
-    val executed =
-      if (isHinted && revision == 0) SkewedJoins.executedPlan(query, count)
-      else if (revision > 0)
-        Replies(withFewerExchanges(withoutCodegen(query.executedPlan), revision), revision)
-      else query.executedPlan
+    session.conf.set(SQLConf.SHUFFLE_PARTITIONS.key, partitions(session, decisions).toLong)
+    val executed = PlanRules.exchanges(query.executedPlan, QueryUse.OfAnSqlJob)
     val names = query.analyzed.output.map(_.name)
     def planOf(chosen: SparkPlan, withoutReply: Option[() => JobPlan]) = session.withActive {
-      val physical = named(prepare(chosen), names)
+      val physical = named(PlanRules.beforeCutting(chosen), names)
       new JobPlan(
-        Some(named(withoutCodegen(chosen), names)),
+        Some(named(WithoutCodegen(chosen), names)),
         physical,
-        revision,
         decisions,
         !script.dependsOnItsNight && script.sources.forall(isRepeatable) &&
           !TodaysDate.mayBeReadBy(physical),
-        parquet(ParquetPart.withDistinctNestedNames(physical.schema), revision),
+        PartFormat.Parquet(ParquetPart.withDistinctNestedNames(physical.schema)),
         Option.when(script.sources.exists(UserFunctions.areCalledBy))(codeSalt),
         script.statements.toSeq,
         withoutReply
@@ -252,30 +250,6 @@ object JobPlan {
     else if (decisions.stripedKey != null) planOf(query.executedPlan, None)
     else planOf(executed, Some(() => planOf(query.executedPlan, None)))
   }
-
-  /** The format in which that revision wrote these columns. */
-  def parquet(columns: StructType, revision: Int): PartFormat =
-    PartFormat.Parquet(columns, if (revision > 2) ParquetPart.MAX_TRIAL_BYTES else Int.MaxValue)
-
-  /** A subquery or a cached query may have to agree with another copy of an operator, ties and all. */
-  private def withFewerExchanges(plan: SparkPlan, revision: Int): SparkPlan =
-    if (
-      revision < 3 || plan.subqueriesAll.nonEmpty || plan.exists(CachedTables.isRoot) ||
-      Recursion.isIn(plan) || Draft.repeatedReadsIn(plan, revision).areAny
-    ) plan
-    else
-      Checked("AggregatesByJoinKeys", plan) {
-        def tableRows(rows: SparkPlan) =
-          rows.collect { case scan: ChunkScan => scan.snapshot.plannedRows }.maxOption.getOrElse(0L)
-        new AggregatesByJoinKeys(JobSettings.minRowsToSplit(plan.session), tableRows)
-          .apply(plan, CanonicalPlans.readTwiceIn(plan))
-      }
-
-  /** Carpool's own, after Spark's. */
-  def optimizations(revision: Int = Choices.Revision): Seq[Rule[LogicalPlan]] =
-    Seq(DistinctsInQueryOrder, PruneFolders(revision)) ++
-      (if (revision > 0) Seq(IntervalKeys, SmallerJoinsFirst, EarlyLookups) else Nil) ++
-      (if (revision > 3) Seq(SortedMaps, KeptBrackets) else Nil)
 
   /** The optimiser drops a projection that only changes the case of names, as `SELECT ID` does. */
   private def named(plan: SparkPlan, names: Seq[String]): SparkPlan =
@@ -320,32 +294,24 @@ object JobPlan {
     new JobPlan(
       None,
       last.plan,
-      Choices.Revision,
       decisions,
       isRepeatable,
       PartFormat.Parquet(ParquetPart.withDistinctNames(last.schema))
     )
   }
 
-  /** The last stage of one of an application's queries. */
+  /** The last stage of one of an application's queries, which has been through [[PlanRules.exchanges]]. */
   def stagesOf(
       query: SparkPlan,
       salt: String,
-      shortcuts: Shortcuts = Shortcuts.Absent,
-      revision: Int = Choices.Revision
+      shortcuts: Shortcuts = Shortcuts.Absent
   ): Stage =
-    if (revision == 0) new StageCutter(salt, _ => None).lastStage(prepare(query))
-    else new Draft(withoutCodegen(query), revision, salt, shortcuts).asPlanned(prepare(query))
+    new Draft(PlanRules, WithoutCodegen(query), salt, shortcuts)
+      .asPlanned(PlanRules.beforeCutting(query))
 
   private[plan] def regroupsPartitions(physical: SparkPlan): Boolean = physical
     .collectWithSubqueries { case step @ (_: CoalesceExec | _: CartesianProductExec) => step }
     .exists(_.exists(_.isInstanceOf[ShuffleExchangeExec]))
-
-  /** For one of an application's queries. None if no reply would pay. */
-  def withReplies(query: SparkPlan, revision: Int): Option[SparkPlan] =
-    Option
-      .when(revision > 0)(Replies(withoutCodegen(query), revision))
-      .filter(Replies.originalOf(_).nonEmpty)
 
   def segmentsOf(tables: Seq[Snapshot]): java.util.Map[String, java.util.List[String]] =
     tables.map(snapshot => snapshot.table.name -> snapshot.segmentIds.asJava).toMap.asJava
@@ -364,18 +330,4 @@ object JobPlan {
   private def isRepeatable(plan: LogicalPlan): Boolean =
     plan.deterministic && !plan.containsAnyPattern(CURRENT_LIKE, EXPRESSION_WITH_RANDOM_SEED) &&
       !HiddenRandomness.isIn(plan)
-
-  private[plan] def prepare(executed: SparkPlan): SparkPlan = {
-    val plain = withoutCodegen(executed)
-    val repeatable = Checked.required("Repeatable", plain)(Repeatable(plain))
-    Checked("LateColumns", repeatable) {
-      new LateColumns(CanonicalPlans.readTwiceIn(repeatable)).apply(repeatable)
-    }
-  }
-
-  /** Code is generated for each stage once it is bound, so Spark's own arrangements are undone. */
-  private[plan] def withoutCodegen(executed: SparkPlan): SparkPlan = executed.transformUp {
-    case codegen: WholeStageCodegenExec => codegen.child
-    case adapter: InputAdapter => adapter.child
-  }
 }

@@ -1,5 +1,6 @@
-package carpool.spark.plan
+package carpool.spark.plan.sharing
 
+import carpool.spark.plan.{ChunkScan, JobSettings, ScanUse, Shortcuts, Stage, StageScan}
 import org.apache.spark.sql.catalyst.expressions.Attribute
 import org.apache.spark.sql.catalyst.plans.physical.HashPartitioning
 import org.apache.spark.sql.execution.{ProjectExec, SparkPlan}

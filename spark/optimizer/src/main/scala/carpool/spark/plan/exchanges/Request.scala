@@ -1,14 +1,15 @@
-package carpool.spark.plan
+package carpool.spark.plan.exchanges
 
 import carpool.spark.expression.Unshared
 import carpool.spark.operators.Aggregates
+import carpool.spark.plan.{HeldRows, ToHolders}
 import carpool.spark.plan.rules.LaterFilter
 import carpool.spark.task.{AttachExec, ReplyExec, RowNumbersExec}
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.plans.{InnerLike, LeftExistence, LeftOuter, RightOuter}
 import org.apache.spark.sql.catalyst.plans.physical.HashPartitioning
 import org.apache.spark.sql.execution._
-import org.apache.spark.sql.execution.aggregate.{BaseAggregateExec, HashAggregateExec}
+import org.apache.spark.sql.execution.aggregate.BaseAggregateExec
 import org.apache.spark.sql.execution.exchange.{ENSURE_REQUIREMENTS, Exchange, ShuffleExchangeExec}
 import org.apache.spark.sql.execution.joins.{BroadcastHashJoinExec, ShuffledJoin}
 import org.apache.spark.sql.execution.window.{WindowExec, WindowGroupLimitExec}
@@ -28,9 +29,8 @@ private[plan] final case class Request(steps: List[(SparkPlan, Int)], held: Spar
   def top: SparkPlan = operators.head
 
   /** A plan of held rows that can take the place of [[top]] in the query. */
-  def withReply(query: SparkPlan, revision: Int): SparkPlan =
-    if (revision > 2) withNullTestsAtHolders.getOrElse(answered(LaterFilter.above(top, query)))
-    else answered(LaterFilter.Absent)
+  def withReply(query: SparkPlan): SparkPlan =
+    withNullTestsAtHolders.getOrElse(answered(LaterFilter.above(top, query)))
 
   /**
    * Spark adds a test for nulls for each later join. If the owners made it, the request would need that
@@ -151,15 +151,15 @@ private[plan] object Request {
    * All that the plan has. Nothing above any of them relies on where its rows are, though a partial
    * aggregate or ranking may need them sorted again.
    */
-  def in(plan: SparkPlan, revision: Int): Seq[Request] = within(plan, isFree = true, revision)
+  def in(plan: SparkPlan): Seq[Request] = within(plan, isFree = true)
 
-  private def within(plan: SparkPlan, isFree: Boolean, revision: Int): Seq[Request] = {
+  private def within(plan: SparkPlan, isFree: Boolean): Seq[Request] = {
     val here = if (isFree && isTop(plan)) paths(plan) else Nil
     val below = plan.children.indices.flatMap { side =>
       // A filter or a projection belongs to the request beneath it, if there is one.
       val childIsFree = plan.isInstanceOf[Exchange] ||
-        isFree && !isTop(plan) && !reliesOnLayout(plan, side, revision)
-      within(plan.children(side), childIsFree, revision)
+        isFree && !isTop(plan) && !reliesOnLayout(plan, side)
+      within(plan.children(side), childIsFree)
     }
     here ++ below
   }
@@ -178,11 +178,11 @@ private[plan] object Request {
     }
   }
 
-  private def reliesOnLayout(plan: SparkPlan, side: Int, revision: Int): Boolean = plan match {
+  private def reliesOnLayout(plan: SparkPlan, side: Int): Boolean = plan match {
     case _: ProjectExec | _: FilterExec | _: UnionExec | _: ExpandExec | _: GenerateExec => false
     case _: TakeOrderedAndProjectExec => false
     case join: BroadcastHashJoinExec => side != HeldRows.streamedSide(join)
-    case partial: BaseAggregateExec if revision > 1 || partial.isInstanceOf[HashAggregateExec] =>
+    case partial: BaseAggregateExec =>
       partial.requiredChildDistributionExpressions.nonEmpty || !Aggregates.ignoresOrder(partial)
     case SortExec(_, global, _, _) =>
       global || plan.getTagValue(SparkPlan.LOGICAL_PLAN_TAG).nonEmpty

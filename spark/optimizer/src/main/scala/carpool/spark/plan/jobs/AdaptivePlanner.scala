@@ -1,8 +1,10 @@
-package carpool.spark.adaptive
+package carpool.spark.plan.jobs
 
+import carpool.spark.adaptive.{AdaptiveContext, AdaptiveRule, Decision, PlanFacts, PruningJoin}
 import carpool.spark.adaptive.Decision.{Made, Pending}
 import carpool.spark.plan.{AskedLayouts, LastStage, Stage}
-import org.apache.spark.sql.execution.{CoalesceExec, SortExec, SparkPlan}
+import carpool.spark.plan.rules.PlanRule
+import org.apache.spark.sql.execution.{CoalesceExec, SparkPlan}
 import org.apache.spark.sql.execution.datasources.v2.MergeRowsExec
 import org.apache.spark.sql.execution.exchange.{EnsureRequirements, Exchange}
 
@@ -11,18 +13,9 @@ import org.apache.spark.sql.execution.exchange.{EnsureRequirements, Exchange}
  * the stages beneath an operator only as far as a rule asks for their rows. See journal/skew.md.
  */
 object AdaptivePlanner {
-  private val Rules: Seq[AdaptiveRule] =
-    Seq(
-      SplitJoins,
-      SmallSides,
-      SplitWindows,
-      KeptPartitions,
-      FiltersAtHolders,
-      UnevenAggregates,
-      DistinctsByGroup,
-      UselessPartials,
-      NeighbourKeys
-    )
+
+  /** The walk adds exchanges and sorts above what the rules have changed, so it is validated as they are. */
+  private val TheWalk = PlanRule.optional("AdaptivePlanner", PlanRule.ChangesBytes, ())
 
   /**
    * The stage to run in place of `last`. The stages that no rule changes keep their ids.
@@ -54,16 +47,15 @@ object AdaptivePlanner {
           case made => made
         }
       inSession {
+        val first = new AdaptiveContext(draft, scaleOf)
         for {
-          prunable <- new AdaptiveContext(draft, scaleOf).redrafted("PruneByRows") { _ =>
-            Made(PruneByRows.withoutEarlySamples(draft))
+          context <- PlanRules.DraftFromRows.foldLeft[Decision[AdaptiveContext]](Made(first)) {
+            (earlier, rule) =>
+              earlier.flatMap(_.redrafted(rule))
           }
-          fitting <- prunable.redrafted("MultiplyingJoins")(MultiplyingJoins(_))
-          paying <- fitting.redrafted("UselessRides")(UselessRides(_))
-          context <- paying.redrafted("UnevenSharing")(UnevenSharing(_))
           even = context.draft
-          pruned <- context.checked("PruneByRows", even.executed)(PruneByRows(even.executed, _))
-          plan <- context.checked("AdaptivePlanner", pruned)(new Walk(_).adapt(pruned, keepsLayout))
+          pruned <- inTurn(PlanRules.QueryFromRows, even.executed, context)(_(_, _))
+          plan <- context.checked(TheWalk, pruned)(new Walk(_).adapt(pruned, keepsLayout))
         } yield {
           val isSame = (even eq draft) && (plan eq draft.executed) && context.choices.isEmpty
           if (isSame) last else even.lastStage(plan, context.choices)
@@ -72,11 +64,10 @@ object AdaptivePlanner {
     case _ => Made(last)
   }
 
-  /** Without the sort that was put there only for its parent. */
-  private[adaptive] def unsorted(child: SparkPlan): SparkPlan = child match {
-    case SortExec(_, false, rows, _) if child.getTagValue(SparkPlan.LOGICAL_PLAN_TAG).isEmpty =>
-      rows
-    case _ => child
+  private def inTurn(rules: Seq[PlanRule[AdaptiveRule]], plan: SparkPlan, context: AdaptiveContext)(
+      rewrite: (AdaptiveRule, SparkPlan, AdaptiveContext) => Decision[SparkPlan]
+  ): Decision[SparkPlan] = rules.foldLeft[Decision[SparkPlan]](Made(plan)) { (earlier, rule) =>
+    earlier.flatMap(before => context.checked(rule, before)(rewrite(rule.code, before, _)))
   }
 
   private final class Walk(context: AdaptiveContext) {
@@ -84,7 +75,7 @@ object AdaptivePlanner {
     private val isReliedOn = AskedLayouts.reliedOnBy(draft.executed)
 
     def adapt(operator: SparkPlan, keepsLayout: Boolean): Decision[SparkPlan] =
-      if (draft.isFixed(operator)) Made(operator)
+      if (draft.fixed.contains(operator)) Made(operator)
       else {
         val childrenKeepLayout = operator match {
           case _: Exchange => false
@@ -93,26 +84,22 @@ object AdaptivePlanner {
           case _ => keepsLayout
         }
         def adapted(child: SparkPlan) =
-          if (PruningJoin.wasPrunedBy(child, operator, draft)) Made(child)
+          if (PruningJoin.wasPrunedBy(child, operator)) Made(child)
           else adapt(child, childrenKeepLayout)
         Decision.all(operator.children.map(adapted)).flatMap { children =>
-          val current: Decision[SparkPlan] = Made(withChildren(operator, children))
-          if (keepsLayout || isReliedOn(operator))
-            current
-              .flatMap(it => context.checked("SplitWindows", it)(SplitWindows.leaveWhole(it, _)))
-          else Rules.foldLeft(current)((plan, rule) => plan.flatMap(applied(rule, _)))
+          val mustStay = keepsLayout || isReliedOn(operator)
+          inTurn(PlanRules.OperatorFromRows, withChildren(operator, children), context) {
+            if (mustStay) _.keepingLayout(_, _) else _(_, _)
+          }
         }
       }
-
-    private def applied(rule: AdaptiveRule, operator: SparkPlan) =
-      context.checked(rule.getClass.getSimpleName.stripSuffix("$"), operator)(rule(operator, _))
 
     private def withChildren(operator: SparkPlan, children: Seq[SparkPlan]): SparkPlan =
       if (operator.children.corresponds(children)(_ eq _)) operator
       else {
         // A sort must come after any exchange that is added now.
         val inputs = children.lazyZip(operator.requiredChildOrdering).map { (child, order) =>
-          if (order.isEmpty) child else unsorted(child)
+          if (order.isEmpty) child else PlanFacts.unsorted(child)
         }
         EnsureRequirements(optimizeOutRepartition = false)(operator.withNewChildren(inputs))
       }

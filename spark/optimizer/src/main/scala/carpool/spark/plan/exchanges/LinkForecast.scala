@@ -1,7 +1,8 @@
-package carpool.spark.plan
+package carpool.spark.plan.exchanges
 
 import scala.collection.mutable
 
+import carpool.spark.plan.{ChunkScan, ColumnWidths, ToHolders}
 import carpool.spark.task.AttachExec
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.plans.{ExistenceJoin, InnerLike, LeftExistence, RightOuter}

@@ -1,5 +1,7 @@
-package carpool.spark.plan.rules
+package carpool.spark.plan.exchanges
 
+import carpool.spark.plan.{CanonicalPlans, ChunkScan, FixedParts, JobSettings}
+import carpool.spark.plan.rules.UserFunctions
 import org.apache.spark.sql.catalyst.expressions.Expression
 import org.apache.spark.sql.catalyst.plans.physical.HashPartitioning
 import org.apache.spark.sql.execution.{FilterExec, ProjectExec, SortExec, SparkPlan}
@@ -13,24 +15,36 @@ import org.apache.spark.sql.execution.joins.SortMergeJoinExec
  * `adaptive.UnevenAggregates` undoes that if those keys turn out to be few or hot. See
  * journal/fewer-exchanges.md.
  *
- * @param tableRows gives the rows of the largest table that a plan reads
+ * It serves every query of a program too, since the join's rows stay in their partitions.
  */
-final class AggregatesByJoinKeys(minRowsToSplit: Long, tableRows: SparkPlan => Long) {
+private[plan] object AggregatesByJoinKeys {
 
   /** On a smaller table the sample would cost more time than the second shuffle. */
-  private val minRows = 100.0 * minRowsToSplit
+  private val TimesMinRows = 100.0
+
+  def apply(plan: SparkPlan): SparkPlan =
+    if (!new FixedParts(plan).allowsNewShuffles) plan
+    else {
+      val minRows = TimesMinRows * JobSettings.minRowsToSplit(plan.session)
+      beneathJoins(plan, minRows, CanonicalPlans.readTwiceIn(plan))
+    }
+
+  /** The rows of the largest table that the plan reads. */
+  private def tableRows(plan: SparkPlan): Long =
+    plan.collect { case scan: ChunkScan => scan.snapshot.plannedRows }.maxOption.getOrElse(0L)
 
   /** @param isReadTwice tells the exchanges that two parts of the query share, and must go on sharing */
-  def apply(plan: SparkPlan, isReadTwice: SparkPlan => Boolean): SparkPlan = plan.transformUp {
-    case join: SortMergeJoinExec if !join.isSkewJoin =>
-      join.mapChildren {
-        case sort @ SortExec(_, false, ByHash(to, groups), _)
-            if tableRows(groups) >= minRows.max(tableRows(join).toDouble) &&
-              !groups.exists(isReadTwice) && !UserFunctions.areIn(groups) =>
-          shuffledOnce(groups, to).fold[SparkPlan](sort)(it => sort.withNewChildren(Seq(it)))
-        case other => other
-      }
-  }
+  private def beneathJoins(plan: SparkPlan, minRows: Double, isReadTwice: SparkPlan => Boolean) =
+    plan.transformUp {
+      case join: SortMergeJoinExec if !join.isSkewJoin =>
+        join.mapChildren {
+          case sort @ SortExec(_, false, ByHash(to, groups), _)
+              if tableRows(groups) >= minRows.max(tableRows(join).toDouble) &&
+                !groups.exists(isReadTwice) && !UserFunctions.areIn(groups) =>
+            shuffledOnce(groups, to).fold[SparkPlan](sort)(it => sort.withNewChildren(Seq(it)))
+          case other => other
+        }
+    }
 
   private object ByHash {
     def unapply(plan: SparkPlan): Option[(HashPartitioning, SparkPlan)] = Some(plan).collect {

@@ -1,9 +1,17 @@
-package carpool.spark.plan
+package carpool.spark.plan.exchanges
 
 import scala.annotation.tailrec
 
 import carpool.spark.columnar.Shares
-import carpool.spark.plan.rules.{Checked, PlanFlaws}
+import carpool.spark.plan.{
+  AskedLayouts,
+  CanonicalPlans,
+  FixedParts,
+  HeldRows,
+  JobSettings,
+  ToHolders
+}
+import carpool.spark.plan.rules.PlanFlaws
 import carpool.spark.task.AttachExec
 import org.apache.spark.sql.catalyst.trees.TreeNodeTag
 import org.apache.spark.sql.execution.{FilterExec, SortExec, SparkPlan}
@@ -16,7 +24,7 @@ import org.apache.spark.sql.execution.window.{WindowExecBase, WindowGroupLimitEx
  * follows from the query and the catalog alone, so every attempt and the reference make the same.
  * See journal/replies.md.
  */
-private[plan] object Replies {
+private[spark] object Replies {
 
   /** Each reply doubles the plan, since the next request and the holders both read it. */
   private val MaxReplies = 5
@@ -30,14 +38,19 @@ private[plan] object Replies {
   /** An extreme guess is unlikely to come true, so a plan may send a little more under it. */
   private val MaxLossInExtremes = 0.15
 
-  /** @param plan with its exchanges, and without code generation */
-  def apply(plan: SparkPlan, revision: Int): SparkPlan =
-    JobSettings.repliesFromRows(plan.session) match {
-      case Some(minRows) if mayChange(plan, revision) && (minRows == 0 || !isBetterShared(plan)) =>
-        remembering(plan)(Checked("Replies", plan) {
-          val best = new Search(plan, minRows, revision).improve(plan, MaxReplies)
-          if (best eq plan) plan else withLastMarked(withMissingSorts(best))
-        })
+  /**
+   * A program's query gets no reply if its code sees the partitions, which a reply makes those of the
+   * table. Nor does it if it observes rows, which a reply scans twice.
+   *
+   * @param plan with its exchanges, and without code generation
+   */
+  def apply(plan: SparkPlan, use: QueryUse): SparkPlan =
+    JobSettings
+      .repliesFromRows(plan.session)
+      .filter(_ => use.isOnlySaved && !use.isObserved) match {
+      case Some(minRows) if mayChange(plan) && (minRows == 0 || !isBetterShared(plan)) =>
+        val best = new Search(plan, minRows).improve(plan, MaxReplies)
+        if (best eq plan) plan else remembering(plan)(withLastMarked(withMissingSorts(best)))
       case _ => plan
     }
 
@@ -67,17 +80,9 @@ private[plan] object Replies {
     }
   }
 
-  /**
-   * Every holder must compute the same rows. And ties may fall otherwise after a reply, so no other
-   * copy of an operator may have to agree with it, as the readers of a cached query do.
-   */
-  private def mayChange(plan: SparkPlan, revision: Int): Boolean =
-    HeldRows.isSameOnAllHolders(plan) && !Recursion.isIn(plan) &&
-      !Draft.repeatedReadsIn(plan, revision).areAny &&
-      !plan.exists(CachedTables.isRoot) && !plan.subqueriesAll.exists(_.exists {
-        case _: BaseJoinExec | _: WindowExecBase => true
-        case _ => false
-      })
+  /** Every holder must compute the same rows, and ties may fall otherwise after a reply. */
+  private def mayChange(plan: SparkPlan): Boolean =
+    HeldRows.isSameOnAllHolders(plan) && new FixedParts(plan).allowsNewJoinsAndWindows
 
   /**
    * A job that searches one window's results writes little, and its one shuffle is often sent for other
@@ -99,18 +104,17 @@ private[plan] object Replies {
   def originalOf(plan: SparkPlan): Option[SparkPlan] = plan.getTagValue(Original).map(_.plan)
 
   private def remembering(original: SparkPlan)(changed: SparkPlan): SparkPlan = {
-    if (changed ne original) changed.setTagValue(Original, new Unsent(original))
+    changed.setTagValue(Original, new Unsent(original))
     changed
   }
 
   private final case class Candidate(plan: SparkPlan, replies: Int)
 
-  private final class Search(original: SparkPlan, minRows: Long, revision: Int) {
+  private final class Search(original: SparkPlan, minRows: Long) {
     private val isReliedOn = AskedLayouts.reliedOnBy(original)
     private val isReadTwice = CanonicalPlans.readTwiceIn(original)
-    private val limits = LinkForecast.Extremes.map(it =>
-      it -> it.bytes(original) * (if (revision > 1) 1 + MaxLossInExtremes else 1)
-    )
+    private val limits =
+      LinkForecast.Extremes.map(it => it -> it.bytes(original) * (1 + MaxLossInExtremes))
     private val minSavedBytes = MinSaving * LinkForecast.Likely.bytes(original)
 
     /** With no lower limit, as in tests, every reply that is possible is made. */
@@ -142,11 +146,11 @@ private[plan] object Replies {
       if (most == 0) Nil
       else
         Request
-          .in(plan, revision)
+          .in(plan)
           .distinct
           .filter(it => isNext(it) && isAllowed(it, plan))
           .flatMap { request =>
-            val answered = request.withReply(plan, revision)
+            val answered = request.withReply(plan)
             val reply = answered.collectFirst { case attach: AttachExec => attach.right }.get
             val changed = plan.transformDown { case step if step == request.top => answered }
             val longer = chains(changed, most - 1, _.held.exists(_ == reply))
@@ -164,7 +168,7 @@ private[plan] object Replies {
       def isLast = lastStageOf(plan).count(_ == request.top) ==
         plan.collect { case step if step == request.top => step }.size
       def fits = pieces <= ToHolders.MaxPieces ||
-        revision > 1 && pieces / Shares.MAX_PARTITIONS <= ToHolders.MaxPiecesInShares && isLast
+        pieces / Shares.MAX_PARTITIONS <= ToHolders.MaxPiecesInShares && isLast
       table.chunks.nonEmpty && !mayBePruned && table.plannedRows >= minRows && fits &&
       !request.steps.exists { case (step, _) =>
         isReliedOn(step) || step.isInstanceOf[ShuffleExchangeExec] && isReadTwice(step)

@@ -1,7 +1,9 @@
-package carpool.spark.plan
+package carpool.spark.plan.sharing
 
 import scala.collection.mutable
 
+import carpool.spark.plan.{ByStripes, ChunkScan, JobSettings, ScanUse, Shortcuts, Stage, StageScan}
+import carpool.spark.plan.jobs.JobPlan
 import org.apache.spark.sql.execution.exchange.ShuffleExchangeExec
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.plans.physical.{HashPartitioning, SinglePartition}

@@ -1,12 +1,14 @@
-package carpool.spark.plan
+package carpool.spark.plan.jobs
 
 import java.nio.charset.StandardCharsets.UTF_8
 
 import scala.jdk.CollectionConverters._
 
 import carpool.link.Digest
-import carpool.metadata.jobs.{Decisions, JobRecord, PlanChoices}
+import carpool.metadata.jobs.{Decisions, PlanChoices, PlanRevisions}
 import carpool.spark.common.Settings
+import carpool.spark.plan.{LastStage, Stage}
+import carpool.spark.plan.rules.DisabledRules
 import carpool.spark.task.{Choice, MakesChoices, Router}
 import org.apache.spark.SPARK_VERSION
 import org.apache.spark.sql.catalyst.expressions.{BoundReference, ToPrettyString}
@@ -19,38 +21,22 @@ object Choices {
   val Engine: String =
     s"Spark $SPARK_VERSION, format ${Digest.of(Settings.Identity.getBytes(UTF_8)).hex.take(8)}"
 
-  /**
-   * Raise it with each rule that gives some job other bytes, and apply that rule only from its own
-   * revision on. The reference plans a job by the revision that ran it.
-   */
-  val Revision = 4
-
-  private val RevisionOfRelease04 = 3
-
-  /**
-   * The revision that made a complete job's output, which may be an earlier release's. Programs have
-   * recorded it since 0.5.0. Of the releases before, only 0.4.0 recorded who had submitted a job.
-   */
-  def revisionOf(record: JobRecord): Int =
-    if (record.state != JobRecord.State.COMPLETE) Revision
-    else if (record.output.choices != null) record.output.choices.revision
-    else if (record.output.programRevision != null) record.output.programRevision
-    else if (record.job.isProgram && record.identity.submitter != null) RevisionOfRelease04
-    else 0
-
   /** @param stages those that were bound, and the job's last stage at the end */
   def of(plan: JobPlan, stages: Seq[(Stage, Stage.Bound)]): PlanChoices = {
     val made = plan.physical.session.withActive(stages.flatMap((madeBy _).tupled))
     val stripes = Option(plan.decisions.stripedKey).map { key =>
       Choice(Choice.Stripes, "a key that a sort shares", Seq(key.table, key.column))
     }
-    val byKind = (made ++ stripes)
+    val disabled = Some(DisabledRules.in(plan.physical.conf)).filter(_.nonEmpty).map {
+      Choice(Choice.RulesOff, "some planning rules", _)
+    }
+    val byKind = (made ++ stripes ++ disabled)
       .groupMap(_.kind)(recorded)
       .map { case (kind, choices) => kind -> choices.asJava }
     def ofKind(kind: String) = byKind.getOrElse(kind, java.util.List.of[PlanChoices.Choice]())
     new PlanChoices(
       Engine,
-      plan.revision,
+      PlanRevisions.OF_JOBS,
       plan.partitions,
       ofKind(Choice.RangeBounds),
       ofKind(Choice.SkewSplits),
@@ -80,11 +66,8 @@ object Choices {
     val bounds = Seq(bound.router).collect { case range: Router.ByRange =>
       Choice(Choice.RangeBounds, s"$stage", shown(range))
     }
-    val hinted = bound.hotKeys.distinct.map { hashes =>
-      Choice(Choice.SkewSplits, s"$stage", hashes.map(_.toString))
-    }
     val ofOperators = stage.plan.collect { case operator: MakesChoices => operator.choices }
-    bounds ++ hinted ++ fromRows(stage) ++ ofOperators.flatten
+    bounds ++ fromRows(stage) ++ ofOperators.flatten
   }
 
   private def shown(range: Router.ByRange): Seq[String] = {

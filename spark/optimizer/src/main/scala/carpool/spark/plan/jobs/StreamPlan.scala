@@ -1,8 +1,9 @@
-package carpool.spark.plan
+package carpool.spark.plan.jobs
 
 import scala.jdk.CollectionConverters._
 
 import carpool.metadata.jobs.{Job, StreamSpec}
+import carpool.spark.plan.{ChunkScan, Snapshot}
 import carpool.spark.stream.{PipeExec, Script, ShippedFiles}
 import carpool.spark.task.Lines
 import org.apache.spark.sql.catalyst.expressions._
