@@ -9,6 +9,7 @@ import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.plans.physical.HashPartitioning
 import org.apache.spark.sql.types.{LongType, StructType}
 import org.assertj.core.api.Assertions.assertThat
+import org.junit.jupiter.api.Assertions.assertTrue
 import org.junit.jupiter.api.Test
 
 /** Routing by columns must give the pieces that Spark's own hash and ordering give row by row. */
@@ -48,7 +49,7 @@ class RouterTest {
   @Test def floatsCollationsAndNestedOrComputedKeysAreLeftToSpark(): Unit = {
     val names = Seq("ratio", "real", "folded", "wide", "stop", "point", "nothing")
     for (key <- names.map(name => columns(schema.fieldIndex(name))) :+ IsNull(plain.head))
-      assertThat(byHash(Seq(plain.head, key), 7).open().byColumns.isEmpty).as(s"$key").isTrue
+      assertTrue(byHash(Seq(plain.head, key), 7).open().byColumns.isEmpty, s"$key")
   }
 
   private def forEachKey(check: (Seq[InternalRow], Seq[Expression], Random) => Unit): Unit =
@@ -70,7 +71,7 @@ class RouterTest {
   }
 
   private def assertSamePieces(schema: StructType, router: Router, rows: Seq[InternalRow]): Unit = {
-    assertThat(router.open().byColumns.nonEmpty).as(s"$router").isTrue
+    assertTrue(router.open().byColumns.nonEmpty, s"$router")
     val route = router.open()
     val rowByRow = Router.Deferred(
       router.partitions,
