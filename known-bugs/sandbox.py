@@ -3,7 +3,6 @@
 The first process of the PID and mount namespaces in which `run` starts a script. It exits with the command's
 status, or as soon as its standard input is closed. The kernel then kills every process that the command has left.
 """
-import contextlib
 import os
 import select
 import shutil
@@ -14,7 +13,6 @@ from pathlib import Path
 
 ROOT = Path(__file__).resolve().parents[1]
 TMP = Path("/tmp").resolve()
-LOWEST_PRIORITY = 19
 
 
 def mount(*words):
@@ -34,27 +32,16 @@ def isolate_files(scratch):
     os.environ["TMPDIR"] = str(TMP)
 
 
-def lower_autogroups():
-    """Linux may share the processors among sessions before it looks at a process's nice value, and each daemon starts a session."""
-    for group in Path("/proc").glob("[0-9]*/autogroup"):
-        # The process may have ended, and the kernel takes only ten changes a second. The next call tries again.
-        with contextlib.suppress(OSError):
-            if group.read_text().endswith(" nice 0\n"):
-                group.write_text(str(LOWEST_PRIORITY))
-
-
 def main(scratch, *command):
     if os.getpid() != 1:
         sys.exit("sandbox.py must be the first process of a PID namespace.")
-    os.setsid()  # The caller's session must keep its priority.
-    os.nice(LOWEST_PRIORITY)
+    os.setsid()
     # A shell's background job ignores these signals, and so would the commands that a script interrupts.
     for ignored in signal.SIGINT, signal.SIGQUIT, signal.SIGHUP:
         signal.signal(ignored, signal.SIG_DFL)
     isolate_files(Path(scratch))
     script = subprocess.Popen(command, stdin=subprocess.DEVNULL, cwd=ROOT)
     while not select.select([sys.stdin], [], [], 0.1)[0]:
-        lower_autogroups()
         # Orphans become this process's children, and look alive until they are reaped.
         while (ended := os.waitpid(-1, os.WNOHANG))[0]:
             if ended[0] == script.pid:

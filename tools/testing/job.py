@@ -24,6 +24,11 @@ class Kind(Enum):
     UNIT = "unit"
     SYSTEM = "system"
     PLANTED = "planted"
+    BUG = "bugs"
+
+    @property
+    def has_pool(self) -> bool:
+        return self in (Kind.SYSTEM, Kind.BUG)
 
 
 @dataclass(eq=False)

@@ -1,6 +1,5 @@
 """Turns the names on the command line into jobs, and adds the steps of the build that they need."""
 import os
-import re
 import shutil
 import sys
 from collections import Counter
@@ -15,7 +14,8 @@ from .project import RESULTS, ROOT, Module, TestClass, modules, test_classes, ve
 
 QUICK = ("lint", "SimulationTest", "LostNodeTest#everyOutputIsFetched*", "WrongBytesTest")
 QUICK_UNIT_SECONDS = 10
-INJECTS_FAULTS = re.compile(r"ChaosRun|(\.|::)(kill|pause|destroyForcibly)\b|\bnft\b|\bkill -|class (Damaged|Wrong|Lost|Sick)")
+# For each of a script's three tries.
+KNOWN_BUG_SECONDS = 600
 # These keep the optimizing compiler, and so do the pools of the tests that inject faults.
 FULL_SPEED = (
     "NightTest", "SameBytesTest", "DemoTest", "LinkBytesTest", "LargeStageTest", "RepeatableTest", "FullSizeNightTest",
@@ -50,7 +50,8 @@ class Check:
 
 def all_checks(jvm_options: list[str]) -> list[Check]:
     uses = Counter(test.name for test in test_classes())
-    checks = [lint_check("scripts"), lint_check("format"), runner_check(), *map(planted_check, BUGS)]
+    checks = [lint_check("scripts"), lint_check("format"), runner_check(), benchmark_scripts_check(), *map(planted_check, BUGS)]
+    checks += [known_bug_check(script.parent.name) for script in sorted(ROOT.glob("known-bugs/*/run"))]
     for test in test_classes():
         name = test.name if uses[test.name] == 1 or test.is_system_test else test.full_name
         checks.append(class_check(test, name, jvm_options))
@@ -70,10 +71,20 @@ def runner_check() -> Check:
     return Check(Job("runner", Kind.UNIT, lambda: [sys.executable, "-B", "-m", "testing.selftest"], Cost(10, 1, 0.1), ROOT / "tools"))
 
 
+def benchmark_scripts_check() -> Check:
+    command = [sys.executable, "-B", "-m", "testing.benchmark_scripts"]
+    return Check(Job("benchmark-scripts", Kind.SYSTEM, lambda: command, Cost(30, 2.2, 2), ROOT / "tools"))
+
+
 def planted_check(bug: PlantedBug) -> Check:
     command = [sys.executable, "-B", "-m", "testing.planting", bug.name]
     job = Job(f"planted-{bug.name}", Kind.PLANTED, lambda: command, Cost(15, 5, 4.5), ROOT / "tools")
     return Check(job, module=next((test.module for test in test_classes() if test.name == bug.test), None))
+
+
+def known_bug_check(name: str) -> Check:
+    command = ["known-bugs/run", "--timeout", str(KNOWN_BUG_SECONDS), name]
+    return Check(Job(f"bug-{name}", Kind.BUG, lambda: command, Cost(150, 2, 7), injects_faults=True))
 
 
 def class_check(test: TestClass, name: str, jvm_options: list[str]) -> Check:
@@ -91,7 +102,7 @@ def class_check(test: TestClass, name: str, jvm_options: list[str]) -> Check:
 
     job = Job(name, Kind.SYSTEM if test.is_system_test else Kind.UNIT, command, costs.estimate(test), test.module.folder)
     job.is_junit = True
-    job.injects_faults = test.is_system_test and bool(INJECTS_FAULTS.search(test.source.read_text(encoding="utf-8")))
+    job.injects_faults = test.injects_faults
     return Check(job, (test.full_name, *test.module.groups), test.module, methods)
 
 
@@ -111,14 +122,14 @@ def select(checks: list[Check], patterns: list[str]) -> list[Check]:
 
 def prepare_build(checks: list[Check]) -> list[Job]:
     """Returns the steps of the build, makes the checks wait for them, and deletes what they made last time."""
-    has_pools = any(check.job.kind is Kind.SYSTEM for check in checks)
+    has_pools = any(check.job.kind.has_pool for check in checks)
     needed = [module for module in modules() if has_pools or any(check.module == module for check in checks)]
     if not needed:
         return []
     compiler = prepare_compiler(needed, has_pools)
     for_pools = prepare_pool_steps(compiler) if has_pools else []
     for check in checks:
-        if check.job.kind is Kind.SYSTEM:
+        if check.job.kind.has_pool:
             check.job.after, check.job.inputs = for_pools, [job.output for job in for_pools if job.output]
         elif check.module:
             check.job.after, check.job.inputs = [compiler], [check.module.class_path_file]

@@ -57,6 +57,10 @@ class TestClass:
     def is_system_test(self) -> bool:
         return self.module.folder.name == "system-tests"
 
+    @property
+    def injects_faults(self) -> bool:
+        return "@InjectsFaults" in self.source.read_text(encoding="utf-8").splitlines()
+
 
 def version() -> str:
     return ElementTree.parse(ROOT / "pom.xml").findtext("{*}version", "")

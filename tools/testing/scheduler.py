@@ -74,10 +74,10 @@ class Scheduler:
 
     def _start_jobs(self) -> None:
         for job in self._waiting[:]:
-            pools = [execution for execution in self._running if execution.job.kind is Kind.SYSTEM]
-            if not job.is_ready() or job.kind is Kind.SYSTEM and len(pools) >= self._limits.pools:
+            pools = [execution for execution in self._running if execution.job.kind.has_pool]
+            if not job.is_ready() or job.kind.has_pool and len(pools) >= self._limits.pools:
                 continue
-            is_too_soon = job.kind is Kind.SYSTEM and any(time.monotonic() < pool.started + POOL_GAP_SECONDS for pool in pools)
+            is_too_soon = job.kind.has_pool and any(time.monotonic() < pool.started + POOL_GAP_SECONDS for pool in pools)
             if is_too_soon or not self._fits(job):
                 return  # Shorter jobs do not overtake it, or it might never fit.
             self._waiting.remove(job)

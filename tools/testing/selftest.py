@@ -36,16 +36,20 @@ class RunnerTest(unittest.TestCase):
 
     def test_a_clean_run_ends_with_its_counts(self) -> None:
         printed = self.run_jobs(self.junit_job("a", ""), self.junit_job("b", ""), self.job("lint", "true"))
-        self.assertEqual(printed[-1], "PASSED. Tests run: 2, Failures: 0, Errors: 0, Skipped: 0")
+        self.assertEqual(printed[-2:], ["PASSED. Tests run: 2, Failures: 0, Errors: 0, Skipped: 0", "3 passed, 0 failed"])
 
     def test_every_way_to_fail_is_listed_and_hides_no_other_job(self) -> None:
         failing = [
             self.junit_job("fails", '<failure message="wrong"/>'), self.junit_job("skips", "<skipped/>"),
             self.job("crashes", "kill -KILL $$"), replace(self.job("reports-nothing", "true"), is_junit=True)]
         printed = self.run_jobs(*failing, self.junit_job("passes", ""), limits=replace(ROOMY, cores=1))
-        self.assertEqual(printed[-1], "FAILED. Tests run: 3, Failures: 1, Errors: 2, Skipped: 1")
+        self.assertEqual(printed[-2:], ["FAILED. Tests run: 3, Failures: 1, Errors: 2, Skipped: 1", "1 passed, 4 failed"])
         listed = [line for line in printed if line.startswith("FAILED ")]
         self.assertEqual(listed, [f"FAILED {job.name}: see {job.log}" for job in failing])
+
+    def test_a_known_bug_is_no_pass_and_its_stale_script_fails_the_run(self) -> None:
+        shows, is_stale = (replace(self.job(name, script), kind=Kind.BUG) for name, script in (("shows", "true"), ("stale", "false")))
+        self.assertEqual(self.run_jobs(shows, is_stale, self.junit_job("a", ""))[-1], "1 passed, 1 failed")
 
     def test_a_failed_build_stops_only_the_jobs_whose_input_is_missing(self) -> None:
         build = self.job("build", "touch built; false")
@@ -64,7 +68,7 @@ class RunnerTest(unittest.TestCase):
     def test_jobs_that_fit_run_side_by_side(self) -> None:
         script = "touch {}.flag; until [ -e {}.flag ]; do sleep 0.1; done"
         printed = self.run_jobs(self.job("a", script.format("a", "b")), self.job("b", script.format("b", "a")))
-        self.assertRegex(printed[-1], "^PASSED")
+        self.assertRegex(printed[-2], "^PASSED")
 
     def test_a_job_that_hangs_fails_even_if_it_then_exits_with_zero(self) -> None:
         hangs = self.job("hangs", "trap 'exit 0' TERM; sleep 600 & wait")
@@ -74,7 +78,7 @@ class RunnerTest(unittest.TestCase):
     def test_a_daemon_that_a_job_leaves_is_killed(self) -> None:
         leaves = self.job("leaves", "setsid flock lock sh -c 'touch held; sleep 600' & until [ -e held ]; do sleep 0.1; done")
         locks = replace(self.job("locks", "flock --wait 60 lock true"), after=[leaves])
-        self.assertRegex(self.run_jobs(leaves, locks)[-1], "^PASSED")
+        self.assertRegex(self.run_jobs(leaves, locks)[-2], "^PASSED")
 
 
 if __name__ == "__main__":

@@ -3,6 +3,7 @@ package carpool.system;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import carpool.system.harness.FileTree;
+import carpool.system.harness.InjectsFaults;
 import carpool.system.harness.Meanwhile;
 import carpool.system.harness.Parcels;
 import carpool.system.harness.TestNode;
@@ -20,6 +21,7 @@ import org.junit.jupiter.api.TestMethodOrder;
 
 /** A pool that runs from an unpacked release, while its table grows and its nodes come and go. */
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+@InjectsFaults
 class ChangingPoolTest {
   private static final int DAYS = 2;
   private static final int ROWS_A_DAY = 60_000;

@@ -3,6 +3,7 @@ package carpool.system;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import carpool.system.harness.ChaosRun;
+import carpool.system.harness.InjectsFaults;
 import carpool.system.harness.Outcome;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -11,6 +12,7 @@ import org.junit.jupiter.api.Test;
  * One round of {@code carpool chaos --nights}. Each of these kinds takes effect at once and costs a
  * process, a node or a disk.
  */
+@InjectsFaults
 class ChaosOnNightsTest {
   @Test
   void everyPromiseHoldsWhenAFaultMeetsEachDefaultPath() {

@@ -1,6 +1,7 @@
 package carpool.system;
 
 import carpool.system.harness.ChaosRun;
+import carpool.system.harness.InjectsFaults;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -8,6 +9,7 @@ import org.junit.jupiter.api.Test;
  * not inject: a ZooKeeper server's files are corrupted or deleted, a disk becomes read-only, and
  * two disks are lost during a load.
  */
+@InjectsFaults
 class ChaosOnStorageTest {
   @Test
   void everyPromiseHoldsWhenDisksAndZooKeepersFilesFail() {

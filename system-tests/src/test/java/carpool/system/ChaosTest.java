@@ -1,12 +1,14 @@
 package carpool.system;
 
 import carpool.system.harness.ChaosRun;
+import carpool.system.harness.InjectsFaults;
 import org.junit.jupiter.api.Test;
 
 /**
  * A short, fixed run of {@code carpool chaos}: one fault of each of ten kinds. The kinds are named,
  * because another kind would make the seed deal other faults.
  */
+@InjectsFaults
 class ChaosTest {
   @Test
   void everyPromiseHoldsUnderOneFaultOfEachKind() {

@@ -2,6 +2,7 @@ package carpool.system;
 
 import carpool.system.harness.ChaosRun;
 import carpool.system.harness.Host;
+import carpool.system.harness.InjectsFaults;
 import carpool.system.harness.Python;
 import org.junit.jupiter.api.Test;
 
@@ -9,6 +10,7 @@ import org.junit.jupiter.api.Test;
  * One fault of each of fourteen kinds, while programs run too, with and without {@code
  * --restartable}. The kinds are named, because another kind would make the seed deal other faults.
  */
+@InjectsFaults
 class ChaosWithProgramsTest {
   @Test
   void everyPromiseHoldsForProgramsTooUnderOneFaultOfEachKind() {

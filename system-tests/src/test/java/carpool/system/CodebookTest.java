@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import carpool.system.harness.FileTree;
+import carpool.system.harness.InjectsFaults;
 import carpool.system.harness.Meanwhile;
 import carpool.system.harness.Report;
 import carpool.system.harness.TestNode;
@@ -18,6 +19,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 
 /** Stages on mirrored pairs that have enough rows to be written with a codebook. */
+@InjectsFaults
 class CodebookTest {
   private static final String MANY_PARTITIONS = "SET spark.sql.shuffle.partitions = 200;\n";
 

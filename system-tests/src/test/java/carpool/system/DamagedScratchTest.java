@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.contentOf;
 
 import carpool.system.harness.FileTree;
+import carpool.system.harness.InjectsFaults;
 import carpool.system.harness.Jars;
 import carpool.system.harness.Meanwhile;
 import carpool.system.harness.Outcome;
@@ -33,6 +34,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  * P3 for the files under a node's folder. Each is damaged once, between its writing and its
  * reading, so no test depends on timing. A kind of file that is not listed here fails the tests.
  */
+@InjectsFaults
 class DamagedScratchTest {
   private static final String EXECUTOR = "scratch/executor/";
   private static final String DRIVER = "scratch/driver/";

@@ -3,6 +3,7 @@ package carpool.system;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
+import carpool.system.harness.InjectsFaults;
 import carpool.system.harness.Meanwhile;
 import carpool.system.harness.Parcels;
 import carpool.system.harness.TestNode;
@@ -25,6 +26,7 @@ import org.junit.jupiter.api.TestMethodOrder;
 
 /** What an operator sees, from the host's network, of a pool on a link of its own. */
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+@InjectsFaults
 class DashboardTest {
   private final TestPool pool = new TestPool("dashboard");
   private URI address;

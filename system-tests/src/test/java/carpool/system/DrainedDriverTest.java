@@ -2,6 +2,7 @@ package carpool.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import carpool.system.harness.InjectsFaults;
 import carpool.system.harness.Meanwhile;
 import carpool.system.harness.Outcome;
 import carpool.system.harness.TestNode;
@@ -13,6 +14,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.Test;
 
 /** Programs run beside the driver, and a drain of its node must not end them. */
+@InjectsFaults
 class DrainedDriverTest {
   /** The large node gets the driver. It is alone in its rack, so its drain leaves one rack. */
   private static final String POOL =

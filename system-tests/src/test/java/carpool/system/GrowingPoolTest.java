@@ -2,6 +2,7 @@ package carpool.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import carpool.system.harness.InjectsFaults;
 import carpool.system.harness.TestNode;
 import carpool.system.harness.TestPool;
 import java.util.List;
@@ -9,6 +10,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.Test;
 
 /** P2 holds for a pool that began as two nodes on one host, once it has three hosts. */
+@InjectsFaults
 class GrowingPoolTest {
   private final TestPool pool = new TestPool("growing");
 

@@ -3,6 +3,7 @@ package carpool.system;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import carpool.system.harness.FileTree;
+import carpool.system.harness.InjectsFaults;
 import carpool.system.harness.Meanwhile;
 import carpool.system.harness.TestNode;
 import carpool.system.harness.TestPool;
@@ -13,6 +14,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 
 /** A window's hot key is cut into ranges, on a coded pool. */
+@InjectsFaults
 class HotWindowsTest {
   private static final String SPLIT_SMALL_KEYS = "SET spark.carpool.hotKeys.minRows = 1000;\n";
 

@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import carpool.system.harness.FileTree;
 import carpool.system.harness.Host;
+import carpool.system.harness.InjectsFaults;
 import carpool.system.harness.Meanwhile;
 import carpool.system.harness.Outcome;
 import carpool.system.harness.Report;
@@ -24,6 +25,7 @@ import org.junit.jupiter.api.TestMethodOrder;
 
 /** A job of two windows sends little by requests and replies, and outlives faults between them. */
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+@InjectsFaults
 class LaterShufflesTest {
   private static final int NODES = 5;
 

@@ -3,6 +3,7 @@ package carpool.system;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import carpool.system.harness.Host;
+import carpool.system.harness.InjectsFaults;
 import carpool.system.harness.Meanwhile;
 import carpool.system.harness.TestNode;
 import carpool.system.harness.TestPool;
@@ -15,6 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 
+@InjectsFaults
 class LocalMetastoreTest {
   private static final String NODES = "[classes.mid]\ncount = 3\ncores = 2\n";
 

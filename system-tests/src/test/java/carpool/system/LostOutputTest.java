@@ -2,6 +2,7 @@ package carpool.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import carpool.system.harness.InjectsFaults;
 import carpool.system.harness.Meanwhile;
 import carpool.system.harness.Outcome;
 import carpool.system.harness.TestPool;
@@ -16,6 +17,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 
 /** A night does not succeed while one of its outputs is lost. */
+@InjectsFaults
 class LostOutputTest {
   /** `late` stands for the rest of the night. It does not read the output of `early`. */
   private static final String NIGHT =

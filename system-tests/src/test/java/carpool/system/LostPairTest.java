@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import carpool.system.harness.Host;
+import carpool.system.harness.InjectsFaults;
 import carpool.system.harness.Meanwhile;
 import carpool.system.harness.Outcome;
 import carpool.system.harness.Parcels;
@@ -16,6 +17,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.Test;
 
 /** Losing both nodes of a mirrored pair gives the right rows or an explicit failure. */
+@InjectsFaults
 class LostPairTest {
   private static final String LARGE =
       "SELECT id, seal, max(seal) OVER (PARTITION BY parcel) AS top FROM parcels";

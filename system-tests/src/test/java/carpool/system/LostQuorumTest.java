@@ -2,6 +2,7 @@ package carpool.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import carpool.system.harness.InjectsFaults;
 import carpool.system.harness.Meanwhile;
 import carpool.system.harness.Parcels;
 import carpool.system.harness.Report;
@@ -16,6 +17,7 @@ import org.junit.jupiter.api.Test;
 /**
  * ZooKeeper has no quorum for so long that the driver ends. Its successor repeats no finished task.
  */
+@InjectsFaults
 class LostQuorumTest {
   private static final int PARTS = 40;
   private static final String SLOW_REDUCE =

@@ -3,6 +3,7 @@ package carpool.system;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import carpool.system.harness.FileTree;
+import carpool.system.harness.InjectsFaults;
 import carpool.system.harness.Parcels;
 import carpool.system.harness.TestNode;
 import carpool.system.harness.TestPool;
@@ -21,6 +22,7 @@ import org.junit.jupiter.api.TestMethodOrder;
 
 /** A pool of six machines is told of its three racks, and then loses one with its disks. */
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+@InjectsFaults
 class LostRackTest {
   private static final int NODES = 6;
   private static final int ROWS = 60_000;

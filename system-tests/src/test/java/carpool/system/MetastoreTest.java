@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import carpool.system.harness.Hdfs;
 import carpool.system.harness.Host;
+import carpool.system.harness.InjectsFaults;
 import carpool.system.harness.Jars;
 import carpool.system.harness.Outcome;
 import carpool.system.harness.Python;
@@ -19,6 +20,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 
 /** Programs on a lake: a real Hive metastore, with its tables on HDFS. */
+@InjectsFaults
 class MetastoreTest {
   private static final Path PROGRAMS =
       Host.ROOT.resolve("system-tests/src/test/resources/programs/lake");

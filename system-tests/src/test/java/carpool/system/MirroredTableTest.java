@@ -2,6 +2,7 @@ package carpool.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import carpool.system.harness.InjectsFaults;
 import carpool.system.harness.Outcome;
 import carpool.system.harness.Parcels;
 import carpool.system.harness.TestNode;
@@ -15,6 +16,7 @@ import org.junit.jupiter.api.Test;
 /**
  * A mirrored table on a pod whose classes are all odd: three pairs, one of them mixed, and a spare.
  */
+@InjectsFaults
 class MirroredTableTest {
   private static final int ROWS_A_DAY = 60_000;
   private static final String QUERY = Parcels.job("scans");

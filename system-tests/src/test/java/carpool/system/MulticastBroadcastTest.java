@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import carpool.system.harness.FileTree;
 import carpool.system.harness.Host;
+import carpool.system.harness.InjectsFaults;
 import carpool.system.harness.Meanwhile;
 import carpool.system.harness.Outcome;
 import carpool.system.harness.Report;
@@ -25,6 +26,7 @@ import org.junit.jupiter.api.TestMethodOrder;
 
 /** The rows of a broadcast join cross the link once, and a node that loses them gets them again. */
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+@InjectsFaults
 class MulticastBroadcastTest {
   private static final int NODES = 4;
   private static final String BROADCAST = "trucks to 1 partition(s)";

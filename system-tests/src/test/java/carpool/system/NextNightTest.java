@@ -3,6 +3,7 @@ package carpool.system;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import carpool.system.harness.FileTree;
+import carpool.system.harness.InjectsFaults;
 import carpool.system.harness.Meanwhile;
 import carpool.system.harness.Parcels;
 import carpool.system.harness.Report;
@@ -15,6 +16,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 
 /** Kept runs on real processes: whatever befalls the nodes between nights costs only time. */
+@InjectsFaults
 class NextNightTest {
   private static final int ROWS_A_DAY = 40_000;
   private static final long DISK_BYTES = 80L << 20;

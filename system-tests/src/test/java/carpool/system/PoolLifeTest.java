@@ -3,6 +3,7 @@ package carpool.system;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import carpool.system.harness.FileTree;
+import carpool.system.harness.InjectsFaults;
 import carpool.system.harness.Outcome;
 import carpool.system.harness.Parcels;
 import carpool.system.harness.TestNode;
@@ -17,6 +18,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** What an operator relies on: up, status, down, and that data outlasts them. */
+@InjectsFaults
 class PoolLifeTest {
   private final TestPool pool = new TestPool("pool-life");
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import carpool.system.harness.FileTree;
+import carpool.system.harness.InjectsFaults;
 import carpool.system.harness.Jars;
 import carpool.system.harness.Meanwhile;
 import carpool.system.harness.Outcome;
@@ -24,6 +25,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 
 /** What programs write, and what becomes of it when they fail, move or are run again. */
+@InjectsFaults
 class ProgramWritesTest {
   private static final Path PROGRAMS = Path.of("src/test/resources/programs").toAbsolutePath();
 

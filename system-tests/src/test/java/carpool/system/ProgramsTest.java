@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import carpool.system.harness.FileTree;
 import carpool.system.harness.Host;
+import carpool.system.harness.InjectsFaults;
 import carpool.system.harness.Meanwhile;
 import carpool.system.harness.Outcome;
 import carpool.system.harness.Parcels;
@@ -27,6 +28,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 
 /** Users' own Spark programs, with the real PySpark. */
+@InjectsFaults
 class ProgramsTest {
   private static final Path PROGRAMS =
       Host.ROOT.resolve("system-tests/src/test/resources/programs");

@@ -2,6 +2,7 @@ package carpool.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import carpool.system.harness.InjectsFaults;
 import carpool.system.harness.Meanwhile;
 import carpool.system.harness.Parcels;
 import carpool.system.harness.Report;
@@ -15,6 +16,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 
 /** P5: a job that is run again reuses what was finished, and nothing that is stale. */
+@InjectsFaults
 class RestartTest {
   /** One shuffle, and a reducer that takes long enough to be caught at it. */
   private static final String SLOW_REDUCE =

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import carpool.system.harness.InjectsFaults;
 import carpool.system.harness.Meanwhile;
 import carpool.system.harness.Parcels;
 import carpool.system.harness.TestNode;
@@ -24,6 +25,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** {@code carpool restart} under load fails no job and no load, and moves the driver once. */
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+@InjectsFaults
 class RollingRestartTest {
   private static final String VIEWERS = "CARPOOL_DASHBOARD_USERS";
   private static final List<String> ANOTHER_SHELL =

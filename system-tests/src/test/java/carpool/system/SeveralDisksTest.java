@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import carpool.system.harness.Ambush;
 import carpool.system.harness.FileTree;
+import carpool.system.harness.InjectsFaults;
 import carpool.system.harness.Meanwhile;
 import carpool.system.harness.Outcome;
 import carpool.system.harness.Parcels;
@@ -33,6 +34,7 @@ import org.junit.jupiter.api.TestMethodOrder;
  * has one folder, with {@code stages/} mounted and {@code scratch/} linked on other file systems.
  */
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+@InjectsFaults
 class SeveralDisksTest {
   private static final String MOUNTS =
       """

@@ -3,6 +3,7 @@ package carpool.system;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import carpool.system.harness.FileTree;
+import carpool.system.harness.InjectsFaults;
 import carpool.system.harness.Outcome;
 import carpool.system.harness.Report;
 import carpool.system.harness.TestPool;
@@ -16,6 +17,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 
 /** A table that several loaders store side by side, and an output that several clients fetch. */
+@InjectsFaults
 class ShardedLoadTest {
   private static final String ROWS =
       "SELECT i AS id, (hash(i) %% 50000)::INT AS parcel, md5(i::TEXT) AS note FROM range(%d, %d) t(i)";

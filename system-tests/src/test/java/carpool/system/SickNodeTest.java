@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import carpool.system.harness.FileTree;
 import carpool.system.harness.Host;
+import carpool.system.harness.InjectsFaults;
 import carpool.system.harness.Meanwhile;
 import carpool.system.harness.Outcome;
 import carpool.system.harness.Parcels;
@@ -29,6 +30,7 @@ import org.junit.jupiter.api.Test;
  * Nodes that ZooKeeper hears from but that cannot do their part. The faults are firewall rules on
  * the nodes' loopback addresses, which ZooKeeper's connections do not come from.
  */
+@InjectsFaults
 class SickNodeTest {
   /** Takes the step in its second argument between two files, which the test removes. */
   private static final String HELD_STEP =

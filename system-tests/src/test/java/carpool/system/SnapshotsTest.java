@@ -2,6 +2,7 @@ package carpool.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import carpool.system.harness.InjectsFaults;
 import carpool.system.harness.Meanwhile;
 import carpool.system.harness.Outcome;
 import carpool.system.harness.Parcels;
@@ -19,6 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInfo;
 
 /** A night reads the tables as they were when it was submitted, whatever happens to them later. */
+@InjectsFaults
 class SnapshotsTest {
   private static final int ROWS_A_LOAD = 20_000;
 

@@ -11,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import carpool.system.harness.FileTree;
 import carpool.system.harness.Host;
+import carpool.system.harness.InjectsFaults;
 import carpool.system.harness.Jars;
 import carpool.system.harness.Meanwhile;
 import carpool.system.harness.Outcome;
@@ -52,6 +53,7 @@ import org.junit.jupiter.api.TestMethodOrder;
  * the test has deleted that.
  */
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+@InjectsFaults
 class StrangerTest {
   private static final Path SCRIPTS = Path.of("src/test/resources/stranger").toAbsolutePath();
 

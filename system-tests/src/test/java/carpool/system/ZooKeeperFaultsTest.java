@@ -2,6 +2,7 @@ package carpool.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import carpool.system.harness.InjectsFaults;
 import carpool.system.harness.Meanwhile;
 import carpool.system.harness.Parcels;
 import carpool.system.harness.Report;
@@ -16,6 +17,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.Test;
 
 /** Two ZooKeeper faults fail no job and no load, once the operator gives the lost keeper up. */
+@InjectsFaults
 class ZooKeeperFaultsTest {
   private final TestPool pool = new TestPool("zookeeper-faults");
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import carpool.system.harness.FileTree;
+import carpool.system.harness.InjectsFaults;
 import carpool.system.harness.Meanwhile;
 import carpool.system.harness.Outcome;
 import carpool.system.harness.TestNode;
@@ -21,6 +22,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Seven programs on three machines, which have room for six. */
+@InjectsFaults
 class ProgramOnAnotherMachineTest {
   private static final String PROGRAM =
       """

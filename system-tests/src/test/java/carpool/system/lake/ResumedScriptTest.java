@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import carpool.system.harness.FileTree;
 import carpool.system.harness.Host;
+import carpool.system.harness.InjectsFaults;
 import carpool.system.harness.Jars;
 import carpool.system.harness.Meanwhile;
 import carpool.system.harness.Outcome;
@@ -30,6 +31,7 @@ import org.junit.jupiter.params.provider.EnumSource;
  * <p>The four waves have every statement that writes. Each wave meets one fault, or with {@code
  * -Dresume.all=true} all of them.
  */
+@InjectsFaults
 class ResumedScriptTest {
   private static final Path PROGRAMS =
       Host.ROOT.resolve("system-tests/src/test/resources/programs/lake");

@@ -3,6 +3,7 @@ package carpool.system.lake;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import carpool.system.harness.FileTree;
+import carpool.system.harness.InjectsFaults;
 import carpool.system.harness.Meanwhile;
 import carpool.system.harness.Outcome;
 import carpool.system.harness.Report;
@@ -21,6 +22,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 
 /** Scripts on a cached table share their shuffles, with each other and with the next night. */
+@InjectsFaults
 class SharedScriptsTest {
   private static final String TRIPS = " FROM trips WHERE day >= '${since}'";
   private static final Map<String, String> QUERIES =
