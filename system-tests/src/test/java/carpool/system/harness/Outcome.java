@@ -16,7 +16,7 @@ public record Outcome(List<String> command, int status, String out, String err) 
   public static final int UNAVAILABLE = 3;
 
   /** Only a hang takes this long, even on two busy cores. */
-  private static final long HANG_MINUTES = 30;
+  static final long HANG_MINUTES = 30;
 
   public static Outcome of(List<String> command, Map<String, String> environment) {
     return Unchecked.call(

@@ -3,7 +3,6 @@ package carpool.system.harness;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -15,13 +14,16 @@ import java.util.stream.Stream;
  * deletes everything but its logs, which are kept in {@code target/logs}.
  */
 public final class TestPool implements AutoCloseable {
+  private static final List<String> CHECKOUT = List.of(Host.ROOT.resolve("carpool").toString());
+
   private final String name;
   private final FileTree folder;
   private final Oracle oracle;
   private final Thread stopOnExit = new Thread(this::tearDown);
   private final Map<String, String> environment = new HashMap<>(Map.of("CARPOOL_WARM_UP", "0"));
+  private final WarmCommands warm;
   private boolean isRemoved;
-  private List<String> launcher = List.of(Host.ROOT.resolve("carpool").toString());
+  private List<String> launcher = CHECKOUT;
 
   /** Nothing runs until {@link #up}. */
   public TestPool(String name) {
@@ -31,8 +33,10 @@ public final class TestPool implements AutoCloseable {
     export("PYSPARK_PYTHON", Python.COMMAND);
     export("CARPOOL_STRICT_RULES", 1);
     export("CARPOOL_DIR", folder.root().resolve("pool"));
+    // This builds, so that no later command's output tells of that.
+    String version = Outcome.of(List.of(CHECKOUT.get(0), "--version"), Map.of()).succeeds().out();
+    warm = new WarmCommands(buildOf(version));
     Runtime.getRuntime().addShutdownHook(stopOnExit);
-    carpool("--version").succeeds(); // Builds, so that no later command's output tells of that.
   }
 
   /** A place for the test's own files. */
@@ -44,20 +48,20 @@ public final class TestPool implements AutoCloseable {
     return oracle;
   }
 
-  /** Runs ./carpool on this pool. An array among the arguments is spread. */
+  /**
+   * Runs a command on this pool. An array among the arguments is spread. The everyday commands run
+   * in a warm JVM: see {@link WarmCommands}.
+   */
   public Outcome carpool(Object... arguments) {
-    return carpoolUnder(List.of(), arguments);
+    return carpoolWith(Map.of(), arguments);
   }
 
-  /** Runs ./carpool through another command, such as {@code faketime}. */
+  /**
+   * Runs ./carpool in a process of its own, through another command such as {@code faketime}. A
+   * test that concerns the command's process uses this, with an empty wrapper if it needs none.
+   */
   public Outcome carpoolUnder(List<String> wrapper, Object... arguments) {
-    var command = new ArrayList<>(wrapper);
-    command.addAll(launcher);
-    Arrays.stream(arguments)
-        .flatMap(
-            argument -> argument instanceof Object[] many ? Stream.of(many) : Stream.of(argument))
-        .forEach(argument -> command.add(argument.toString()));
-    return Outcome.of(command, environment);
+    return inProcess(wrapper, words(arguments), environment);
   }
 
   /** Sets a variable for later commands. */
@@ -149,10 +153,43 @@ public final class TestPool implements AutoCloseable {
     isRemoved = true;
   }
 
+  private Outcome carpoolWith(Map<String, String> defaults, Object... arguments) {
+    List<String> words = words(arguments);
+    Map<String, String> variables = new HashMap<>(defaults);
+    variables.putAll(environment);
+    return launcher.equals(CHECKOUT) && WarmCommands.canRun(words, variables)
+        ? Unchecked.call(() -> warm.run(words, variables))
+        : inProcess(List.of(), words, variables);
+  }
+
+  private Outcome inProcess(
+      List<String> wrapper, List<String> words, Map<String, String> variables) {
+    if (words.contains("down")) {
+      warm.closeIdle(); // They would keep the pool's link open.
+    }
+    return Outcome.of(
+        Stream.of(wrapper, launcher, words).flatMap(List::stream).toList(), variables);
+  }
+
+  private static List<String> words(Object... arguments) {
+    return Arrays.stream(arguments)
+        .flatMap(
+            argument -> argument instanceof Object[] many ? Stream.of(many) : Stream.of(argument))
+        .map(Object::toString)
+        .toList();
+  }
+
+  /** The folder of the build that {@code --version} named. A release is its own. */
+  private static Path buildOf(String version) {
+    Path build = Host.ROOT.resolve("build").resolve(version.replaceAll("(?s).*build |\\).*", ""));
+    return Unchecked.call((Files.exists(build) ? build : Host.ROOT)::toRealPath);
+  }
+
   private void tearDown() {
     if (!isRemoved) {
       remove();
     }
+    warm.closeIdle();
     folder.delete();
   }
 
@@ -163,9 +200,9 @@ public final class TestPool implements AutoCloseable {
   private FileTree fetch(String command, String job) {
     FileTree output = folder.resolve(command + "/" + job);
     // A small reference ends before the optimizing compiler has paid for itself.
-    List<String> withoutC2 = List.of("env", "CARPOOL_CLIENT_OPTS=-XX:TieredStopAtLevel=1");
-    boolean hasOwnOptions = environment.containsKey("CARPOOL_CLIENT_OPTS");
-    carpoolUnder(hasOwnOptions ? List.of() : withoutC2, command, job, output.root()).succeeds();
+    Map<String, String> withoutC2 = Map.of("CARPOOL_CLIENT_OPTS", "-XX:TieredStopAtLevel=1");
+    carpoolWith(command.equals("get") ? Map.of() : withoutC2, command, job, output.root())
+        .succeeds();
     return output;
   }
 

@@ -6,6 +6,19 @@ import java.util.concurrent.Callable;
 public final class Unchecked {
   private Unchecked() {}
 
+  /** Work that returns nothing. */
+  public interface Work {
+    void run() throws Exception;
+  }
+
+  public static void run(Work work) {
+    call(
+        () -> {
+          work.run();
+          return null;
+        });
+  }
+
   public static <T> T call(Callable<T> work) {
     try {
       return work.call();
