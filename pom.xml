@@ -33,6 +33,8 @@
   <properties>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <maven.compiler.release>17</maven.compiler.release>
+    <!-- False in the modules whose libraries become a folder of lib/. -->
+    <launcher.skips.libraries>true</launcher.skips.libraries>
     <spark.version>4.1.3</spark.version>
     <!-- These are the versions that Spark ships. -->
     <scala.version>2.13.17</scala.version>
@@ -108,12 +110,40 @@
         <artifactId>maven-compiler-plugin</artifactId>
         <version>3.13.0</version>
         <configuration>
-          <showWarnings>true</showWarnings>
-          <compilerArgs>
+          <skipMain>true</skipMain>
+          <skip>true</skip>
+        </configuration>
+      </plugin>
+      <plugin>
+        <!-- Its Zinc compiles the Java too. Only then does it know each module's API, and after an edit compile just what that affects. See journal/ci.md. -->
+        <groupId>net.alchim31.maven</groupId>
+        <artifactId>scala-maven-plugin</artifactId>
+        <!-- From this version on, all modules share one warm compiler. -->
+        <version>4.10.0</version>
+        <configuration>
+          <scalaVersion>${scala.version}</scalaVersion>
+          <checkMultipleScalaVersions>false</checkMultipleScalaVersions>
+          <args>
+            <arg>-deprecation</arg>
+            <arg>-feature</arg>
+            <arg>-Wunused:imports,privates,locals</arg>
+            <arg>-Werror</arg>
+          </args>
+          <javacArgs>
             <arg>-Xlint:all,-processing,-serial,-classfile,-path,-try</arg>
             <arg>-Werror</arg>
-          </compilerArgs>
+            <arg>-J-XX:TieredStopAtLevel=1</arg>
+            <arg>-J-XX:+UseSerialGC</arg>
+          </javacArgs>
         </configuration>
+        <executions>
+          <execution>
+            <goals>
+              <goal>compile</goal>
+              <goal>testCompile</goal>
+            </goals>
+          </execution>
+        </executions>
       </plugin>
       <plugin>
         <artifactId>maven-resources-plugin</artifactId>
@@ -122,16 +152,20 @@
       <plugin>
         <artifactId>maven-jar-plugin</artifactId>
         <version>3.4.2</version>
+        <configuration>
+          <skipIfEmpty>true</skipIfEmpty>
+        </configuration>
       </plugin>
       <plugin>
         <artifactId>maven-dependency-plugin</artifactId>
         <version>3.8.1</version>
-        <!-- tools/test calls these by their ids. -->
+        <!-- ./carpool and tools/test call these by their ids. -->
         <executions>
           <execution>
             <id>for-launcher</id>
             <configuration>
               <includeScope>runtime</includeScope>
+              <skip>${launcher.skips.libraries}</skip>
             </configuration>
           </execution>
           <execution>

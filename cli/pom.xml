@@ -9,6 +9,10 @@
   <artifactId>carpool-cli</artifactId>
   <description>The commands and the local launcher.</description>
 
+  <properties>
+    <launcher.skips.libraries>false</launcher.skips.libraries>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>dev.carpool</groupId>

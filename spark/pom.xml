@@ -8,7 +8,7 @@
   </parent>
   <artifactId>carpool-spark</artifactId>
   <packaging>pom</packaging>
-  <description>The libraries and the Scala build that the modules in this folder share.</description>
+  <description>The libraries and the settings that the modules in this folder share.</description>
 
   <dependencies>
     <dependency>
@@ -86,37 +86,6 @@
   <build>
     <plugins>
       <plugin>
-        <groupId>net.alchim31.maven</groupId>
-        <artifactId>scala-maven-plugin</artifactId>
-        <!-- From this version on, all modules share one warm compiler. -->
-        <version>4.10.0</version>
-        <configuration>
-          <scalaVersion>${scala.version}</scalaVersion>
-          <args>
-            <arg>-deprecation</arg>
-            <arg>-feature</arg>
-            <arg>-Wunused:imports,privates,locals</arg>
-            <arg>-Werror</arg>
-          </args>
-        </configuration>
-        <executions>
-          <execution>
-            <id>main</id>
-            <phase>process-resources</phase>
-            <goals>
-              <goal>compile</goal>
-            </goals>
-          </execution>
-          <execution>
-            <id>test</id>
-            <phase>process-test-resources</phase>
-            <goals>
-              <goal>testCompile</goal>
-            </goals>
-          </execution>
-        </executions>
-      </plugin>
-      <plugin>
         <artifactId>maven-jar-plugin</artifactId>
         <executions>
           <execution>
@@ -125,9 +94,6 @@
             <goals>
               <goal>test-jar</goal>
             </goals>
-            <configuration>
-              <skipIfEmpty>true</skipIfEmpty>
-            </configuration>
           </execution>
         </executions>
       </plugin>

@@ -122,12 +122,6 @@
   <build>
     <plugins>
       <plugin>
-        <artifactId>maven-jar-plugin</artifactId>
-        <configuration>
-          <skipIfEmpty>true</skipIfEmpty>
-        </configuration>
-      </plugin>
-      <plugin>
         <!-- In `mvn verify`, but not in `mvn test`. -->
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>

@@ -9,6 +9,10 @@
   <artifactId>carpool-spark-driver</artifactId>
   <description>The pod's driver, and the main classes of all Spark processes.</description>
 
+  <properties>
+    <launcher.skips.libraries>false</launcher.skips.libraries>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>dev.carpool</groupId>

@@ -5,14 +5,16 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from xml.etree import ElementTree
 
+from . import archive
 from .project import ROOT, Module, jdk_tool
 
 
 def command(module: Module, reports: Path, jvm_options: Sequence[str] = (), first: Sequence[str] = ()) -> list[str]:
-    """The caller appends what to select, and runs it in the module's folder. `first` precedes the class path."""
+    """The caller appends what to select, and runs it in the module's folder. `first` precedes the module's classes."""
+    shared, class_path = archive.options_and_class_path(module, list(first))
     return [
-        jdk_tool("java"), "-ea", *module.jvm_options(), f"-Dcarpool.root={ROOT}",
-        f"-Djqwik.database={reports}/jqwik-database", *jvm_options, "-cp", ":".join([*first, *module.class_path()]),
+        jdk_tool("java"), "-ea", *module.jvm_options(), *shared, f"-Dcarpool.root={ROOT}",
+        f"-Djqwik.database={reports}/jqwik-database", *jvm_options, "-cp", ":".join(class_path),
         "org.junit.platform.console.ConsoleLauncher", "execute", "--disable-banner", "--disable-ansi-colors",
         "--fail-if-no-tests", "--include-classname=.*", f"--reports-dir={reports}",
     ]

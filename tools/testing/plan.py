@@ -1,16 +1,17 @@
 """Turns the names on the command line into jobs, and adds the steps of the build that they need."""
 import os
-import shutil
 import sys
 from collections import Counter
+from collections.abc import Sequence
 from dataclasses import dataclass, field
 from fnmatch import fnmatchcase
+from itertools import pairwise
 
-from . import costs, junit
+from . import archive, costs, junit
 from .costs import Cost
 from .job import Job, Kind
 from .planted_bugs import BUGS, PlantedBug
-from .project import RESULTS, ROOT, Module, TestClass, modules, test_classes, version
+from .project import RESULTS, ROOT, Module, TestClass, modules, test_classes
 
 QUICK = ("lint", "SimulationTest", "LostNodeTest#everyOutputIsFetched*", "WrongBytesTest")
 QUICK_UNIT_SECONDS = 10
@@ -26,6 +27,10 @@ BRIEF_JVM = (ONLY_C1, "-XX:ReservedCodeCacheSize=240m", "-XX:+UseParallelGC", "-
 # These modules' tests mostly plan queries and start commands.
 PLANNING_MODULES = ("spark", "system-tests")
 POOL_OPTIONS = ("CARPOOL_CLIENT_OPTS", "CARPOOL_DAEMON_OPTS", "CARPOOL_EXECUTOR_OPTS")
+# With the modules that they depend on, these are all that ./carpool runs.
+PRODUCT = ["cli", "chaos", "spark/driver"]
+# Fewer test classes would not gain what the archive of Spark's classes costs to make.
+MIN_TO_ARCHIVE = 10
 # Maven is soon done, so it runs on C1 alone. The code cache would then be too small for the Scala compiler.
 MAVEN_OPTS = "-XX:TieredStopAtLevel=1 -XX:ReservedCodeCacheSize=1g -XX:+UseParallelGC"
 
@@ -39,8 +44,8 @@ class Check:
     job: Job
     names: tuple[str, ...] = ()
     """What selects it, besides the job's name and kind."""
-    module: Module | None = None
-    """The module whose compiled tests it needs."""
+    modules: Sequence[Module] = ()
+    """The modules whose compiled tests it needs."""
     methods: list[str] = field(default_factory=list)
     """Patterns for the methods to run. If there are none, the whole class runs."""
 
@@ -73,13 +78,13 @@ def runner_check() -> Check:
 
 def benchmark_scripts_check() -> Check:
     command = [sys.executable, "-B", "-m", "testing.benchmark_scripts"]
-    return Check(Job("benchmark-scripts", Kind.SYSTEM, lambda: command, Cost(30, 2.2, 2), ROOT / "tools"))
+    return Check(Job("benchmark-scripts", Kind.SYSTEM, lambda: command, Cost(30, 2.2, 2), ROOT / "tools"), modules=modules())
 
 
 def planted_check(bug: PlantedBug) -> Check:
     command = [sys.executable, "-B", "-m", "testing.planting", bug.name]
     job = Job(f"planted-{bug.name}", Kind.PLANTED, lambda: command, Cost(15, 5, 4.5), ROOT / "tools")
-    return Check(job, module=next((test.module for test in test_classes() if test.name == bug.test), None))
+    return Check(job, modules=[test.module for test in test_classes() if test.name == bug.test])
 
 
 def known_bug_check(name: str) -> Check:
@@ -103,7 +108,7 @@ def class_check(test: TestClass, name: str, jvm_options: list[str]) -> Check:
     job = Job(name, Kind.SYSTEM if test.is_system_test else Kind.UNIT, command, costs.estimate(test), test.module.folder)
     job.is_junit = True
     job.injects_faults = test.injects_faults
-    return Check(job, (test.full_name, *test.module.groups), test.module, methods)
+    return Check(job, (test.full_name, *test.module.groups), [test.module], methods)
 
 
 def select(checks: list[Check], patterns: list[str]) -> list[Check]:
@@ -122,41 +127,52 @@ def select(checks: list[Check], patterns: list[str]) -> list[Check]:
 
 def prepare_build(checks: list[Check]) -> list[Job]:
     """Returns the steps of the build, makes the checks wait for them, and deletes what they made last time."""
-    has_pools = any(check.job.kind.has_pool for check in checks)
-    needed = [module for module in modules() if has_pools or any(check.module == module for check in checks)]
-    if not needed:
-        return []
-    compiler = prepare_compiler(needed, has_pools)
-    for_pools = prepare_pool_steps(compiler) if has_pools else []
-    for check in checks:
-        if check.job.kind.has_pool:
-            check.job.after, check.job.inputs = for_pools, [job.output for job in for_pools if job.output]
-        elif check.module:
-            check.job.after, check.job.inputs = [compiler], [check.module.class_path_file]
-        elif check.job.name == "lint-format":
-            check.job.after = [compiler]  # Two Mavens must not download into one repository at once.
-    return [compiler, *for_pools]
-
-
-def prepare_compiler(needed: list[Module], has_pools: bool) -> Job:
+    needed = [module for module in modules() if any(module in check.modules for check in checks)]
     for module in needed:
-        # ./carpool would take the jars of other versions too. Deleting a current jar would recompile all that depends on it.
-        old_jars = [jar for jar in module.folder.glob("target/*.jar") if not jar.stem.removesuffix("-tests").endswith(f"-{version()}")]
-        for stale in (module.class_path_file, *old_jars):
-            stale.unlink(missing_ok=True)
-        shutil.rmtree(module.folder / "target/dependency", ignore_errors=True)
-    return build_step("compile", Cost(90, 2, 3), [
+        module.class_path_file.unlink(missing_ok=True)
+    for_pools: list[Job] = []
+    if any(check.job.kind.has_pool for check in checks):
+        # The Java modules' tests run while Scala is compiled, and pools need not wait for the Spark modules' tests.
+        product = maven_step("compile", PRODUCT, "compile")
+        mavens = [
+            *compile_tests("compile-java-tests", [module for module in needed if not module.needs_spark]), product,
+            *compile_tests("compile-spark-tests", [module for module in needed if module.needs_spark])]
+        for_pools = prepare_pool_steps(product)
+    else:
+        mavens = compile_tests("compile", needed)
+    for earlier, later in pairwise(mavens):
+        later.after = [earlier]
+    steps = mavens + for_pools
+    for check in checks:
+        # Two Mavens must not download the same file at once, so Spotless waits too.
+        if check.modules or check.job.kind.has_pool or check.job.name == "lint-format":
+            check.job.after = steps
+        check.job.inputs = [module.class_path_file for module in check.modules]
+        check.job.inputs += [job.output for job in for_pools if job.output and check.job.kind.has_pool]
+    if archive.TOURED in needed and sum(any(module.needs_spark for module in check.modules) for check in checks) >= MIN_TO_ARCHIVE:
+        archiver = build_step("archive", Cost(1, 1, 1), [sys.executable, "-B", "-m", "testing.archive"])
+        archiver.folder, archiver.after, archiver.inputs = ROOT / "tools", mavens, [archive.TOURED.class_path_file]
+        return [*steps, archiver]
+    return steps
+
+
+def compile_tests(name: str, needed: list[Module]) -> list[Job]:
+    projects = [str(module.folder.relative_to(ROOT)) for module in needed]
+    return [maven_step(name, projects, "test-compile", "dependency:build-classpath@for-tests")] if needed else []
+
+
+def maven_step(name: str, projects: list[str], *goals: str) -> Job:
+    """No goal here may make jars. Zinc knows the API of a module's folder of classes, but of a jar only that it has changed."""
+    return build_step(name, Cost(90, 2, 3), [
         "env", f"MAVEN_OPTS={MAVEN_OPTS} {os.environ.get('MAVEN_OPTS', '')}",
-        "mvn", "--threads", "1C", "--fail-at-end", "--no-transfer-progress", "-DskipTests", "--also-make",
-        "--projects", ",".join(str(module.folder.relative_to(ROOT)) for module in needed), "package",
-        *(["dependency:copy-dependencies@for-launcher"] if has_pools else []), "dependency:build-classpath@for-tests"])
+        "mvn", "--threads", "1C", "--fail-at-end", "--no-transfer-progress", "--also-make", "--projects", ",".join(projects), *goals])
 
 
 def prepare_pool_steps(compiler: Job) -> list[Job]:
-    # ./carpool takes the jars in target/ if no source is newer than the file target/packaged.
+    # ./carpool takes the classes in target/ if no source is newer than the file target/compiled.
     started = RESULTS / "compile.started"
     started.touch()
-    script = 'trap "rm -f target/packaged" EXIT; touch -r "$0" target/packaged; ./carpool --version'
+    script = 'trap "rm -f target/compiled" EXIT; touch -r "$0" target/compiled; ./carpool --version'
     launcher = build_step("launcher", Cost(20, 2, 2), ["bash", "-c", script, str(started)])
     launcher.after, launcher.inputs = [compiler], [RESULTS / compiler.name / "passed"]
     if "PYSPARK_PYTHON" in os.environ:

@@ -24,6 +24,10 @@ class Module:
         return self.folder.relative_to(ROOT).parts
 
     @property
+    def needs_spark(self) -> bool:
+        return self.groups[0] == "spark"
+
+    @property
     def class_path_file(self) -> Path:
         """The last file that the build writes for this module, so its tests can start once it exists."""
         return self.folder / "target/test-class-path"
@@ -60,10 +64,6 @@ class TestClass:
     @property
     def injects_faults(self) -> bool:
         return "@InjectsFaults" in self.source.read_text(encoding="utf-8").splitlines()
-
-
-def version() -> str:
-    return ElementTree.parse(ROOT / "pom.xml").findtext("{*}version", "")
 
 
 @cache

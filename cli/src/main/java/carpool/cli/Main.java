@@ -52,8 +52,10 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.ServiceLoader;
+import java.util.Set;
 import java.util.function.Function;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -73,43 +75,6 @@ import picocli.CommandLine.UnmatchedArgumentException;
     description = "Runs a night of Spark jobs on unequal machines that share one congested link.",
     versionProvider = Main.Version.class,
     synopsisSubcommandLabel = "COMMAND",
-    subcommands = {
-      DemoCommand.class,
-      UpCommand.class,
-      LoadCommand.class,
-      RunCommand.class,
-      PrepareCommand.class,
-      SqlCommand.class,
-      StreamCommand.class,
-      ConnectCommand.class,
-      ExplainCommand.class,
-      ShowCommand.class,
-      GetCommand.class,
-      GetPlanCommand.class,
-      ReferenceCommand.class,
-      ReportCommand.class,
-      HistoryCommand.class,
-      LogsCommand.class,
-      CancelCommand.class,
-      StatusCommand.class,
-      DashboardCommand.class,
-      TablesCommand.class,
-      DropCommand.class,
-      DownCommand.class,
-      PlanCommand.class,
-      AddCommand.class,
-      DrainCommand.class,
-      ReplaceCommand.class,
-      RacksCommand.class,
-      DisksCommand.class,
-      RestartCommand.class,
-      InitCommand.class,
-      RotateSecretCommand.class,
-      DoctorCommand.class,
-      NodeCommand.class,
-      CompletionCommand.class,
-      HelpCommand.class
-    },
     footerHeading = "%nExample:%n",
     footer = {
       "  carpool up --nodes 2,4,1 --link 400mbit",
@@ -123,6 +88,47 @@ import picocli.CommandLine.UnmatchedArgumentException;
       "@FILE stands for the arguments in that file, which keeps passwords out of `ps`."
     })
 public final class Main implements RootCommand {
+  private static final List<Class<?>> COMMANDS =
+      List.of(
+          DemoCommand.class,
+          UpCommand.class,
+          LoadCommand.class,
+          RunCommand.class,
+          PrepareCommand.class,
+          SqlCommand.class,
+          StreamCommand.class,
+          ConnectCommand.class,
+          ExplainCommand.class,
+          ShowCommand.class,
+          GetCommand.class,
+          GetPlanCommand.class,
+          ReferenceCommand.class,
+          ReportCommand.class,
+          HistoryCommand.class,
+          LogsCommand.class,
+          CancelCommand.class,
+          StatusCommand.class,
+          DashboardCommand.class,
+          TablesCommand.class,
+          DropCommand.class,
+          DownCommand.class,
+          PlanCommand.class,
+          AddCommand.class,
+          DrainCommand.class,
+          ReplaceCommand.class,
+          RacksCommand.class,
+          DisksCommand.class,
+          RestartCommand.class,
+          InitCommand.class,
+          RotateSecretCommand.class,
+          DoctorCommand.class,
+          NodeCommand.class,
+          CompletionCommand.class,
+          HelpCommand.class);
+
+  /** These describe the other commands. */
+  private static final Set<Class<?>> NEED_ALL = Set.of(CompletionCommand.class, HelpCommand.class);
+
   @Option(
       names = "--dir",
       paramLabel = "DIR",
@@ -144,25 +150,45 @@ public final class Main implements RootCommand {
   private boolean version;
 
   public static void main(String[] args) {
+    ParentCommand.whenGone(() -> System.exit(ExitCode.SOFTWARE));
+    System.exit(execute(args));
+  }
+
+  /** Runs one command, and returns its exit status. The system tests run many in one JVM. */
+  public static int execute(String[] args) {
     // ZooKeeper's client logs every failed attempt to connect; we say what matters ourselves.
     System.getProperties().putIfAbsent("org.slf4j.simpleLogger.defaultLogLevel", "off");
-    ParentCommand.whenGone(() -> System.exit(ExitCode.SOFTWARE));
     List<String> words;
     try {
       words = ArgumentFiles.expand(List.of(args));
     } catch (UserError e) {
       System.err.println("carpool: " + e.getMessage());
-      System.exit(ExitCode.USAGE);
-      return;
+      return ExitCode.USAGE;
     }
-    System.exit(commandLine().execute(words.toArray(String[]::new)));
+    return commandLineFor(words).execute(words.toArray(String[]::new));
   }
 
+  /** Reading the options of all commands would take a third of a short command's start. */
+  private static CommandLine commandLineFor(List<String> words) {
+    String first = words.isEmpty() ? "" : words.get(0);
+    return COMMANDS.stream()
+        .filter(command -> command.getAnnotation(Command.class).name().equals(first))
+        .filter(command -> !NEED_ALL.contains(command))
+        .findFirst()
+        .map(command -> commandLine(List.of(command)))
+        .orElseGet(Main::commandLine);
+  }
+
+  /** With all commands. */
   static CommandLine commandLine() {
+    List<Object> all = new ArrayList<>(COMMANDS);
+    ServiceLoader.load(CommandProvider.class).forEach(provider -> all.add(provider.command()));
+    return commandLine(all);
+  }
+
+  private static CommandLine commandLine(List<?> commands) {
     var commandLine = new CommandLine(new Main());
-    for (CommandProvider provider : ServiceLoader.load(CommandProvider.class)) {
-      commandLine.addSubcommand(provider.command());
-    }
+    commands.forEach(commandLine::addSubcommand);
     return commandLine
         .setExpandAtFiles(false)
         .setUsageHelpWidth(100)
