@@ -20,7 +20,7 @@ import org.junit.jupiter.api.Test;
 /** What an operator relies on: up, status, down, and that data outlasts them. */
 @InjectsFaults
 class PoolLifeTest {
-  private final TestPool pool = new TestPool("pool-life");
+  private final TestPool pool = new TestPool("pool-life").withoutWarmJvms();
 
   @BeforeAll
   void runAJob() {

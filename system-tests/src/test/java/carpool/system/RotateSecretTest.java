@@ -25,7 +25,7 @@ class RotateSecretTest {
   }
 
   private static void rotate(String name, Object... up) {
-    try (var pool = new TestPool(name)) {
+    try (var pool = new TestPool(name).withoutWarmJvms()) {
       pool.carpoolUnder(List.of("env", "DEPOTS_CURRENCY=NOK"), up).succeeds();
       pool.load(Parcels.table(pool.oracle(), "parcels", 20_000, 0), 2);
       Path job = pool.job("kept", Parcels.job("parcels"));

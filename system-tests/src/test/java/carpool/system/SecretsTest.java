@@ -28,7 +28,7 @@ import org.junit.jupiter.api.Test;
 class SecretsTest {
   private static final String ALLOW_CODE = "spark.carpool.sql.allowCode";
 
-  private final TestPool pool = new TestPool("secrets");
+  private final TestPool pool = new TestPool("secrets").withoutWarmJvms();
   private final Path root = pool.folder().root();
   private final String password = "pw" + UUID.randomUUID();
 

@@ -62,7 +62,7 @@ class StrangerTest {
 
   private static final List<String> LONG_LIVED = List.of("Daemon", "DriverMain", "ExecutorMain");
 
-  private final TestPool pool = new TestPool("stranger");
+  private final TestPool pool = new TestPool("stranger").withoutWarmJvms();
   private final Path poolDir = pool.folder().root().resolve("pool");
   private final FileTree holds = pool.folder().resolve("holds");
   private Path parcels;

@@ -22,6 +22,7 @@ public final class TestPool implements AutoCloseable {
   private final Thread stopOnExit = new Thread(this::tearDown);
   private final Map<String, String> environment = new HashMap<>(Map.of("CARPOOL_WARM_UP", "0"));
   private final WarmCommands warm;
+  private boolean mayUseWarmJvms = true;
   private boolean isRemoved;
   private List<String> launcher = CHECKOUT;
 
@@ -37,6 +38,12 @@ public final class TestPool implements AutoCloseable {
     String version = Outcome.of(List.of(CHECKOUT.get(0), "--version"), Map.of()).succeeds().out();
     warm = new WarmCommands(buildOf(version));
     Runtime.getRuntime().addShutdownHook(stopOnExit);
+  }
+
+  /** For a test that concerns the commands' processes: each gets one of its own. */
+  public TestPool withoutWarmJvms() {
+    mayUseWarmJvms = false;
+    return this;
   }
 
   /** A place for the test's own files. */
@@ -56,10 +63,7 @@ public final class TestPool implements AutoCloseable {
     return carpoolWith(Map.of(), arguments);
   }
 
-  /**
-   * Runs ./carpool in a process of its own, through another command such as {@code faketime}. A
-   * test that concerns the command's process uses this, with an empty wrapper if it needs none.
-   */
+  /** Runs ./carpool in a process of its own, through another command such as {@code faketime}. */
   public Outcome carpoolUnder(List<String> wrapper, Object... arguments) {
     return inProcess(wrapper, words(arguments), environment);
   }
@@ -76,6 +80,7 @@ public final class TestPool implements AutoCloseable {
     Outcome.of(List.of("bash", "-c", script, Host.ROOT + "/tools/release", "" + unpacked), Map.of())
         .succeeds();
     launcher = List.of("env", "CARPOOL_ARCHIVE=0", unpacked.resolve("carpool").toString());
+    withoutWarmJvms();
   }
 
   /** Lets the pool warm up when it starts, which most tests have no time for. */
@@ -157,7 +162,7 @@ public final class TestPool implements AutoCloseable {
     List<String> words = words(arguments);
     Map<String, String> variables = new HashMap<>(defaults);
     variables.putAll(environment);
-    return launcher.equals(CHECKOUT) && WarmCommands.canRun(words, variables)
+    return mayUseWarmJvms && WarmCommands.canRun(words, variables)
         ? Unchecked.call(() -> warm.run(words, variables))
         : inProcess(List.of(), words, variables);
   }
