@@ -222,7 +222,9 @@ final class TableLoad(
   private[load] def draft(source: Source, survey: Survey, uploader: Uploader): Draft = {
     val (layouts, later) = place(uploader.stores, survey.estimatedBytes)
     val folderRows = survey.folders.map(_.rows).toArray
-    val cuts = cut(layouts.head, survey.rows, survey.estimatedBytes, folderRows, seed, request.path)
+    // Only appends can run at once. Any other load is placed alike wherever its files lie.
+    val racing = if (request.append) request.path else ""
+    val cuts = cut(layouts.head, survey.rows, survey.estimatedBytes, folderRows, seed, racing)
     draft(source, survey, layouts, later, inAll(layouts, cuts, seed), uploader)
   }
 
