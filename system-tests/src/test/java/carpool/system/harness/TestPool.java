@@ -33,6 +33,8 @@ public final class TestPool implements AutoCloseable {
     oracle = new Oracle(folder.root().resolve("data"));
     export("PYSPARK_PYTHON", Python.COMMAND);
     export("CARPOOL_STRICT_RULES", 1);
+    // Without this, a JVM under faketime returns from every timed wait at once, and spins.
+    export("FAKETIME_FORCE_MONOTONIC_FIX", 0);
     export("CARPOOL_DIR", folder.root().resolve("pool"));
     // This builds, so that no later command's output tells of that.
     String version = Outcome.of(List.of(CHECKOUT.get(0), "--version"), Map.of()).succeeds().out();

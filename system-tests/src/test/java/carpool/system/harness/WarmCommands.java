@@ -52,10 +52,10 @@ final class WarmCommands {
   private static final Pattern OTHER_POOL = Pattern.compile("(?s)--dir.*|@.*");
 
   /**
-   * A new process takes this long to reach the pool. A warm one waits as long, so that commands
-   * follow each other as a user's would, and so that polling does not flood the pool.
+   * On an idle host a new process takes about this long to reach the pool. A warm one waits as
+   * long, so that commands follow each other as a user's would, and polling floods no pool.
    */
-  private static final long START_MILLIS = 700;
+  private static final long START_MILLIS = 1200;
 
   private static final int MAX_IDLE = 2;
 
