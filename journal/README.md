@@ -173,3 +173,4 @@ mostly taken once, on a busy machine; [BENCHMARKS.md](../BENCHMARKS.md) has the 
 - [Comparing tables and statements with stock Spark](differential-test.md)
 - [Queries that nobody here wrote: TPC-H and TPC-DS](tpc.md)
 - [Running the whole suite in one pass](test-runner.md)
+- [A cheaper test run, and a shorter edit loop](ci.md)

@@ -34,7 +34,7 @@ def host_cores() -> list[int]:
 def default_limits() -> Limits:
     cores = len(host_cores())
     return Limits(
-        pools=max(1, cores // 2), cores=cores, memory_gib=0.8 * processes.meminfo_gib("MemAvailable"),
+        pools=max(1, cores // 2), cores=cores, memory_gib=0.9 * processes.meminfo_gib("MemAvailable"),
         reserved_cores=cores // 8 if cores >= MIN_CORES_TO_RESERVE else 0, timeout_seconds=40 * 60)
 
 
