@@ -25,6 +25,18 @@
       <version>4.7.7</version>
     </dependency>
     <dependency>
+      <!-- Only the parser of spark-submit's options: 82 kB of Java, which needs no other jar. -->
+      <groupId>org.apache.spark</groupId>
+      <artifactId>spark-launcher_2.13</artifactId>
+      <version>${spark.version}</version>
+      <exclusions>
+        <exclusion>
+          <groupId>*</groupId>
+          <artifactId>*</artifactId>
+        </exclusion>
+      </exclusions>
+    </dependency>
+    <dependency>
       <groupId>net.java.dev.jna</groupId>
       <artifactId>jna</artifactId>
       <version>5.17.0</version>

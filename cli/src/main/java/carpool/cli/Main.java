@@ -17,6 +17,7 @@ import carpool.cli.command.job.ReferenceCommand;
 import carpool.cli.command.job.ReportCommand;
 import carpool.cli.command.job.RunCommand;
 import carpool.cli.command.job.ShowCommand;
+import carpool.cli.command.job.SparkSubmitCommand;
 import carpool.cli.command.job.SqlCommand;
 import carpool.cli.command.job.StreamCommand;
 import carpool.cli.command.pool.AddCommand;
@@ -94,6 +95,7 @@ public final class Main implements RootCommand {
           UpCommand.class,
           LoadCommand.class,
           RunCommand.class,
+          SparkSubmitCommand.class,
           PrepareCommand.class,
           SqlCommand.class,
           StreamCommand.class,

@@ -19,18 +19,26 @@ public final class Printed {
 
   /** Copies it to the standard output, if there is any. */
   public static void show(Pool pool, Job job) throws IOException {
+    showFrom(0, pool, job);
+  }
+
+  /** The same, without the first bytes, which have been shown already. */
+  public static void showFrom(long shownBytes, Pool pool, Job job) throws IOException {
     Optional<StoredFile> printed =
         pool.journal().job(job.name()).map(JobRecord::output).stream()
             .flatMap(output -> output.files().stream())
             .filter(file -> file.name().equals(ApplicationSpec.PRINTED))
             .findAny();
-    if (printed.isEmpty()) {
+    if (printed.isEmpty() || printed.get().bytes() <= shownBytes) {
       return;
     }
     Path copy = Files.createTempFile("carpool-printed", "");
     try (var calls = pool.newCalls(null)) {
       new StoreClient(calls).download(printed.get(), copy);
-      Files.copy(copy, System.out);
+      try (var in = Files.newInputStream(copy)) {
+        in.skipNBytes(shownBytes);
+        in.transferTo(System.out);
+      }
       System.out.flush();
     } catch (RefusedException e) {
       throw new UnavailableException(

@@ -12,6 +12,9 @@ import carpool.metadata.jobs.JobRecord;
 import carpool.metadata.jobs.Night;
 import carpool.metadata.jobs.RestartOptions;
 import java.io.IOException;
+import java.nio.charset.CharacterCodingException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -35,6 +38,17 @@ public final class Statements {
   public Statements(LocalPool local, Pool pool) {
     this.local = local;
     this.pool = pool;
+  }
+
+  public static String read(Path file) throws IOException {
+    if (Files.isDirectory(file) || !Files.exists(file)) {
+      throw new UserError(file + " is not a file.");
+    }
+    try {
+      return Files.readString(file);
+    } catch (CharacterCodingException e) {
+      throw new UserError(file + " is not text in UTF-8. Save it as that.");
+    }
   }
 
   public void run(JobOrder script) throws IOException, InterruptedException {

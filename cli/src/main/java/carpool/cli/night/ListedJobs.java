@@ -31,6 +31,12 @@ public final class ListedJobs {
     return programs.sqlScript(new Job(name, Job.SQL, filled), file, given);
   }
 
+  /** The text with the values of {@code spark-sql --hivevar}, which are pasted as they are. */
+  public static String withHiveVariables(
+      String text, Map<String, String> given, Map<String, String> settings) {
+    return Parameters.ofCommandLine(given, List.copyOf(given.keySet())).fillSql(text, settings);
+  }
+
   /**
    * @param given the values of {@code --set}
    */

@@ -93,9 +93,13 @@ final class Parameters {
 
   /** For SQL files that run without a night file, which would declare the parameters. */
   static Parameters ofCommandLine(Map<String, String> given) {
+    return ofCommandLine(given, List.of());
+  }
+
+  static Parameters ofCommandLine(Map<String, String> given, List<String> verbatim) {
     Map<String, String> declared = new TreeMap<>(given);
     declared.replaceAll((name, value) -> "");
-    var parameters = new Parameters(declared, List.of(), given, LocalDate.now());
+    var parameters = new Parameters(declared, verbatim, given, LocalDate.now());
     parameters.isOfNightFile = false;
     parameters.values.keySet().retainAll(given.keySet());
     return parameters;

@@ -13,21 +13,27 @@ public final class Progress implements AutoCloseable {
   private static final long LOG_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(15);
 
   private final PrintStream out = System.err;
-  private final boolean terminal = System.console() != null;
+  private final boolean terminal;
   private long loggedAtNanos = System.nanoTime();
   private final boolean keepsLines;
 
   public Progress() {
-    this(true);
+    this(true, System.console() != null);
   }
 
-  private Progress(boolean keepsLines) {
+  private Progress(boolean keepsLines, boolean terminal) {
+    this.terminal = terminal;
     this.keepsLines = keepsLines;
   }
 
   /** For a command whose result says all. It leaves nothing in a log or on a terminal. */
   public static Progress transientOnly() {
-    return new Progress(false);
+    return new Progress(false, System.console() != null);
+  }
+
+  /** For a command whose terminal belongs to a program. */
+  public static Progress silent() {
+    return new Progress(false, false);
   }
 
   /** Replaces the current state of affairs. */

@@ -14,9 +14,11 @@ import java.util.Objects;
  * settings are Spark's.
  *
  * @param main the script's name, or the main class
- * @param python the interpreter's path, which must hold on every node
+ * @param python the interpreter's path, which must hold on every node, or its path among the job's
+ *     own files: see {@link #isShipped}
  * @param folder where it was submitted from. It runs there if its node has such a folder.
  * @param sql the text of an SQL script, and otherwise null
+ * @param environment variables that the main program has besides the pool's
  */
 public record ApplicationSpec(
     Form form,
@@ -24,7 +26,14 @@ public record ApplicationSpec(
     List<String> arguments,
     String python,
     String folder,
-    @JsonInclude(JsonInclude.Include.NON_NULL) String sql) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) String sql,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, String> environment) {
+
+  /**
+   * The {@link #folder} of a program that works in a temporary one among its shipped files, as in
+   * Spark's cluster mode. No machine has this folder.
+   */
+  public static final String TEMPORARY_FOLDER = "/dev/null/container";
 
   /** The file in its output that holds what it printed. Readers of Parquet skip such a name. */
   public static final String PRINTED = "_stdout";
@@ -41,6 +50,12 @@ public record ApplicationSpec(
   public ApplicationSpec {
     Objects.requireNonNull(form);
     arguments = List.copyOf(arguments);
+    environment = Map.copyOf(Objects.requireNonNullElse(environment, Map.of()));
+  }
+
+  public ApplicationSpec(
+      Form form, String main, List<String> arguments, String python, String folder, String sql) {
+    this(form, main, arguments, python, folder, sql, Map.of());
   }
 
   public ApplicationSpec(
@@ -60,7 +75,12 @@ public record ApplicationSpec(
     return job.isProgram() && of(job).form() == Form.CONNECT;
   }
 
-  /** Whether two jobs are the same program, whatever their working folders and interpreters. */
+  /** Whether an interpreter is one of a job's own files, as {@code ./env/bin/python} is. */
+  public static boolean isShipped(String python) {
+    return python.startsWith("./");
+  }
+
+  /** Whether two jobs are the same program, whatever their folders, interpreters and variables. */
   public static boolean isSameProgram(Job one, Job other) {
     return one.isProgram()
         && other.isProgram()

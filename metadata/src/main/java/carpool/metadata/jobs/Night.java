@@ -3,6 +3,7 @@ package carpool.metadata.jobs;
 import static java.util.Objects.requireNonNullElse;
 
 import carpool.metadata.common.UserError;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +23,8 @@ import java.util.stream.Collectors;
  * @param detached whether it is wanted although no client waits for it
  * @param runId the {@code --run-id} that it shares with its retries, or null if it was given none
  * @param submitter the person who submitted it, or null if an earlier release did
+ * @param attended whether its client shows what its program prints, and takes it along when it
+ *     dies. The pool cancels its jobs once nobody claims it.
  */
 public record Night(
     String id,
@@ -35,7 +38,8 @@ public record Night(
     Map<String, Integer> priorities,
     boolean detached,
     String runId,
-    String submitter) {
+    String submitter,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean attended) {
   /** The lowest is its negative. */
   public static final int HIGHEST_PRIORITY = 9;
 
@@ -49,6 +53,36 @@ public record Night(
         throw new UserError("two jobs are named '" + job.name() + "': rename one of their files");
       }
     }
+  }
+
+  /** One that outlives its client. */
+  public Night(
+      String id,
+      List<Job> jobs,
+      int coding,
+      boolean share,
+      boolean again,
+      long submittedAtMillis,
+      String name,
+      long deadlineMillis,
+      Map<String, Integer> priorities,
+      boolean detached,
+      String runId,
+      String submitter) {
+    this(
+        id,
+        jobs,
+        coding,
+        share,
+        again,
+        submittedAtMillis,
+        name,
+        deadlineMillis,
+        priorities,
+        detached,
+        runId,
+        submitter,
+        false);
   }
 
   /** With no run id or submitter. */
@@ -97,7 +131,8 @@ public record Night(
         priorities,
         detached,
         runId,
-        submitter);
+        submitter,
+        attended);
   }
 
   /** The run id that retries this night. If it was given none, that is its own id. */

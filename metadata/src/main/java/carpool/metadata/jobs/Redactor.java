@@ -78,7 +78,9 @@ public record Redactor(List<String> secrets) implements Serializable {
     job.settings().forEach((name, value) -> addNamed(name, value, found));
     // A record that is abridged has no text.
     if (job.isProgram() && !job.text().isEmpty()) {
-      addArguments(ApplicationSpec.of(job).arguments(), found);
+      ApplicationSpec spec = ApplicationSpec.of(job);
+      addArguments(spec.arguments(), found);
+      spec.environment().forEach((name, value) -> addNamed(name, value, found));
     } else if (job.kind().equals(Job.STREAM) && !job.text().isEmpty()) {
       StreamSpec spec = StreamSpec.of(job);
       Stream.of(spec.mapper(), spec.combiner(), spec.reducer())

@@ -15,7 +15,12 @@ public final class SparkSettings {
   /** The lake's tables and paths that the pool keeps copies of, separated by commas. */
   public static final String CACHE = "spark.carpool.cache";
 
+  public static final String APP_NAME = "spark.app.name";
   public static final String TIME_ZONE = "spark.sql.session.timeZone";
+
+  /** The default time zone of a program's JVMs, which Hive's text tables and JDBC follow. */
+  public static final String JVM_TIME_ZONE = "spark.carpool.jvmTimeZone";
+
   public static final String PARTITIONS = "spark.sql.shuffle.partitions";
 
   /** Which jobs a setting takes effect in. */
@@ -54,7 +59,7 @@ public final class SparkSettings {
     add(
         Scope.PROGRAMS,
         "only a Python script, a jar or a notebook server takes it",
-        "app.name checkpoint.dir connect default.parallelism driver.maxResultSize driver.memory"
+        "app.name carpool.jvmTimeZone checkpoint.dir connect default.parallelism driver.maxResultSize driver.memory"
             + " files hadoop kryo kryoserializer log.level redaction serializer");
     add(
         Scope.PROGRAMS,

@@ -83,6 +83,14 @@ public final class Journal {
     return new RunDates(history, documents);
   }
 
+  public ProgramNames programNames() {
+    return new ProgramNames(this, documents);
+  }
+
+  public Consoles consoles() {
+    return new Consoles(session, documents);
+  }
+
   /** Makes nights that would replace any of this one's jobs wait, until it is closed. */
   public Subscription claim(String night) {
     return claims.claim(night);
@@ -167,6 +175,16 @@ public final class Journal {
         end(names, record -> true, JobRecord.State.CANCELLED, "someone ran `carpool cancel`");
     documents.witnesses().confirm();
     return stopped;
+  }
+
+  /** Cancels an {@link Night#attended attended} night's jobs, unless a retry has joined them. */
+  public void abandon(Night night) {
+    end(
+        night.jobs().stream().map(job -> job.name()).toList(),
+        record -> record.night().equals(night.id()) && !record.state().finished(),
+        JobRecord.State.CANCELLED,
+        "the command that submitted it has ended, or has lost touch with the pool");
+    documents.witnesses().confirm();
   }
 
   /**

@@ -37,6 +37,13 @@ public final class ParentCommand {
     return flag.startsWith("-D" + PROPERTY + "=");
   }
 
+  /** Like {@link #whenGone}, for a parent that is a shell script and so could not mark us. */
+  public static void whenScriptIsGone(long pid, Runnable end) {
+    if (System.getProperties().putIfAbsent(PROPERTY, Long.toString(pid)) == null) {
+      whenGone(end);
+    }
+  }
+
   /** Runs {@code end} in another thread, soon after the command has gone. */
   public static void whenGone(Runnable end) {
     if (System.getProperty(PROPERTY) != null) {

@@ -8,10 +8,7 @@ import carpool.cli.night.JobOrder;
 import carpool.cli.night.ListedJobs;
 import carpool.cli.night.Programs;
 import carpool.metadata.Pool;
-import carpool.metadata.common.UserError;
 import java.io.IOException;
-import java.nio.charset.CharacterCodingException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -77,7 +74,7 @@ public final class SqlCommand extends PoolCommand {
   @Override
   public int run(LocalPool local) throws IOException, InterruptedException {
     String shown = source.file == null ? "the SQL" : source.file.toString();
-    String text = source.file == null ? source.text : read(source.file);
+    String text = source.file == null ? source.text : Statements.read(source.file);
     settings.cache(cache);
     var programs = new Programs(List.of(), files, null, null);
     List<JobOrder> script =
@@ -90,17 +87,6 @@ public final class SqlCommand extends PoolCommand {
     try (Pool pool = connect(local)) {
       new Statements(local, pool).run(script.get(0));
       return ExitCode.OK;
-    }
-  }
-
-  private static String read(Path file) throws IOException {
-    if (Files.isDirectory(file) || !Files.exists(file)) {
-      throw new UserError(file + " is not a file.");
-    }
-    try {
-      return Files.readString(file);
-    } catch (CharacterCodingException e) {
-      throw new UserError(file + " is not text in UTF-8. Save it as that.");
     }
   }
 }

@@ -85,6 +85,26 @@ final class Submitting {
           "Replace other jobs of the same names, even if their night is still running or another person submitted them.")
   private boolean replace;
 
+  private boolean isAttended;
+  private boolean isNewWorkByDefault;
+
+  /**
+   * As Spark submits: without a run id, even the same command is new work.
+   *
+   * @param runId null for none
+   * @param isAttended see {@link Night#attended}
+   */
+  static Submitting likeSpark(String runId, boolean isAttended) {
+    var submitting = new Submitting();
+    submitting.coding = Coding.parse("auto");
+    submitting.runId = runId;
+    submitting.detach = !isAttended;
+    submitting.isAttended = isAttended;
+    submitting.isNewWorkByDefault = true;
+    submitting.requireValidRunId();
+    return submitting;
+  }
+
   /** An order that depends on what the pool knows. */
   interface PendingOrder {
     NightOrder in(Pool pool) throws IOException;
@@ -141,6 +161,10 @@ final class Submitting {
     }
   }
 
+  static String submitter() {
+    return Variable.CARPOOL_USER.value().orElse(System.getProperty("user.name"));
+  }
+
   Coding coding() {
     return coding;
   }
@@ -169,7 +193,7 @@ final class Submitting {
   }
 
   /** Nobody watches a detached night, so this is the only chance to tell its user. */
-  private static void requireNoneRefused(Pool pool, Night night) {
+  static void requireNoneRefused(Pool pool, Night night) {
     String refusals =
         night.jobs().stream()
             .filter(Job::isProgram)
@@ -222,10 +246,11 @@ final class Submitting {
       throws IOException, InterruptedException {
     while (true) {
       Night night;
+      String id = UUID.randomUUID().toString();
       try (var shipping = new Shipping(pool)) {
         night =
             new Night(
-                UUID.randomUUID().toString(),
+                id,
                 shipping.ship(order),
                 coding.r(),
                 !noShare,
@@ -235,8 +260,9 @@ final class Submitting {
                 order.deadlineMillis(),
                 order.priorities(),
                 detach,
-                runId,
-                Variable.CARPOOL_USER.value().orElse(System.getProperty("user.name")));
+                runId == null && isNewWorkByDefault ? id : runId,
+                submitter(),
+                isAttended);
         night = pool.journal().withOriginalFolders(night);
         if (runId == null && !began.toLocalDate().equals(LocalDate.now())) {
           // It has waited past midnight, so the time of its submission would mislead its retry.

@@ -9,7 +9,7 @@ import scala.util.{Try, Using}
 
 import carpool.link.Threads
 import carpool.metadata.common.{Json, UserError}
-import carpool.metadata.jobs.{ApplicationSpec, Decisions, JobRecord, Output, ProgramState}
+import carpool.metadata.jobs.{ApplicationSpec, Decisions, JobRecord, Output, ProgramState, Redactor}
 import carpool.metadata.journal.Recomputation
 import carpool.metadata.membership.DriverAddress
 import carpool.metadata.spec.{NodeSpec, StoredFile}
@@ -19,6 +19,7 @@ import carpool.shuffle.health.StageFailure.FailureKind
 import carpool.spark.common.Failures
 import carpool.spark.program.protocol.{
   ApplicationProcess,
+  ConsoleFeed,
   Interpreter,
   Launch,
   NodeFault,
@@ -190,6 +191,7 @@ private[spark] final class ApplicationRun(
     try {
       try {
         closeLater.acquire(programService.transcript)
+        programService.transcript.console = console
         remote.foreach(node => host.log(s"its process runs on ${node.name}"))
         val repair = closeLater(
           new OutputRepair(podContext, () => programService.output.files.asScala.toSeq)
@@ -207,6 +209,13 @@ private[spark] final class ApplicationRun(
     } finally {
       tries.undoUnfinishedSaves(record.job, tryId)
       if (!podContext.pool.journal.under(mandate).end()) throw new ProgramTries.Superseded
+    }
+  }
+
+  private def console: Option[ConsoleFeed] = {
+    val journal = podContext.pool.journal
+    Option.when(journal.night(record.night).filter(_.attended).isPresent && !record.hasCompleted) {
+      new ConsoleFeed(record.firstNight, tryId, Redactor.of(job), journal.consoles.put(name, _))
     }
   }
 
@@ -238,7 +247,7 @@ private[spark] final class ApplicationRun(
   private def anotherNodeMayDo: Boolean = {
     val spec = ApplicationSpec.of(job)
     val python = spec.python
-    spec.form != ApplicationSpec.Form.PYTHON ||
+    spec.form != ApplicationSpec.Form.PYTHON || ApplicationSpec.isShipped(python) ||
     new ExecutorPoll(podContext).mayAny(() => Interpreter.hasPySpark(python))
   }
 

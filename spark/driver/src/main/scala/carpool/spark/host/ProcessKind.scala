@@ -32,6 +32,8 @@ private[spark] final case class ProcessKind(
 private[spark] object ProcessKind {
   private val OnTheClassPath = """(?i)META-INF/.*|.*\.(jar|class|xml|properties)""".r
 
+  private val ReadByEachJob = Set(ProgramChild.HeapKey, SparkSettings.CACHE, SparkSettings.APP_NAME)
+
   def plain(shape: ProgramChild.Shape): ProcessKind =
     ProcessKind(shape, Map.empty, Nil, NodeJars(Nil))
 
@@ -44,12 +46,14 @@ private[spark] object ProcessKind {
     val (shape, form) = (ProgramChild.Shape.of(job), ApplicationSpec.of(job).form)
     val sql = new SQLConf
     val settings = job.settings.asScala.toMap.filterNot { case (key, _) =>
-      sql.isModifiable(key) || key == ProgramChild.HeapKey || key == SparkSettings.CACHE
+      sql.isModifiable(key) || ReadByEachJob(key)
     }
     val (files, nodeJars) = (job.files.asScala.toSeq, NodeJars.ofThisNode())
     val bringsClasses =
       classPathOf(files).nonEmpty || nodeJars.jars.nonEmpty
-    Option.when(Files.isDirectory(Path.of(shape.folder)) && (form == Form.SQL || !bringsClasses)) {
+    val hasFolder =
+      shape.folder == ApplicationSpec.TEMPORARY_FOLDER || Files.isDirectory(Path.of(shape.folder))
+    Option.when(hasFolder && (form == Form.SQL || !bringsClasses)) {
       val own = if (bringsClasses) files.map(file => file.name -> file.digest) else Nil
       ProcessKind(shape, settings, own, nodeJars)
     }

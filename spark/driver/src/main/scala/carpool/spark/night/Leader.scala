@@ -1,11 +1,13 @@
 package carpool.spark.night
 
 import scala.concurrent.Future
+import scala.concurrent.duration.NANOSECONDS
 import scala.jdk.CollectionConverters._
 import scala.util.Success
 
 import carpool.coding.Spread
 import carpool.metadata.jobs.{JobAssignment, JobRecord, Night}
+import carpool.metadata.journal.AbandonedNights
 import carpool.planner.Prices
 import carpool.spark.host.ProgramTries
 import carpool.spark.plan.{Recursion, Stage}
@@ -27,6 +29,7 @@ private[spark] final class Leader(
 
   private val planner = new JobPlanner(podContext)
   private val gate = new DependencyGate(pool.journal)
+  private val abandoned = new AbandonedNights(pool.journal)
   private val reading = new Reading(podContext)(() => look())
   private var health = PodHealth.Unknown
 
@@ -52,7 +55,11 @@ private[spark] final class Leader(
     if (!leads) rest()
     else
       podContext
-        .background(gate.openJobs())
+        .background {
+          val open = gate.openJobs()
+          abandoned.look(open.asJava, NANOSECONDS.toMillis(System.nanoTime))
+          open
+        }
         .flatMap(open => if (open.isEmpty) rest() else examine(open))
         .flatMap(_ => podContext.background(pool.snapshots.releaseUnused()))
 

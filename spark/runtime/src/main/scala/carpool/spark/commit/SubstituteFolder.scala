@@ -7,6 +7,7 @@ import scala.jdk.CollectionConverters._
 import scala.util.Using
 
 import carpool.metadata.common.UserError
+import carpool.metadata.jobs.ApplicationSpec.TEMPORARY_FOLDER
 
 /**
  * The working folder of a program whose node lacks the folder that it was submitted from. It is
@@ -22,8 +23,10 @@ final class SubstituteFolder(temp: Path) {
 
   def contains(path: Path): Boolean = path.startsWith(root)
 
-  /** For when the program has ended. */
-  def requireNothingLeft(original: String): Unit = if (Files.exists(root)) {
+  /** For when the program has ended. One that asked for a temporary folder may leave anything. */
+  def requireNothingLeft(original: String): Unit = if (
+    original != TEMPORARY_FOLDER && Files.exists(root)
+  ) {
     def matters(file: Path) = Files.isRegularFile(file, NOFOLLOW_LINKS) &&
       !SubstituteFolder.Disposable.matches(s"${file.getParent}")
     val left = Using.resource(Files.walk(root))(_.iterator.asScala.filter(matters).take(3).toList)

@@ -2,6 +2,7 @@ package carpool.spark.program.client
 
 import java.io.IOException
 import java.lang.reflect.InvocationTargetException
+import java.nio.file.Path
 
 import scala.annotation.tailrec
 import scala.jdk.CollectionConverters._
@@ -11,7 +12,7 @@ import scala.util.Try
 import carpool.link.RefusedException
 import carpool.metadata.common.{UnavailableException, UserError}
 import carpool.metadata.jobs.ApplicationSpec.Form
-import carpool.metadata.jobs.{Job, Redactor}
+import carpool.metadata.jobs.{ApplicationSpec, Job, Redactor}
 import carpool.metadata.journal.RetriedScript
 import carpool.node.process.ExitStatus
 import carpool.spark.commit.{HadoopWrites, WriteRecorder}
@@ -38,7 +39,7 @@ import carpool.spark.scratch.DamagedFileException
 import carpool.spark.security.ProgramSecurity
 import org.apache.hadoop.fs.FileSystem
 import org.apache.spark.SparkConf
-import org.apache.spark.carpool.AddedFiles
+import org.apache.spark.carpool.{AddedFiles, ProgramEnvironment}
 import org.apache.spark.carpool.rpc.{LocalHostName, TransportGuard}
 import org.apache.spark.sql.classic.SparkSession
 
@@ -54,6 +55,9 @@ object ApplicationMain {
     "carpool.log.noisy" -> "error",
     "carpool.log.reconnecting" -> "off"
   )
+
+  /** As spark-submit's. */
+  private val NoMainClassStatus = 101
 
   def main(args: Array[String]): Unit = {
     PortableEnums.install()
@@ -112,6 +116,9 @@ object ApplicationMain {
     ProgramSecurity.refuseOverrides(application.job.settings.asScala.toMap)
     application.settings.checkSubmitted(application.job.settings.asScala.toMap)
     sys.props ++= application.initialSettings
+    ProgramEnvironment.setTimeZone(application.job.settings.asScala.toSeq)
+    if (application.spec.folder == ApplicationSpec.TEMPORARY_FOLDER)
+      Plugin.linkShippedFiles(Path.of("").toAbsolutePath)
     application.catalogChoice.checkSubmitted(new SparkConf)
     patches
     if (hasNewClasses) DeltaOptimizedWrites.leaveOutShuffle(workspace.classLoader)
@@ -145,7 +152,9 @@ object ApplicationMain {
     // A jar may end with System.exit.
     val atExit = sys.addShutdownHook(haltIfDamaged(application))
     val (status, isClean) = spec.form match {
-      case Form.PYTHON => new PythonProgram(workspace).run(spec.main, arguments, lease) -> false
+      case Form.PYTHON =>
+        new PythonProgram(workspace, spec.environment.asScala.toMap)
+          .run(spec.main, arguments, lease) -> false
       case Form.JAR => runClass(workspace.classLoader, spec.main, arguments) -> false
       case Form.SQL => 0 -> runScript(application)
       case Form.CONNECT => ConnectServer.serve(application); 0 -> false
@@ -218,7 +227,8 @@ object ApplicationMain {
       try Class.forName(name, false, loader).getMethod("main", classOf[Array[String]])
       catch {
         case _: ClassNotFoundException | _: NoSuchMethodException =>
-          throw new UserError(s"the job's jars have no class $name with a main method: see --class")
+          System.err.println(s"the job's jars have no class $name with a main method: see --class")
+          return NoMainClassStatus
       }
     WriteRecorder.current.foreach(_.beginProgram())
     ProgramThreads.runToTheirEnd(main.invoke(null, arguments.toArray))

@@ -2,13 +2,14 @@ package carpool.spark.program.client
 
 import java.lang.ProcessBuilder.Redirect
 import java.nio.charset.StandardCharsets.UTF_8
-import java.nio.file.Files
+import java.nio.file.{Files, Path}
 import java.util.zip.CRC32
 
 import scala.io.Source
 import scala.jdk.CollectionConverters._
 import scala.util.Using
 
+import carpool.metadata.common.UserError
 import carpool.spark.commit.WriteRecorder
 import carpool.spark.common.Settings
 import carpool.spark.program.compat.TryLease
@@ -18,7 +19,7 @@ import org.apache.spark.SPARK_VERSION_SHORT
 import org.apache.spark.carpool.PythonZone
 
 /** Runs a PySpark script against this JVM, as `spark-submit` would. */
-private final class PythonProgram(workspace: Workspace) {
+private final class PythonProgram(workspace: Workspace, variables: Map[String, String]) {
 
   /** Gives its exit status. */
   def run(script: String, arguments: Seq[String], lease: Option[TryLease]): Int = {
@@ -57,6 +58,12 @@ private final class PythonProgram(workspace: Workspace) {
 
   private def requirePySpark(): Unit =
     if (!Interpreter.hasPySpark(workspace.python, Map("PYTHONPATH" -> workspace.pythonPath))) {
+      if (workspace.hasOwnPython)
+        throw new UserError(
+          s"the archive's ${workspace.folder.relativize(Path.of(workspace.python))} does not start on this node, or has " +
+            s"no PySpark ${Interpreter.Release}x. Pack pyspark==$SPARK_VERSION_SHORT into it, or " +
+            "name that release in $SPARK_HOME where you submit."
+        )
       throw new NodeFault(
         s"${workspace.python} is missing on the driver's node, or has no PySpark ${Interpreter.Release}x. " +
           s"Run `pip install pyspark==$SPARK_VERSION_SHORT` on every node, or choose with --python."
@@ -66,7 +73,9 @@ private final class PythonProgram(workspace: Workspace) {
   private def python(arguments: Seq[String]): ProcessBuilder = {
     val command = new ProcessBuilder((workspace.python +: arguments).asJava)
     command.environment.putAll(
-      Map(
+      (variables ++ variables
+        .get("TZ")
+        .map(zone => "SCRIPT_ZONE" -> PythonZone.known(PythonZone.variable(zone))) ++ Map(
         "PYTHONPATH" -> workspace.pythonPath,
         "PYSPARK_PYTHON" -> workspace.python,
         "PYTHONUNBUFFERED" -> "1",
@@ -74,7 +83,7 @@ private final class PythonProgram(workspace: Workspace) {
         "LC_ALL" -> "C.UTF-8",
         // The order of a set must not change a stage's code, or it would never be reused.
         "PYTHONHASHSEED" -> "0"
-      ).asJava
+      )).asJava
     )
     command
   }

@@ -10,7 +10,7 @@ import scala.jdk.CollectionConverters._
 
 import carpool.link.Digest
 import carpool.metadata.common.{Json, UserError}
-import carpool.metadata.jobs.{ApplicationSpec, Job}
+import carpool.metadata.jobs.{ApplicationSpec, Job, SparkSettings}
 import carpool.shuffle.tasks.Reruns
 import carpool.spark.plan.{Snapshot, Stage, ToHolders}
 import carpool.spark.plan.portable.PortableStage
@@ -380,6 +380,7 @@ private object Shipper {
   /** Those that could change a task's rows. */
   def settingsOf(session: SparkSession): Seq[(String, String)] =
     session.conf.getAll.toSeq.sorted.filter { case (key, _) =>
-      key.startsWith("spark.sql.") && !SQLConf.isStaticConfigKey(key)
+      key.startsWith("spark.sql.") && !SQLConf.isStaticConfigKey(key) ||
+      key == SparkSettings.JVM_TIME_ZONE
     }
 }

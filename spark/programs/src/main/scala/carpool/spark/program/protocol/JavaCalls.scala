@@ -46,6 +46,6 @@ private[spark] object JavaCalls {
 
   private def newWorkspace(): Workspace = {
     ProgramEnvironment.separatePrograms
-    new Workspace(ShippedFiles(Nil), NodeJars(Nil), Map.empty, Nil, python = "", Redactor.NONE)
+    new Workspace(ShippedFiles(Nil), NodeJars(Nil), Map.empty, Nil, interpreter = "", Redactor.NONE)
   }
 }

@@ -45,7 +45,9 @@ final class LocalChild(
       val properties = Map(PoolDirProperty -> s"$poolDir", SpareProperty -> s"$isSpare")
       val java = Jvm.installed.application(shape.heapBytes, scratch, properties.asJava).asScala
       val command = guard.guarded(MoveChannelAside ++ java)
-      new ProcessBuilder(command.asJava).directory(folder.toFile).start()
+      val builder = new ProcessBuilder(command.asJava).directory(folder.toFile)
+      builder.environment.putAll(shape.variables.asJava)
+      builder.start()
     } catch {
       case failure: IOException =>
         guard.close()

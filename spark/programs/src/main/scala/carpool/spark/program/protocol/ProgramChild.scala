@@ -3,6 +3,7 @@ package carpool.spark.program.protocol
 import java.io.{InputStream, OutputStream}
 
 import scala.concurrent.duration.FiniteDuration
+import scala.jdk.CollectionConverters._
 
 import carpool.metadata.jobs.{ApplicationSpec, Job}
 import org.apache.spark.network.util.JavaUtils
@@ -34,16 +35,25 @@ object ProgramChild {
    * All that is fixed when the JVM starts.
    *
    * @param folder its working folder, if its machine has that
+   * @param variables besides the pool's. Only a jar has them here: a script's Python starts later.
    */
-  final case class Shape(heapBytes: Long, folder: String)
+  final case class Shape(
+      heapBytes: Long,
+      folder: String,
+      variables: Map[String, String] = Map.empty
+  )
 
   object Shape {
     val DefaultHeapBytes: Long = 1L << 30
 
-    def of(job: Job): Shape = Shape(
-      Option(job.settings.get(HeapKey)).fold(DefaultHeapBytes)(JavaUtils.byteStringAsBytes),
-      ApplicationSpec.of(job).folder
-    )
+    def of(job: Job): Shape = {
+      val spec = ApplicationSpec.of(job)
+      Shape(
+        Option(job.settings.get(HeapKey)).fold(DefaultHeapBytes)(JavaUtils.byteStringAsBytes),
+        spec.folder,
+        if (spec.form == ApplicationSpec.Form.JAR) spec.environment.asScala.toMap else Map.empty
+      )
+    }
   }
 
   /** @param unsaved the error for files that it has left in a working folder that is not kept */

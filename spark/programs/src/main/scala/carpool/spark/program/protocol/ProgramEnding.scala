@@ -10,9 +10,11 @@ private object ProgramEnding {
   private val MissingClass = Seq("ClassNotFoundException", "NoClassDefFoundError")
 
   /** Throws a [[NodeFault]] or a [[UserError]], unless the program has ended well. */
-  def check(ending: ProgramChild.Ending, job: Job, service: ProgramService): Unit =
+  def check(ending: ProgramChild.Ending, job: Job, service: ProgramService): Unit = {
+    service.transcript.console.foreach(_.end(ending.status))
     if (ending.status != 0) throw failure(ending, job, service.transcript)
     else if (!service.isForReference) ending.unsaved.foreach(files => throw new UserError(files))
+  }
 
   /** Spark words some of a full disk's effects without the cause, so the disk is asked too. */
   private def failure(ending: ProgramChild.Ending, job: Job, transcript: Transcript): Exception = {

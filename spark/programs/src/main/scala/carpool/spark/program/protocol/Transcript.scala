@@ -24,7 +24,11 @@ final class Transcript(
   private val errors = new StringBuilder
   private val unlogged = new StringBuilder
 
+  /** Set it before the program starts, if a client shows what that prints. */
+  @volatile var console = Option.empty[ConsoleFeed]
+
   def printed(bytes: Array[Byte]): Unit = synchronized {
+    console.foreach(_.printed(bytes))
     if (keepsOutput && loss.isEmpty && bytes.nonEmpty) keep(bytes)
     keepEnd(unlogged, new String(bytes, UTF_8))
   }
@@ -57,6 +61,7 @@ final class Transcript(
       }
 
   def complained(text: String): Unit = synchronized {
+    console.foreach(_.complained(text))
     keepEnd(errors, text)
     keepEnd(unlogged, text)
   }
@@ -67,6 +72,7 @@ final class Transcript(
       finally unlogged.clear()
     }
     if (lines.nonEmpty) log(redactor.redact(lines))
+    console.foreach(_.flush())
   }
 
   /** The end of its standard error, without the frames of Spark's own classes. */

@@ -8,7 +8,7 @@ import java.util.concurrent.atomic.AtomicLong
 import scala.collection.mutable
 import scala.util.Using
 
-import carpool.metadata.jobs.Redactor
+import carpool.metadata.jobs.{ApplicationSpec, Redactor}
 import carpool.shuffle.worker.storage.Folders
 import carpool.spark.program.compat.{OwnFileSystems, ProgramClassLoader}
 import carpool.spark.scratch.{DamagedFileException, UnpackedFiles}
@@ -23,7 +23,7 @@ import org.apache.spark.carpool.codegen.CodegenCache
  * @param nodeJars those that each node has already. They come after the shipped ones.
  * @param added those that the program had added by then. For later ones, see [[including]].
  * @param settings those that its tasks see in place of the pool's
- * @param python the interpreter for its Python functions
+ * @param interpreter for its Python functions
  * @param redactor knows the job's passwords
  */
 final class Workspace(
@@ -31,19 +31,20 @@ final class Workspace(
     val nodeJars: NodeJars,
     added: Workspace.Added,
     settings: Seq[(String, String)],
-    val python: String,
+    interpreter: String,
     val redactor: Redactor
 ) extends Serializable {
   @transient private var unpacked: UnpackedFiles = _
   @transient private var damage: DamagedFileException = _
   @transient private lazy val addedLater = mutable.Buffer.empty[Workspace.Added]
   @transient private lazy val replacement =
-    new Workspace(files, nodeJars, added, settings, python, redactor)
+    new Workspace(files, nodeJars, added, settings, interpreter, redactor)
 
   @transient lazy val folder: Path = {
     val made = Files.createTempDirectory("application")
     Workspace.deleteAfter(this, made)
     unpacked = files.unpackInto(made)
+    Archives.unpackIn(made, files.names, made.resolve(interpreter).normalize)
     writeAll(made, added)
     Workspace.Modules.foreach { case (name, bytes) => write(made.resolve(name), () => bytes) }
     Workspace.collectNowAndThen(files.bytes)
@@ -110,6 +111,11 @@ final class Workspace(
     Workspace.closeAfter(this, loader.fileSystems)
     loader
   }
+
+  def hasOwnPython: Boolean = ApplicationSpec.isShipped(interpreter)
+
+  def python: String =
+    if (hasOwnPython) s"${folder.resolve(interpreter).normalize}" else interpreter
 
   def pythonPath: String = {
     val names = firstNames ++ synchronized(addedLater.toSeq).flatMap(_.keys.toSeq.sorted)

@@ -1,10 +1,13 @@
 package org.apache.spark.carpool
 
 import java.nio.file.Path
+import java.time.ZoneId
+import java.util.TimeZone
 
 import scala.collection.concurrent.TrieMap
 import scala.jdk.OptionConverters._
 
+import carpool.metadata.jobs.SparkSettings
 import carpool.spark.patch.{BytecodePatch, Interception}
 import carpool.spark.program.compat.ProgramClassLoader
 import org.apache.spark.internal.config.SERIALIZER
@@ -41,6 +44,9 @@ final class ProgramEnvironment(
   /** The JDK looks for JDBC drivers only once, and so not in this program's jars. */
   lazy val registerJdbcDrivers: Unit = OwnRegistries.offeredBy(loader, classOf[java.sql.Driver])
 
+  /** [[OwnStatics]] keeps the zone from other programs. */
+  private lazy val timeZoneIsSet: Unit = if (runsTasks) setTimeZone(settings)
+
   def within[T](body: => T): T = choosing(Some(this))(Utils.withContextClassLoader(loader)(body))
 
   /** This thread, and any other that works for the task, is the program's until the task ends. */
@@ -48,6 +54,7 @@ final class ProgramEnvironment(
     val before = chosen.get
     task.addTaskCompletionListener[Unit](_ => chosen.set(before))
     chosen.set(Some(this))
+    timeZoneIsSet
     OwnRegistries.forgetStateOfThread()
     val id = task.taskAttemptId()
     if (ofTask.putIfAbsent(id, this).isEmpty)
@@ -95,6 +102,11 @@ object ProgramEnvironment {
     OwnSecurity.install()
     OwnFolder.install()
   }
+
+  /** Gives the calling program the default time zone that its settings name, if any. */
+  def setTimeZone(settings: Seq[(String, String)]): Unit =
+    for ((SparkSettings.JVM_TIME_ZONE, zone) <- settings)
+      TimeZone.setDefault(TimeZone.getTimeZone(ZoneId.of(zone, ZoneId.SHORT_IDS)))
 
   /** For the intercepted methods. */
   def confOrNull(): AnyRef = current.map(_.conf).orNull

@@ -1,0 +1,201 @@
+package carpool.cli.submit;
+
+import static java.util.Map.entry;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import carpool.cli.job.Shipping;
+import carpool.cli.night.JobOrder;
+import carpool.metadata.common.UserError;
+import carpool.metadata.jobs.ApplicationSpec;
+import carpool.metadata.jobs.SparkSettings;
+import carpool.metadata.spec.StoredFile;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.ZoneId;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class TranslationTest {
+  @TempDir private Path dir;
+  private final Map<String, String> environment = new HashMap<>();
+  private ZoneId zone = ZoneId.of("Etc/UTC");
+
+  @Test
+  void whatOnlySizesOrTunesAClusterIsIgnoredInOneWarning() throws IOException {
+    Translation request =
+        submit(
+            "--master yarn --num-executors 4 --executor-memory=8g --queue etl --driver-memory 2048"
+                + " --conf spark.sql.adaptive.enabled=true -c spark.ui.enabled=true"
+                + " --conf spark.authenticate=true --conf spark.driver.userClassPathFirst=false"
+                + " --driver-java-options -XX:+UseG1GC --conf spark.sql.ansi.enabled=false"
+                + " --name daily a.py");
+
+    assertThat(request.settings())
+        .containsOnly(
+            entry("spark.app.name", "daily"),
+            entry("spark.driver.memory", "2048m"),
+            entry("spark.sql.ansi.enabled", "false"));
+    assertThat(request.warning().orElseThrow())
+        .contains("--master", "--num-executors", "--executor-memory", "--queue", "adaptive.enabled")
+        .contains("--driver-java-options")
+        .hasLineCount(1);
+  }
+
+  @Test
+  void allRefusalsComeInOneMessage() {
+    assertThatThrownBy(
+            () ->
+                submit(
+                    "--keytab k --principal p --proxy-user bo --conf spark.plugins=x"
+                        + " --driver-java-options -Ddb.password=hunter2 a.py"))
+        .isInstanceOf(UserError.class)
+        .hasMessageContainingAll(
+            "--keytab, --principal: Carpool cannot use Kerberos",
+            "--proxy-user",
+            "spark.plugins",
+            "-Ddb.password")
+        .hasMessageNotContaining("hunter2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "spark.yarn.keytab",
+        "spark.yarn.principal",
+        "spark.yarn.access.hadoopFileSystems",
+        "spark.kubernetes.container.image",
+        "spark.kubernetes.driver.secretKeyRef.KEY",
+        "spark.ui.view.acls",
+        "spark.acls.enable",
+        "spark.io.encryption.enabled",
+        "spark.files.ignoreCorruptFiles",
+        "spark.executor.userClassPathFirst",
+        "spark.executor.extraLibraryPath",
+        "spark.executor.extraClassPath",
+        "spark.extraListeners",
+        "spark.remote"
+      })
+  void whatMayChangeRowsIdentityOrSecurityIsNeverIgnored(String key) {
+    assertThatThrownBy(() -> submit("--conf " + key + "=true a.py")).hasMessageContaining(key);
+  }
+
+  @Test
+  void anotherHadoopUserIsRefused() {
+    environment.put("HADOOP_USER_NAME", "somebody-else");
+    assertThatThrownBy(() -> submit("a.py")).hasMessageContaining("$HADOOP_USER_NAME");
+  }
+
+  @Test
+  void optionsPrevailOverConfAndThatOverTheDefaults() throws IOException {
+    environment.put("SPARK_CONF_DIR", dir.toString());
+    write(
+        "spark-defaults.conf", "\uFEFFspark.a  1 \r\nspark.b=1\r\n# spark.c 1\r\nspark.app.name x");
+    String own = " --properties-file " + write("own.conf", "spark.c ø");
+
+    assertThat(submit("--name z --conf spark.app.name=y --conf spark.b=2=2 a.py").settings())
+        .containsOnly(entry("spark.a", "1"), entry("spark.b", "2=2"), entry("spark.app.name", "z"));
+    assertThat(submit(own + " a.py").settings()).containsOnly(entry("spark.c", "ø"));
+    assertThat(submit(own + " --load-spark-defaults a.py").settings()).hasSize(4);
+  }
+
+  @Test
+  void theTimeZoneIsTheSubmittersUnlessItIsGiven() throws IOException {
+    zone = ZoneId.of("Europe/Oslo");
+    assertThat(submit("a.py").settings().values()).containsExactly("Europe/Oslo", "Europe/Oslo");
+    assertThat(submit("--conf spark.sql.session.timeZone=UTC a.py").settings())
+        .containsOnly(
+            entry(SparkSettings.TIME_ZONE, "UTC"),
+            entry(SparkSettings.JVM_TIME_ZONE, "Europe/Oslo"));
+    assertThat(submit("--driver-java-options -Duser.timezone=UTC a.py").settings()).isEmpty();
+  }
+
+  @Test
+  void onlyAJobInClusterModeThatIsNotAirflowsOutlivesItsCommand() throws IOException {
+    assertThat(submit("a.py").isAttended()).isTrue();
+    assertThat(submit("--deploy-mode cluster a.py").isAttended()).isFalse();
+    environment.put("AIRFLOW_CTX_TASK_ID", "billing");
+    assertThat(submit("--deploy-mode cluster a.py").isAttended()).isTrue();
+    assertThatThrownBy(
+            () -> submit("--deploy-mode cluster -c spark.yarn.submit.waitAppCompletion=false a.py"))
+        .hasMessageContaining("yarn_track_via_rm_api");
+  }
+
+  @Test
+  void theProgramInheritsVariablesButNoSecretsUnlessTheyAreNamed() throws IOException {
+    environment.putAll(
+        Map.of(
+            "DS", "2027-01-03",
+            "PATH", "/bin",
+            "AIRFLOW__CORE__FERNET_KEY", "hunter2",
+            "LAKE", "jdbc:x://bo:hunter2@host/db",
+            "API_KEY", "hunter2",
+            "DB_PASSWORD", "hunter2"));
+    String named = "--conf spark.yarn.appMasterEnv.DB_PASSWORD=given a.py";
+
+    assertThat(submit(named).variables())
+        .containsOnly(
+            entry("DS", "2027-01-03"), entry("DB_PASSWORD", "given"), entry("TZ", "Etc/UTC"));
+    assertThat(submit(named).warning().orElseThrow()).endsWith(": API_KEY, LAKE.");
+    assertThat(submit("--deploy-mode cluster " + named).variables())
+        .containsOnlyKeys("DB_PASSWORD", "TZ");
+  }
+
+  @Test
+  void filesAndArchivesAreShippedUnderTheirNamesAndTheRestIsThePrograms() throws Exception {
+    try (var archive = new RandomAccessFile(write("env.tar.gz", "").toFile(), "rw")) {
+      archive.setLength((32 << 20) + 1);
+    }
+    environment.put("PYSPARK_PYTHON", "env/bin/python");
+    String line =
+        "--files file://%s#app.json --archives %s#env %s --conf @x -h"
+            .formatted(
+                write("prod.json", "{}"), dir.resolve("env.tar.gz"), write("my+job!.py", ""));
+
+    try (var staged = new StagedFiles()) {
+      JobOrder order = new SubmittedProgram(submit(line), staged).order();
+
+      assertThat(order.job().name()).isEqualTo("my+job_");
+      assertThat(ApplicationSpec.of(order.job()).arguments()).containsExactly("--conf", "@x", "-h");
+      assertThat(ApplicationSpec.of(order.job()).python()).isEqualTo("./env/bin/python");
+      List<StoredFile> files = Shipping.describe(order.files());
+      assertThat(files.stream().map(file -> file.name() + " " + file.bytes()))
+          .startsWith(
+              "my+job!.py 0", "app.json 2", "env.tar.gz#env#0 33554432", "env.tar.gz#env#1 1");
+    }
+  }
+
+  @Test
+  void sparkSqlPastesItsVariablesAsSparkDoes() throws IOException {
+    var words =
+        List.of(
+            "-S",
+            "-e",
+            "SELECT ${c}, ${hiveconf:n}",
+            "--master",
+            "yarn",
+            "--hivevar",
+            "c=a,'b'",
+            "--hiveconf",
+            "n=1",
+            "--database=dw");
+    var request = new Translation(new SparkArguments(words, true, environment), zone);
+    assertThat(request.sql().script(Map.of())).isEqualTo("USE `dw`; SELECT a,'b', 1");
+  }
+
+  private Translation submit(String line) throws IOException {
+    return new Translation(
+        new SparkArguments(List.of(line.strip().split(" ")), false, environment), zone);
+  }
+
+  private Path write(String name, String text) throws IOException {
+    return Files.writeString(dir.resolve(name), text);
+  }
+}
