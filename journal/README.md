@@ -72,6 +72,7 @@ mostly taken once, on a busy machine; [BENCHMARKS.md](../BENCHMARKS.md) has the 
 - [The order of an RDD's records](rdd-order.md)
 - [SQL jobs that give what stock Spark gives](stock-sql.md)
 - [Looking for the planner's mistakes elsewhere](plan-rule-siblings.md)
+- [One list of planning rules](plan-rules.md)
 - [WITH RECURSIVE](recursion.md)
 - [Settings that take effect or are refused](spark-settings.md)
 - [Counts have 64 bits](64-bit-counts.md)

@@ -70,7 +70,7 @@ The pool was still warming up, which favoured the patch, and its cores were neve
 
 ## Old recorded plans
 
-These rules give some jobs other bytes. Raising the engine's format would have made every earlier plan unusable, so a plan has a `revision` instead, and the reference applies only that revision's rules.
+These rules give some jobs other bytes. Raising the engine's format would have made every earlier plan unusable, so a plan has a `revision` instead, and the reference applies only that revision's rules. [That has since ended](plan-rules.md#earlier-revisions).
 
 ## The choices that a user sees
 

@@ -18,3 +18,5 @@ On real pools of 0.3.0 and of 0.4.0, three programs had their references' bytes 
 and one saved a deduplication, a join with a hot key, a window, a sort and two aggregates of a million rows.
 
 **Cost.** A program's record has one more field.
+
+The rules of earlier revisions, and this test, [have since been deleted](../plan-rules.md#earlier-revisions).
