@@ -76,3 +76,7 @@ The rows must be equal. If the rule claims to keep the bytes, each row must also
 
 Its first run found no query for four rules. Three of them sample an eighth of a table's chunks, and the table had only four. The fourth needs a key with three times a partition's mean, which half of the rows in four partitions is not.
 
+The benchmark's 40 jobs were compared on tables of a million scans:
+
+- With `spark.carpool.hotKeys.minRows=5000`, `carpool explain --json` gives the same ids and bytes for all 115 shuffles, with the build before this change and with this one.
+- Release 0.5.0 ran the night and wrote the 40 recorded plans. This build replays each of them to identical files.

@@ -190,8 +190,8 @@ class RecordedPlanTest {
         .failsSaying("not deterministic");
     reproduce("clock", folder.write("later.json", later)).failsSaying("version 2");
     String earlier =
-        Files.readString(planOf("clock")).replaceAll("\"revision\" : \\d+", "\"revision\" : 3");
-    reproduce("clock", folder.write("earlier.json", earlier)).failsSaying("by Carpool 0.4.0");
+        Files.readString(planOf("depots")).replaceAll("\"revision\" : \\d+", "\"revision\" : 3");
+    reproduce("depots", folder.write("earlier.json", earlier)).failsSaying("by Carpool 0.4.0");
     reproduce("other", planOf("clock")).failsSaying("no job named other");
   }
 
