@@ -30,6 +30,11 @@
       <artifactId>carpool-dashboard</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <dependency>
+      <groupId>net.java.dev.jna</groupId>
+      <artifactId>jna</artifactId>
+      <version>5.17.0</version>
+    </dependency>
     <!-- Optional, so that it does not reach Spark's classpath, which has a backend of its own. -->
     <dependency>
       <groupId>org.slf4j</groupId>

@@ -3,6 +3,9 @@ package carpool.cli.report;
 import carpool.cli.text.TextTable;
 import carpool.cli.text.Units;
 import carpool.metadata.common.Json;
+import carpool.metadata.jobs.ApplicationSpec;
+import carpool.metadata.jobs.CodeInSql;
+import carpool.metadata.jobs.Job;
 import carpool.metadata.jobs.JobRecord;
 import carpool.metadata.jobs.WriteLog;
 import carpool.metadata.metrics.CostMetrics;
@@ -11,6 +14,7 @@ import carpool.metadata.metrics.StageSize;
 import carpool.metadata.spec.StoredFile;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -41,7 +45,7 @@ public record NightReport(List<JobRecord> jobs) {
       if (job.state().endedShort()) {
         remarks.append("%s %s: %s%n".formatted(name, job.state().word(), job.error()));
       }
-      job.notes().forEach(note -> remarks.append(name).append(": ").append(note).append('\n'));
+      notes(job).forEach(note -> remarks.append(name).append(": ").append(note).append('\n'));
       counters(job)
           .forEach(
               (counter, total) ->
@@ -122,13 +126,32 @@ public record NightReport(List<JobRecord> jobs) {
         remark);
   }
 
+  /** A user's code may repeat its bytes in every run that the pool makes, and still be random. */
+  private static List<String> notes(JobRecord job) {
+    List<String> notes = new ArrayList<>(job.notes());
+    if (job.state() == JobRecord.State.COMPLETE
+        && job.output() != null
+        && !job.output().varies()
+        && hasOwnCode(job.job())) {
+      notes.add(
+          "P1 was not checked, since it depends on the job's own code: see `carpool reference`");
+    }
+    return notes;
+  }
+
+  private static boolean hasOwnCode(Job job) {
+    boolean isSqlScript =
+        job.isProgram() && ApplicationSpec.of(job).form() == ApplicationSpec.Form.SQL;
+    return isSqlScript ? CodeInSql.isAllowed(job) : job.mayRunUsersCode();
+  }
+
   static void put(ObjectNode json, JobRecord job) {
     json.put("name", job.job().name())
         .put("state", job.state().word())
         .put("seconds", job.seconds());
     put(json, job.figures()).put("output_bytes", outputBytes(job)).put("error", job.error());
     json.put("pod", job.posting().hasPod() ? job.posting().pod() : null);
-    job.notes().forEach(json.putArray("notes")::add);
+    notes(job).forEach(json.putArray("notes")::add);
     FaultReport.put(json.putArray("faults"), job);
     choices(job).forEach(json.putArray("choices")::add);
     ArrayNode writes = json.putArray("writes");

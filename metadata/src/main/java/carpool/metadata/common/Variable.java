@@ -23,6 +23,9 @@ public enum Variable {
   CARPOOL_DASHBOARD_USERS(
       "The accounts that may see a dashboard on the loopback address, besides root and the pool's own."
           + " Separate them by commas, and set it for `up`. Default: `prometheus`."),
+  CARPOOL_FENCE_COMMAND(
+      "A shell command that [switches off](deploying.md#fencing-a-frozen-machine) the machine of the node in `$NODE` and `$ADDRESS`."
+          + " Drivers run it, so set it for `up` and `node`. Default: none."),
   CARPOOL_DAEMON_OPTS(
       "JVM flags for the daemons that `up` and `node` start. With"
           + " `-Dcarpool.shuffle.buffer.bytes=N` each has N bytes of heap for sending large shuffles in passes."

@@ -109,6 +109,11 @@ public final class Membership {
     return watches.on(ZnodePaths.DRIVING).subscribe(listener);
   }
 
+  /** Whether this process is in touch with a majority of ZooKeeper's servers. It never blocks. */
+  public boolean hasQuorum() {
+    return session.isConnected();
+  }
+
   /** The nodes that ZooKeeper heard from within the session timeout. */
   public Set<Integer> live() {
     return nodesIn(ZnodePaths.LIVE);

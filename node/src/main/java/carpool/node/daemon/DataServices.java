@@ -177,7 +177,13 @@ final class DataServices implements AutoCloseable {
                 it -> Stream.of(it.executorTemp(), it.stages().resolve(ShuffleWorker.INCOMING)))
             .toList();
     resources.add(
-        new PeriodicTask("disk-use", DISK_USE_MILLIS, () -> disk.measureUnreserved(unreserved)));
+        new PeriodicTask(
+            "disk-use",
+            DISK_USE_MILLIS,
+            () -> {
+              exchange.incoming().reclaim();
+              disk.measureUnreserved(unreserved, exchange.incoming()::covers);
+            }));
 
     spillFolders = new SpillFolders(folders);
     if (folders.size() > 1) {

@@ -48,6 +48,6 @@ record JavaCheck(Pool pool, NodeSpec self) {
   private UserError refusal(int node, String java) {
     PoolSpec spec = pool.spec();
     String other = spec.has(node) ? spec.node(node).name() : Integer.toString(node);
-    return JavaEdition.refusal(self.name(), JavaEdition.OWN, other, java);
+    return JavaEdition.refusal(self.name(), JavaEdition.OWN, "node " + other, java);
   }
 }

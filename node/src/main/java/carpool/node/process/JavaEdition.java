@@ -37,7 +37,7 @@ public final class JavaEdition {
   /** Says that {@code node} has {@code its} edition and cannot run beside {@code other}. */
   public static UserError refusal(String node, String its, String other, String others) {
     return new UserError(
-        ("%s has Java %s, and node %s runs on Java %s. They can compute different values from the"
+        ("%s has Java %s, and %s runs on Java %s. They can compute different values from the"
                 + " same rows. Set JAVA_HOME to a Java like that of %3$s, or stop every node and"
                 + " start them all on one version.")
             .formatted(node, its, other, others));

@@ -10,6 +10,8 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * A node's one {@link DiskBudget}, shared by its store and its exchange. It keeps a reserve, for
@@ -84,9 +86,17 @@ public final class Disk implements DiskBudget {
   /**
    * Takes note of what is in these folders, where the executor writes without asking first, and
    * makes room for it.
+   *
+   * @param isReserved whether an entry of a folder is one for which the executor did ask
    */
-  public void measureUnreserved(List<Path> folders) {
-    long bytes = folders.stream().map(Path::toFile).mapToLong(Disk::bytesIn).sum();
+  public void measureUnreserved(List<Path> folders, Predicate<File> isReserved) {
+    long bytes =
+        folders.stream()
+            .flatMap(folder -> Stream.ofNullable(folder.toFile().listFiles()))
+            .flatMap(Arrays::stream)
+            .filter(isReserved.negate())
+            .mapToLong(Disk::bytesIn)
+            .sum();
     synchronized (this) {
       unreservedBytes = bytes;
     }

@@ -23,11 +23,11 @@ class DiskTest {
     Path spill = Files.createDirectories(folder.resolve("a/b")).resolve("spill");
 
     Files.write(spill, new byte[15_000]);
-    disk.measureUnreserved(List.of(folder, folder.resolve("absent")));
+    disk.measureUnreserved(List.of(folder, folder.resolve("absent")), file -> false);
     assertThatThrownBy(() -> disk.reserve(5_000)).hasMessageContaining("mid1 is full");
 
     Files.delete(spill);
-    disk.measureUnreserved(List.of(folder));
+    disk.measureUnreserved(List.of(folder), file -> false);
     assertThat(disk.freeBytes()).isEqualTo(19_000);
   }
 
@@ -45,7 +45,7 @@ class DiskTest {
     assertThat(cache.files).isEqualTo(4);
 
     Files.write(folder.resolve("spill"), new byte[4_000]);
-    disk.measureUnreserved(List.of(folder));
+    disk.measureUnreserved(List.of(folder), file -> false);
     assertThat(cache.files).isEqualTo(3);
     assertThat(disk.freeBytes()).isEqualTo(10_000);
   }
@@ -55,7 +55,7 @@ class DiskTest {
     Disk disk = new Disk("mid1", 20_000, 20_000, () -> 2_000);
     Cache cache = new Cache(disk, 2);
 
-    disk.measureUnreserved(List.of());
+    disk.measureUnreserved(List.of(), file -> false);
 
     assertThat(cache.files).isZero();
   }
@@ -66,11 +66,11 @@ class DiskTest {
     Disk disk = new Disk("mid1", 8L << 30, 1L << 30, freeBytes::get);
     Cache cache = new Cache(disk, 2);
 
-    disk.measureUnreserved(List.of());
+    disk.measureUnreserved(List.of(), file -> false);
     assertThat(cache.files).isEqualTo(2);
 
     freeBytes.set(500L << 20);
-    disk.measureUnreserved(List.of());
+    disk.measureUnreserved(List.of(), file -> false);
     assertThat(cache.files).isZero();
   }
 

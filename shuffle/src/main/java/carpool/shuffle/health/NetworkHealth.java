@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 
 /**
@@ -29,6 +30,7 @@ public final class NetworkHealth {
   private final Map<Integer, Reachability> nodes = new ConcurrentHashMap<>();
   private List<Integer> excludedMembers = List.of();
   private long strandedAtMillis = Long.MIN_VALUE;
+  private BooleanSupplier hasQuorum = () -> true;
   private Long mostSilentSinceMillis;
 
   NetworkHealth(NodeTracker pod, PendingTransfers transfers, Meter control) {
@@ -124,6 +126,25 @@ public final class NetworkHealth {
 
   double sentBytesPerSecond(int node) {
     return knows(node) ? nodes.get(node).sentBytesPerSecond() : 0;
+  }
+
+  /** Unlike a node that is slow, or cut off from its peers, it gives the driver no answer. */
+  boolean isSilent(int node) {
+    return knows(node) && nodes.get(node).isSilent();
+  }
+
+  /** Tells a pod that has lost some nodes from a whole pool that stands still. */
+  public void setHasQuorumWhen(BooleanSupplier hasQuorum) {
+    this.hasQuorum = hasQuorum;
+  }
+
+  /**
+   * Have all these nodes gone down in a pool that otherwise works? A node that this driver has
+   * never heard from may still be starting, as after a power cut.
+   */
+  public boolean haveAllGoneDown(List<Integer> some) {
+    return some.stream().allMatch(node -> isSilent(node) && nodes.get(node).hasEverAnswered())
+        && hasQuorum.getAsBoolean();
   }
 
   long silentMillis(int node) {

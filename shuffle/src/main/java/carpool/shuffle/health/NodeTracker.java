@@ -45,6 +45,7 @@ public final class NodeTracker {
   private final IsolatedNodes isolatedNodes = new IsolatedNodes();
   private final CoreUse cores = new CoreUse(this);
   private final FaultLog faultLog = new FaultLog(this);
+  private final Fencing fencing = new Fencing(this);
   private final KnownStages knownStages = new KnownStages();
   private final PassQueue passQueue = new PassQueue();
   private final TransferLimiter transferLimiter = new TransferLimiter(() -> loop().nowMillis());
@@ -89,6 +90,7 @@ public final class NodeTracker {
     loop.schedule(TICK_MILLIS, this::tick);
     clock.tick();
     network.tick();
+    fencing.tick();
     faultLog.tick();
   }
 
@@ -311,6 +313,10 @@ public final class NodeTracker {
 
   public CoreUse cores() {
     return cores;
+  }
+
+  public Fencing fencing() {
+    return fencing;
   }
 
   public FaultLog faultLog() {

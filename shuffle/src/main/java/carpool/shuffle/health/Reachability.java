@@ -33,6 +33,7 @@ final class Reachability {
   private final RecentRate sent = new RecentRate();
   private boolean answering = true;
   private boolean passedFullSize;
+  private boolean hasEverAnswered;
   private boolean pinging;
   private boolean cutOff;
   private boolean ended;
@@ -123,6 +124,7 @@ final class Reachability {
       LOG.warn("{} {}", pod.name(node), answered ? "is back" : "does not answer");
     }
     answering = answered;
+    hasEverAnswered |= answered;
     passedFullSize = answered;
     beatsWithoutAnswer = answered ? 0 : beatsWithoutAnswer;
     outages += knewUs ? 0 : 1;
@@ -137,6 +139,14 @@ final class Reachability {
   /** Stronger than not being reachable, which a few late pings are enough for. */
   boolean hasFailed() {
     return !answering || cutOff;
+  }
+
+  boolean isSilent() {
+    return beatsWithoutAnswer >= SUSPECT_AFTER_BEATS;
+  }
+
+  boolean hasEverAnswered() {
+    return hasEverAnswered;
   }
 
   /** How long the driver has been asking in vain, not counting its own stalls. */

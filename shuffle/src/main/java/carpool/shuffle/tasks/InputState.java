@@ -29,6 +29,9 @@ final class InputState<R> {
 
   Long strandedSinceMillis;
 
+  /** Since when all the nodes that could run it have been down, if they are. */
+  Long holdersDownSinceMillis;
+
   /** What the job's own code last threw in a task with this input, or null. */
   String jobError;
 

@@ -12,7 +12,7 @@ final class RetryPolicy {
   private static final long FIRST_BACKOFF_MILLIS = 125;
   private static final long MAX_BACKOFF_MILLIS = 8_000;
 
-  /** How long an input may wait while no node can run it. */
+  /** How long an input may wait while no node can run it, unless they have all gone down. */
   private static final long MAX_STRANDED_MILLIS = 90_000;
 
   /** After this many, an input's task keeps its executor, or a long one might never finish. */
@@ -80,7 +80,9 @@ final class RetryPolicy {
 
   static boolean hasWaitedTooLongForANode(InputState<?> input, long nowMillis) {
     return input.strandedSinceMillis != null
-        && nowMillis - input.strandedSinceMillis > MAX_STRANDED_MILLIS;
+        && (nowMillis - input.strandedSinceMillis > MAX_STRANDED_MILLIS
+            || input.holdersDownSinceMillis != null
+                && nowMillis - input.holdersDownSinceMillis > MissingInputTimeout.MAX_MILLIS);
   }
 
   static boolean mayBePreempted(InputState<?> input) {

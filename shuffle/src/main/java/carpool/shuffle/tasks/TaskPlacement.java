@@ -70,6 +70,7 @@ final class TaskPlacement<R> {
       input.strandedSinceMillis = null;
     } else {
       pod.network().fallBackOn(work.candidates(index));
+      noteHolders(input, work.candidates(index), now);
       input.strandedSinceMillis = Objects.requireNonNullElse(input.strandedSinceMillis, now);
       input.ignoresIsolation |= now - input.strandedSinceMillis > MAX_EXCLUDED_MILLIS;
     }
@@ -85,6 +86,15 @@ final class TaskPlacement<R> {
     chosen.ifPresent(node -> crashes.recordPlacement(input, node));
     chosen.ifPresent(node -> work.reserveDelivery(index, node));
     return chosen;
+  }
+
+  /** The loss of one node must be survived, so an input that has only one gets the longer wait. */
+  private void noteHolders(InputState<R> input, List<Integer> holders, long nowMillis) {
+    if (holders.size() < 2 || !pod.network().haveAllGoneDown(holders)) {
+      input.holdersDownSinceMillis = null;
+    } else if (input.strandedSinceMillis == null || input.holdersDownSinceMillis == null) {
+      input.holdersDownSinceMillis = nowMillis;
+    }
   }
 
   /**

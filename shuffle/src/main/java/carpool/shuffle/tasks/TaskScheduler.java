@@ -445,12 +445,30 @@ public final class TaskScheduler<R> {
 
   private void checkOnLostNode(Task<R> task) {
     long seenAtMillis = Math.max(tasks.attemptOf(task).nodeSeenAtMillis, task.startedAtMillis());
-    if (!task.hasStarted()
-        || !RetryPolicy.waitsForSilentNode(work.reruns(), seenAtMillis, pod.clock().nowMillis())) {
-      tasks.recordSetback(task, "it was lost");
-      tasks.withdraw(task);
-      failures.requireRepeatable(task, "the node was lost");
+    if (task.hasStarted()
+        && RetryPolicy.waitsForSilentNode(work.reruns(), seenAtMillis, pod.clock().nowMillis())) {
+      return;
     }
+    if (task.hasStarted() && work.reruns() == Reruns.IF_LOST && !isFenced(task.node())) {
+      return;
+    }
+    tasks.recordSetback(task, "it was lost");
+    tasks.withdraw(task);
+    failures.requireRepeatable(task, "the node was lost");
+  }
+
+  /** Fails the stage if the node cannot be fenced. */
+  private boolean isFenced(int node) {
+    CompletableFuture<Void> fence = pod.fencing().fence(node);
+    if (!fence.isDone()) {
+      return false;
+    }
+    fence.exceptionally(
+        failure -> {
+          fail(StageFailure.of(failure, FailureKind.FINAL));
+          return null;
+        });
+    return !fence.isCompletedExceptionally();
   }
 
   private void recordRunning(Task<R> task) {

@@ -13,6 +13,7 @@ import carpool.shuffle.protocol.MapReport;
 import carpool.shuffle.protocol.Messages;
 import carpool.shuffle.protocol.PartitionHandle;
 import carpool.shuffle.protocol.PieceLocations;
+import carpool.shuffle.protocol.ReserveRoom;
 import carpool.shuffle.protocol.RunKey;
 import carpool.shuffle.protocol.RunListing;
 import carpool.shuffle.protocol.RunRequest;
@@ -72,7 +73,15 @@ public final class LocalShuffle {
 
   public MapOutputWriter newOutput(int partitions) {
     Path incoming = folders.choose(0).resolve(ShuffleWorker.INCOMING);
-    return new MapOutputWriter(incoming, tickets.getAsLong(), partitions, bufferBytes);
+    long ticket = tickets.getAsLong();
+    ReserveRoom.Builder room =
+        ReserveRoom.newBuilder().setTicket(ticket).setPid(ProcessHandle.current().pid());
+    return new MapOutputWriter(
+        incoming,
+        ticket,
+        partitions,
+        bufferBytes,
+        bytes -> call(Messages.request().setReserveRoom(room.setBytes(bytes))));
   }
 
   /** Makes this node's own copy of an output whose rows came in its report. */

@@ -21,12 +21,18 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.LongConsumer;
 
 /**
  * Takes blocks of rows for any partition in any order, and writes a map output of any size in
  * bounded memory. For one thread. Closing it removes whatever the daemon has not adopted.
  */
 public final class MapOutputWriter implements Closeable {
+  static final String SPILL_SUFFIX = ".spill";
+
+  /** A call to the daemon would cost a small output too much. The disk's reserve covers those. */
+  private static final int MAX_UNRESERVED_BYTES = 1 << 20;
+
   private static final int MIN_HELD_BYTES = 16 << 20;
   private static final int BUFFER_BYTES = 64 << 10;
 
@@ -44,18 +50,25 @@ public final class MapOutputWriter implements Closeable {
   private final List<List<Block>> blocks = new ArrayList<>();
   private final List<Block> held = new ArrayList<>();
   private final long maxHeldBytes;
+  private final LongConsumer room;
+  private boolean hasRoom;
   private long heldBytes;
   private long spilledBytes;
   private int input;
   private boolean isDetached;
   private byte[] memo = AccumulatorUpdates.NONE;
 
-  /** An output that is larger than {@code bufferBytes} is written twice, first to a spill file. */
-  MapOutputWriter(Path incoming, long ticket, int partitions, long bufferBytes) {
+  /**
+   * An output that is larger than {@code bufferBytes} is written twice, first to a spill file.
+   *
+   * @param room reserves so many more bytes or throws. With 0 it gives them all back.
+   */
+  MapOutputWriter(Path incoming, long ticket, int partitions, long bufferBytes, LongConsumer room) {
+    this.room = room;
     this.maxHeldBytes = Math.max(MIN_HELD_BYTES, bufferBytes);
     this.ticket = ticket;
     this.file = incoming.resolve(Long.toHexString(ticket));
-    this.spill = incoming.resolve(Long.toHexString(ticket) + ".spill");
+    this.spill = incoming.resolve(Long.toHexString(ticket) + SPILL_SUFFIX);
     for (int partition = 0; partition < partitions; partition++) {
       blocks.add(new ArrayList<>(1));
     }
@@ -109,9 +122,23 @@ public final class MapOutputWriter implements Closeable {
 
   void deleteFile() throws IOException {
     Files.deleteIfExists(file);
+    if (hasRoom) {
+      hasRoom = false;
+      try {
+        room.accept(0);
+      } catch (RuntimeException daemonIsGone) {
+        // Its reservations went with it.
+      }
+    }
+  }
+
+  private void reserve(long bytes) {
+    hasRoom = true; // Even if the answer is lost.
+    room.accept(bytes);
   }
 
   private void spill() throws IOException {
+    reserve(heldBytes);
     try (OutputStream out =
         new BufferedOutputStream(Files.newOutputStream(spill, CREATE, APPEND), BUFFER_BYTES)) {
       for (Block block : held) {
@@ -132,6 +159,9 @@ public final class MapOutputWriter implements Closeable {
     Digest[] digests = new Digest[blocks.size()];
     long expectedBytes =
         spilledBytes + heldBytes + memo.length + 2L * Digest.BYTES * (sizes.length + 1);
+    if (spilledBytes + heldBytes > MAX_UNRESERVED_BYTES) {
+      reserve(expectedBytes);
+    }
     try (OpenFiles spilled = new OpenFiles();
         DataOutputStream out =
             new DataOutputStream(new AlignedOutput(Files.newOutputStream(file), expectedBytes))) {
@@ -161,6 +191,8 @@ public final class MapOutputWriter implements Closeable {
       out.write(footer);
       out.writeInt(footer.length);
       return new MapReport(input, Digest.of(footer), new PieceSizes(sizes), memo);
+    } finally {
+      Files.deleteIfExists(spill);
     }
   }
 

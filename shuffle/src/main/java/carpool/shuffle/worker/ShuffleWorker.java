@@ -117,6 +117,7 @@ public final class ShuffleWorker implements CallHandler, FrameHandler, Closeable
   private final PullQueue pulls;
   private final Rounds rounds = new Rounds();
   private final StageCache stages;
+  private final IncomingRoom incoming;
   private final RunStore runs;
   private final RunService runService;
   private final AtomicLong ownTickets = new AtomicLong();
@@ -198,6 +199,7 @@ public final class ShuffleWorker implements CallHandler, FrameHandler, Closeable
         new PullQueue(
             (node, pull, meter) -> calls.call(node, pull, new Meter(meter, traffic.pulls)),
             diskThreads);
+    this.incoming = new IncomingRoom(folders, budget);
     this.runs = new RunStore(folders, budget, stages::isInUse, System::currentTimeMillis);
     this.runService = new RunService(folders, runs, pulls);
     try {
@@ -217,6 +219,10 @@ public final class ShuffleWorker implements CallHandler, FrameHandler, Closeable
 
   public Traffic traffic() {
     return traffic;
+  }
+
+  public IncomingRoom incoming() {
+    return incoming;
   }
 
   /** The kept runs and the stages that no running job needs, which are evicted in that order. */
@@ -284,6 +290,7 @@ public final class ShuffleWorker implements CallHandler, FrameHandler, Closeable
         ReadBundles read = request.getReadBundles();
         yield now(ReadService.read(read, known(read.getStage())));
       }
+      case RESERVE_ROOM -> run(() -> incoming.reserve(request.getReserveRoom()));
       case ADOPT_OUTPUTS -> run(() -> adopt(request.getAdoptOutputs()));
       case LOCATE_PARTITION -> now(locate(request.getLocatePartition()));
       case SCRUB_STAGE -> run(() -> stage(request.getScrubStage().getStage()).scrub());
@@ -433,6 +440,7 @@ public final class ShuffleWorker implements CallHandler, FrameHandler, Closeable
   private void adopt(AdoptOutputs request) throws IOException {
     for (AdoptOutputs.Output output : request.getOutputsList()) {
       Path file = folders.find(INCOMING + "/" + Long.toHexString(output.getTicket()));
+      incoming.release(output.getTicket());
       stage(request.getStage()).adopt(file, Messages.unsigned(output.getInput()));
     }
   }

@@ -13,6 +13,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -33,6 +34,9 @@ class RerunsTest {
 
   private static final BiConsumer<World, Task<Integer>> NODE_LOST =
       (world, task) -> world.machines.get(task.node()).crash();
+
+  /** Those of input 0, if not all nodes can read it. */
+  private List<Integer> holders;
 
   @Test
   void aLateTaskGetsACopyOnlyIfRerunsAreFree() {
@@ -56,6 +60,37 @@ class RerunsTest {
       assertThat(sink.starts).doesNotHaveDuplicates();
       assertOnlyInputZeroRanTwice(run(Reruns.IF_LOST, loss));
     }
+  }
+
+  @Test
+  void aLostTaskRunsAgainOnlyOnceItsMachineIsOff() {
+    List<Integer> fenced = new ArrayList<>();
+    BiConsumer<World, Task<Integer>> switchedOff =
+        (world, task) -> {
+          fenceWith(world, fenced, off -> world.events.after(5_000, () -> off.complete(null)));
+          NODE_LOST.accept(world, task);
+        };
+    assertOnlyInputZeroRanTwice(run(Reruns.IF_LOST, switchedOff));
+    assertThat(fenced).hasSize(1);
+
+    Sink waiting = run(Reruns.IF_LOST, lostAndFenced(off -> {}));
+    assertThat(waiting.done).isNotDone();
+    assertThat(waiting.starts).doesNotHaveDuplicates();
+
+    Sink refused =
+        run(Reruns.IF_LOST, lostAndFenced(off -> off.completeExceptionally(new Error("no power"))));
+    assertThat(refused.done.handle((all, e) -> "" + e).getNow("")).contains("no power");
+    assertThat(refused.starts).doesNotHaveDuplicates();
+
+    assertThat(run(Reruns.FREELY, lostAndFenced(off -> {})).done).isCompleted();
+  }
+
+  @Test
+  void anInputWhoseHoldersHaveGoneDownFailsAfterThirtySeconds() {
+    Sink failed = run(Reruns.FREELY, holdersLost(true), 1, 45_000);
+    assertThat(failed.done.handle((all, e) -> "" + e).getNow("")).contains("no node that can read");
+    assertThat(run(Reruns.FREELY, holdersLost(true), 1, 28_000).done).isNotDone();
+    assertThat(run(Reruns.FREELY, holdersLost(false), 1, 80_000).done).isNotDone();
   }
 
   @Test
@@ -87,6 +122,38 @@ class RerunsTest {
     assertThat(sink.done.handle((all, e) -> "" + e).getNow("")).contains("no room", "a bad row");
   }
 
+  private static BiConsumer<World, Task<Integer>> lostAndFenced(
+      Consumer<CompletableFuture<Void>> command) {
+    return (world, task) -> {
+      fenceWith(world, new ArrayList<>(), command);
+      NODE_LOST.accept(world, task);
+    };
+  }
+
+  private static void fenceWith(
+      World world, List<Integer> fenced, Consumer<CompletableFuture<Void>> command) {
+    world
+        .driver()
+        .pod
+        .fencing()
+        .use(
+            node -> {
+              var off = new CompletableFuture<Void>();
+              fenced.add(node);
+              command.accept(off);
+              return off;
+            });
+  }
+
+  /** Input 0 can be read only on the task's node and the next. */
+  private BiConsumer<World, Task<Integer>> holdersLost(boolean hasQuorum) {
+    return (world, task) -> {
+      world.driver().pod.network().setHasQuorumWhen(() -> hasQuorum);
+      holders = List.of(task.node(), (task.node() + 1) % NODES);
+      holders.forEach(node -> world.machines.get(node).crash());
+    };
+  }
+
   private static BiConsumer<World, Task<Integer>> failure(FailureKind blame) {
     return (world, task) -> task.failed(new StageFailure(blame, "it failed"));
   }
@@ -101,16 +168,17 @@ class RerunsTest {
     assertEachRanOnce(sink);
   }
 
-  private static Sink run(Reruns reruns, BiConsumer<World, Task<Integer>> mishap) {
+  private Sink run(Reruns reruns, BiConsumer<World, Task<Integer>> mishap) {
     return run(reruns, mishap, 1, 60_000);
   }
 
   /** Runs the stage on a simulated pod, once that has finished a job of its own. */
-  private static Sink run(
+  private Sink run(
       Reruns reruns, BiConsumer<World, Task<Integer>> mishap, int struckTries, long millis) {
     Job job = new Job(6, 6, 6, 1_000, false, 0, 0);
     // A harmless fault, because a run without any is also held to P6.
     List<Scenario.Strike> strikes = List.of(new Scenario.Strike(Fault.FRAME_DUPLICATION, 0, 0, 1));
+    holders = null;
     List<Sink> sinks = new ArrayList<>();
     World.run(
         Scenario.of(1, NODES, 3, 1, job, strikes),
@@ -124,7 +192,7 @@ class RerunsTest {
     return sinks.get(0);
   }
 
-  private static final class Sink implements Work<Integer> {
+  private final class Sink implements Work<Integer> {
     final List<Integer> starts = new ArrayList<>();
     CompletableFuture<?> done;
 
@@ -153,6 +221,9 @@ class RerunsTest {
     /** Each node is the first choice for two inputs. The driver's is not that for input 0. */
     @Override
     public List<Integer> candidates(int input) {
+      if (input == 0 && holders != null) {
+        return holders;
+      }
       int first = world.driver().program.node + 1 + input;
       return IntStream.range(first, first + NODES).mapToObj(node -> node % NODES).toList();
     }

@@ -110,7 +110,7 @@ class ShuffleWorkerTest {
   void aMapOutputIsNotMadeFromADamagedSpill() throws IOException {
     byte[] block = randomBytes(17 << 20, 4);
     for (boolean isCut : List.of(false, true)) {
-      try (var output = new MapOutputWriter(owner.folder, 1, 1, 0)) {
+      try (var output = new MapOutputWriter(owner.folder, 1, 1, 0, bytes -> {})) {
         output.append(0, block, 0, block.length);
         Path spill = owner.folder.resolve("1.spill");
         if (isCut) {

@@ -94,7 +94,7 @@ public final class RestartCommand extends PoolCommand {
     for (var member : pool.membership().javas().entrySet()) {
       if (member.getKey() != node.id() && !member.getValue().equals(its)) {
         String other = pool.spec().node(member.getKey()).name();
-        throw JavaEdition.refusal("this host", its, other, member.getValue());
+        throw JavaEdition.refusal("this host", its, "node " + other, member.getValue());
       }
     }
   }
