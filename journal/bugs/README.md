@@ -5,35 +5,27 @@ One page for each bug. [The known issues](../../known-bugs/README.md) say how to
 ## Open
 
 - [Open: An append doubles rows that have moved to another day and changed](append-doubles-rows-that-moved-and-changed.md)
-- [Open: A cache cannot be read on another node if its constant has a field that is computed on first use](cache-of-a-constant-with-a-lazy-field-is-refused.md)
-- [Open: A cache cannot be read on another node if it refers to a singleton that differs there](cache-that-refers-to-a-lazy-table-or-a-singleton-is-refused.md)
 - [Open: A job's code can change a static field of Spark's libraries for other jobs](code-changes-a-librarys-static-field-for-other-jobs.md)
 - [A dropped copy of files breaks a notebook's lazy checkpoint of an aggregate](dropped-copy-breaks-a-lazy-checkpoint-of-an-aggregate.md)
 - [Open: The files that a jar's task gives to `deleteOnExit` are not deleted](files-that-a-task-marks-for-deletion-remain.md)
 - [Open: `load` takes half of a line for a row if it cannot see the file's writer](half-written-line-of-an-unseen-writer-is-loaded.md)
 - [Open: a job completes although an executor was lost before its tasks' shutdown hooks ran](hooks-are-lost-with-their-executor.md)
 - [A job fails once if the pool's copy of its files has lost a chunk](job-that-meets-a-lost-chunk-of-a-copy-fails.md)
-- [Open: a job waits 90 s for the holders of a chunk](job-waits-90-seconds-for-a-chunks-holders.md)
 - [Open: A library's function that a task hands to another thread misses the job's files](library-code-on-another-thread-misses-the-jobs-files.md)
-- [Open: map tasks write beyond a node's disk budget](map-tasks-write-beyond-the-disk-budget.md)
-- [Open: a command that dies inside a mapper's own shell script goes unnoticed](mapper-that-dies-inside-a-shell-script-loses-lines.md)
 - [Open: A program fails if it changes exactly one byte of its copy of an added file](one-changed-byte-of-an-added-file-passes-for-damage.md)
-- [Open: a task on a frozen machine can write after it wakes](paused-task-writes-after-it-wakes.md)
-- [Open: Python keeps its time zone once a script has cached an RDD](python-keeps-its-zone-after-an-rdd-is-cached.md)
-- [Open: A random script or function that runs only once gets no note that P1 cannot apply](random-script-that-runs-once-gets-no-note.md)
 - [Open: A restarted program maps again after `rand()` or a sample without a seed](restarted-program-maps-again-with-bad-lines-or-rand.md)
 - [A script that follows a program of a retry has a later time](script-after-a-retried-program-has-a-later-time.md)
 - [Open: A jar's tasks cannot load a native library that an earlier job has loaded](second-run-cannot-load-its-native-library.md)
-- [Open: A sink loses its files if an option of its own names an unshared folder](sink-with-a-folder-option-of-its-own-loses-files.md)
 - [Open: Small shuffles send more than 1.5 times their computed load](small-shuffles-exceed-their-load.md)
 - [Open: an LZ4 or Snappy file that is cut after a block and a line loads in part](snappy-file-that-is-cut-after-a-line-loads-in-part.md)
 - [Open: `carpool reference` fails for a program that has removed the rows which it read](some-programs-have-no-reference.md)
 - [In a retry, plain SQL misses the stamps of the program that it needs](sql-in-a-retry-misses-the-stamps-of-its-program.md)
-- [Open: A stuck task that may have side effects is awaited for ever](stuck-task-with-side-effects-is-awaited-for-ever.md)
 - [Partly open: the threads and commands that a jar's tasks left running outlived their job](threads-and-commands-of-tasks-outlive-their-job.md)
 
 ## Stated limits
 
+- [A ZooKeeper server that is resumed from an old snapshot of its memory can lose a confirmed change](keeper-resumed-with-old-memory.md)
+- [A task on a frozen machine can write after it wakes, unless the machine is fenced](paused-task-writes-after-it-wakes.md)
 - [A pipeline fails if its `grep` is behind a function or a variable, and matches nothing](grep-under-another-name-fails-its-pipeline.md)
 - [A program finds that its catalog is called `carpool`, and not `spark_catalog`](default-catalog-is-called-carpool.md)
 - [A jar's cache holds copies of its objects, and not the objects themselves](cached-objects-are-copies.md)
@@ -42,6 +34,18 @@ One page for each bug. [The known issues](../../known-bugs/README.md) say how to
 
 ## Fixed
 
+- [A cache could not be merged if its constant had a field that is computed on first use](cache-of-a-constant-with-a-lazy-field-is-refused.md)
+- [A cache could not be merged if it referred to a singleton that differs between nodes](cache-that-refers-to-a-lazy-table-or-a-singleton-is-refused.md)
+- [Map tasks wrote beyond a node's disk budget](map-tasks-write-beyond-the-disk-budget.md)
+- [A stuck task that may have side effects was awaited for ever](stuck-task-with-side-effects-is-awaited-for-ever.md)
+- [A job waited 90 s for the holders of a chunk](job-waits-90-seconds-for-a-chunks-holders.md)
+- [A random script or function that ran only once got no note that P1 cannot apply](random-script-that-runs-once-gets-no-note.md)
+- [Python kept its time zone once a script had cached an RDD](python-keeps-its-zone-after-an-rdd-is-cached.md)
+- [A sink lost its files if an option of its own named an unshared folder](sink-with-a-folder-option-of-its-own-loses-files.md)
+- [A command that died inside a mapper's own shell script went unnoticed](mapper-that-dies-inside-a-shell-script-loses-lines.md)
+- [A node with other time zone rules split one instant into two groups](node-with-other-time-zone-rules-splits-groups.md)
+- [`restart` from a shell with another Java left a node down](restart-with-another-java-leaves-a-node-down.md)
+- [The end of a program's process killed the children of whoever had its pid next](ended-process-kills-the-children-of-its-pids-next-owner.md)
 - [The end of a killed program cut its running maps short, and its retry reused them](end-of-a-killed-program-cuts-its-running-maps-short.md)
 - [After `up --accept-catalog`, the pool ran a complete program again](accepted-catalog-runs-a-complete-program-again.md)
 - [An accepted backup ran a complete program again, if the nodes had gone back too](accepted-backup-repeats-a-program-on-nodes-that-went-back-too.md)

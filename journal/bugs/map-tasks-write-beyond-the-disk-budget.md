@@ -1,4 +1,4 @@
-# Open: map tasks write beyond a node's disk budget
+# Map tasks wrote beyond a node's disk budget
 
 **Found by** the testing of the core.
 
@@ -6,4 +6,11 @@
 
 **Cause.** The executor writes there without a reservation. Files that the daemon has accepted stayed within the budget.
 
-**State.** Open, with [a script](../../known-bugs/map-tasks-write-beyond-the-disk-budget/README.md). No fix has been tried.
+**Fix.** `MapOutputWriter` reserves room before each spill, and before it writes an output of over 1 MiB. The daemon (`IncomingRoom`) gives it back when the output is adopted or abandoned, and leaves those files out of its own measurement.
+When the executor's process has ended, the daemon deletes its files too, which used to stay until the daemon restarted.
+
+**Not chosen.** A sparse file could be its own reservation, since the daemon measures lengths. But an output would then count twice while it is adopted. Ending reservations with a connection would need the daemon's services to know their connections, and a pid does the same.
+
+**Test.** `IncomingRoomTest`.
+
+**Cost.** One call on the Unix socket for each such output and spill, which was not timed. Smaller outputs are not reserved, since a call costs as much as mapping one. They are adopted within half a second, and the disk's reserve covers them.

@@ -11,8 +11,7 @@
 It compares again whenever its entry is made, and stops if an older entry differs. That covers two nodes that join at once, and one that was cut off while the others changed their Java.
 Map outputs from before a change of all nodes are [not reused](retry-on-a-new-java-joins-old-map-outputs.md).
 
-**Not covered.** The second comparison runs beside the node's work, so a node that comes back runs for a moment before it stops. Patch releases and their time zone rules are not compared,
-so that machines can still be patched one at a time. `carpool reference` runs on its own machine's Java.
+**Not covered.** Time zone rules, and the moment for which a returning node ran before it stopped, were [closed later](node-with-other-time-zone-rules-splits-groups.md). `carpool reference` runs on its own machine's Java.
 
 **Tests.** `MixedReleasesTest.aNodeDoesNotJoinBesideOneWithAnotherJava` and `aNodeThatComesBackAfterOneWithAnotherJavaHasJoinedStops`. Both were seen to fail without the comparisons.
 

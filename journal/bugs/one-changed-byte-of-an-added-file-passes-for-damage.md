@@ -11,6 +11,11 @@
 **For users.** Work on a copy of the file.
 
 **An attempt for 0.5.0.** Carpool trusted any change that came with a new modification time. When another process then flipped a bit of the copy, the program read a rate of 6 instead of 7, and completed. The change was not kept.
-Python's audit hook could show that a script has itself opened the file for writing. That was not built, because it sees no jar and no child process, and the tests of damaged files strike from within the program.
+
+**What was fixed.** An audit hook tells `AddedFile` when a Python script itself opens its copy for writing, and any change with a new time is then the script's. `StockProgramsTest.aScriptFailsRatherThanSplitAKeyOrShipADamagedFile` has both cases: its damage now comes from another process.
+
+**Why the file's change time was not used.** Decay does not move it, and a write does. But so does a stray write by any other process, which is the wrong rate of the attempt above. That would trade a rare needless failure for a wrong answer.
+
+**What is left.** A jar, or a command that the program starts, gives no such evidence.
 
 **Test.** `known-bugs/run one-changed-byte-of-an-added-file-passes-for-damage` is expected to fail.

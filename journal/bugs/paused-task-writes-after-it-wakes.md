@@ -1,4 +1,4 @@
-# Open: a task on a frozen machine can write after it wakes
+# A task on a frozen machine can write after it wakes, unless the machine is fenced
 
 **How it shows.** A node is paused while a task of a restartable program runs there. The job completes elsewhere. The node wakes, and the old task writes over the newer file. The program's own process could do the same, through `java.nio`, an open file or native code.
 
@@ -23,5 +23,11 @@ In another the whole machine is frozen there, as a suspended virtual machine is.
 - If they do not, no restartable program survives the loss of a machine, which is what `--restartable` asks for. Failing the job only leaves the second run to the user, and that run can be overwritten in the same way.
 
 So it takes either a store that checks a token, or the power to switch the machine off. The script stops the watchdog too, as a frozen machine would.
+
+**Fencing.** `$CARPOOL_FENCE_COMMAND` gives Carpool that power. `TaskScheduler` repeats a task with side effects only once the command has succeeded for its silent node (`Fencing`), and fails the job if it does not.
+A node that answers the driver is never fenced, since it is not frozen and its watchdog works. A new driver does not know where an earlier try's tasks ran, so before it restarts a program it fences every node of that pod which is down.
+The command gets 60 s, because Spark gives up a silent executor's tasks by itself after 120.
+
+`RerunsTest.aLostTaskRunsAgainOnlyOnceItsMachineIsOff` and `FenceCommandTest` cover the rule, and `PausedTaskTest` shows that a real driver runs the command before the second attempt writes.
 
 **Script.** `known-bugs/paused-task-writes-after-it-wakes`.

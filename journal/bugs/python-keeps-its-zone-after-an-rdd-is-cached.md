@@ -1,4 +1,4 @@
-# Open: Python keeps its time zone once a script has cached an RDD
+# Python kept its time zone once a script had cached an RDD
 
 **Found by** the audit of the promises.
 
@@ -10,4 +10,11 @@
 
 **Not tried.** Python could stop following only for a cache that holds times. But a cache is filled later and on other nodes, and may hold times as text or inside any object. A wrong guess would give an answer that Spark gives in no zone, while today's is Spark's on a machine in the earlier zone.
 
-**State.** Open, with [a script](../../known-bugs/python-keeps-its-zone-after-an-rdd-is-cached/README.md).
+**Fix.** A cache that no action has filled holds nothing, so Python now follows the session until one has (`PythonZone.wasComputed`). From then on, a change of the session's zone raises an error and no longer passes in silence.
+The same holds after a frame with timestamps was made from an RDD, and now for checkpoints too. A script that sets `os.environ["TZ"]` keeps that zone in Python, as it does under Spark, and may change the session's at will.
+
+**Not chosen.** The error could wait until a timestamp is converted, which would spare scripts that never do. But functions convert them too, in other processes, and `datetime.fromtimestamp` does so without PySpark.
+
+**Test.** `StockProgramsTest.aScriptFailsRatherThanSplitAKeyOrShipADamagedFile` changes the zone before and after a cache is filled.
+
+**Cost.** A script that changes the zone so late now fails, until it sets the zone first or sets `TZ`.

@@ -1,4 +1,4 @@
-# Open: A random script or function that runs only once gets no note that P1 cannot apply
+# A random script or function that ran only once got no note that P1 cannot apply
 
 **How it shows.** A streaming job with a random reducer, or a random mapper at `--coding 1`, completes with no note, and its reference then has other bytes. No row is lost or repeated.
 
@@ -16,4 +16,8 @@ The manifest now keeps it, in the new field `varies` (`StreamTest.aMapperOfRando
 
 **An attempt for 0.5.0.** Every part of a streaming job got a replica writer. A random reducer then had its note. But a reducer that appended a line to a file appended it twice, with no fault. A random mapper at `--coding 1` and a reducer that printed the date still had no note. The change was not kept. No fix can be complete, since a script may repeat its bytes during the job and give others tomorrow.
 
-**Test.** `known-bugs/run random-script-that-runs-once-gets-no-note` is expected to fail. [Its folder](../../known-bugs/random-script-that-runs-once-gets-no-note/README.md) has the full description.
+**Fix.** The report no longer implies what nobody has checked. A complete job with code of its own has the note "P1 was not checked", unless it is already known to vary.
+Counting each input's runs would not make the note more exact, since two runs on the same day agree about the date. The report derives the note from the job's record, so `run` does not print it every night.
+The abridged records of earlier nights do not have it.
+
+**Test.** `StreamTest` expects the note for a sound job, and the other one for a random job.

@@ -1,4 +1,4 @@
-# Open: A sink loses its files if an option of its own names an unshared folder
+# A sink lost its files if an option of its own named an unshared folder
 
 **Found by** reading the limits that earlier fixes had recorded.
 
@@ -10,4 +10,15 @@
 
 **Also considered.** Judging only when the whole write has ended would spare a sink that moves its files away. It would still fail one that leaves a log or a spool file, after its rows were delivered, and the user's next run would double them. Refusing before the write would stop every sink with an option such as `mode=fast`, which is a relative path too.
 
-**State.** Open, with [a script](../../known-bugs/sink-with-a-folder-option-of-its-own-loses-files/README.md). Streaming sinks are not affected, because streaming queries are refused.
+**Fix.** The files are kept and not judged. Each task reports what has changed under the options that could be relative paths (`LeftFiles`), and the program writes what remains into its own folder (`KeptFiles`).
+A file that would be replaced is set aside under a name that Hadoop's readers skip. Files under an absolute path outlast the job where they are, so the report names their nodes if the folder is not shared.
+
+**Not chosen.** Fetching the files from the executors after the write would lose those of an executor that died in between, and nobody would know. In a task's result they arrive exactly when its success does.
+Letting only an executor's last running task report would save sending a neighbour's files twice, but loses them all if that task fails.
+
+**Tests.** `UnsharedSinksTest` and `KeptFilesTest`.
+
+**Cost.** Each task lists those paths twice, which was not timed. The files pass through the driver, so a write may leave 64 MiB, in equal shares for its tasks. Beyond that it fails, after its rows have been delivered.
+So does a program whose own folder is temporary, like any that leaves files there. Both can strike a sound sink that leaves a log in a folder which one of its options names.
+
+**Not covered.** A folder that no option names, or that begins with `..`.

@@ -42,8 +42,10 @@ class PausedTaskTest {
   @ValueSource(booleans = {false, true})
   void itsProcessesAreGoneBeforeTheNodeWakes(boolean pausesOnlyTheDaemon) throws IOException {
     try (var pool = new TestPool("paused-task")) {
-      pool.carpool("up", "--nodes", "0,4,0").succeeds();
       Path folder = pool.folder().root();
+      pool.export(
+          "CARPOOL_FENCE_COMMAND", "cd " + folder + "; [ -e result ] || echo $NODE >>fenced");
+      pool.carpool("up", "--nodes", "0,4,0").succeeds();
       Path program = pool.folder().write("save.py", PROGRAM);
       var run =
           CompletableFuture.supplyAsync(
@@ -69,6 +71,7 @@ class PausedTaskTest {
       }
 
       assertThat(folder.resolve("result")).hasContent("second");
+      assertThat(Files.readAllLines(folder.resolve("fenced"))).containsOnly(node.name());
     }
   }
 

@@ -86,7 +86,8 @@ class StockProgramsTest {
     Path jar = Jars.build(PROGRAMS.resolve("Unportable.java"), pool.folder());
 
     assertThat(pool.carpool("run", jar).succeeds().out())
-        .contains("another hash code on each node", "Thread, which cannot be copied");
+        .contains("another hash code on each node", "Thread, which cannot be copied")
+        .contains("billed 359400");
   }
 
   @Test
@@ -95,6 +96,9 @@ class StockProgramsTest {
 
     assertThat(run.succeeds().out())
         .contains("has another hash on each node", "rates.txt is not as it was added")
+        .contains("noon is 12:00", "cannot follow the session to another time zone")
+        .contains("a task did nothing for 10 s")
+        .contains("tasks still read 7")
         .contains("does not run barrier stages", "does not run MLlib");
   }
 

@@ -58,12 +58,13 @@ class StreamTest {
             + "for line in sys.stdin: print(random.getrandbits(20), line, sep=\"\\t\", end=\"\")'";
     stream("random", mapper, "--reducer", "cut -f2-", "--run-id", "monday").succeeds();
 
-    assertThat(pool.report().job("random").json().required("notes").toString()).contains("P1");
+    assertThat(pool.report().job("random").json().required("notes").toString())
+        .contains("not deterministic", "P1");
     assertThat(lines(pool.get("random"))).isEqualTo(shell("cat"));
 
     stream("random", mapper, "--reducer", "cut -f2-", "--run-id", "monday").succeeds();
     assertThat(pool.report().job("random").json().required("notes").toString())
-        .contains("its output stands", "P1");
+        .contains("its output stands", "not deterministic", "P1");
   }
 
   @Test
@@ -101,6 +102,8 @@ class StreamTest {
     assertThat(counters.figure("scans.lines")).isEqualTo(shell("cat").size());
     assertThat(counters.figure("reducers.run")).isEqualTo(3);
     assertThat(job.json().required("notes"))
+        .anyMatch(note -> note.asText().startsWith("P1 was not checked"))
+        .filteredOn(note -> !note.asText().startsWith("P1 was not checked"))
         .as("so small a coded shuffle may warn of its fixed costs, and of nothing else")
         .allMatch(note -> note.asText().contains("where P6 allows"));
     assertThat(pool.get("counts").files()).hasSize(3);
@@ -181,6 +184,12 @@ class StreamTest {
   void aCommandThatFailsWithinAPipelineFailsItsJob() {
     stream("piped", "awk '{print} NR == 2 {exit 3}' | cut -f1")
         .failsSaying("`awk '{print} NR == 2 {exit 3}'` ended with status 3");
+  }
+
+  @Test
+  void aCommandThatIsKilledInsideAScriptFailsItsJob() {
+    Path script = pool.folder().write("dies.sh", "sh -c 'head -n 2; kill -KILL $$' | cut -f1\n");
+    stream("killed", "sh dies.sh", "--files", script).failsSaying("sh was ended by signal 9");
   }
 
   @Test

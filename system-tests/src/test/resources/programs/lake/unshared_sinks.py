@@ -14,7 +14,7 @@ rows = spark.range(0, 8, 1, 4)
 
 class Touch(DataSource):
     def writer(self, schema, overwrite):
-        return TouchWriter(self.options["path"])
+        return TouchWriter(self.options.get("folder") or self.options["path"])
 
 
 class TouchWriter(DataSourceWriter):
@@ -66,3 +66,6 @@ try:
 except Exception as refusal:
     assert "working folder" in str(refusal), refusal
     print("relative was refused")
+for folder in "kept", f"{unshared}/left":
+    rows.write.format("Touch").option("folder", folder).mode("append").save()
+print("kept", *sorted(file.name for file in Path("kept").iterdir()))

@@ -38,7 +38,7 @@ time.tzset()
 print("TZ" in os.environ)
 show_noon(spark)
 
-# The times of an RDD stay as they are when the session's zone changes.
+# The times of an RDD stay as they are when the session's zone changes, and the script keeps its own.
 for is_cached in (False, True):
     spark.stop()
     spark = SparkSession.builder.config("spark.sql.session.timeZone", "UTC").getOrCreate()
@@ -47,6 +47,7 @@ for is_cached in (False, True):
     if is_cached:
         shuffled.cache().count()
     frames = [] if is_cached else [spark.sparkContext.parallelize([(NOON,)], 1).toDF("at timestamp")]
+    os.environ["TZ"] = "UTC"
     spark.conf.set("spark.sql.session.timeZone", "Asia/Tokyo")
     frames.append(shuffled.toDF("at timestamp"))
     print([listed.join(frame, "at").count() for frame in frames], shuffled.first() == listed.first())

@@ -43,12 +43,20 @@ class UnsharedSinksTest {
       Path program =
           Host.ROOT.resolve("system-tests/src/test/resources/programs/lake/unshared_sinks.py");
       Outcome run =
-          pool.carpool(
-              "run", Iceberg.options("hadoop"), program, "--", own.resolveSibling("shared"), own);
+          pool.carpoolUnder(
+              List.of("env", "-C", "" + pool.folder().root()),
+              "run",
+              Iceberg.options("hadoop"),
+              program,
+              "--",
+              own.resolveSibling("shared"),
+              own);
 
       assertThat(run.succeeds().out())
           .isEqualTo(
-              "python was refused\ncreate was refused\nupdate was refused\nrelative was refused\n");
+              "python was refused\ncreate was refused\nupdate was refused\nrelative was refused\n"
+                  + "kept 0 1 2 3 4 5 6 7\n");
+      assertThat(run.err()).contains("left files in " + own.resolve("left") + " on ");
     }
   }
 }

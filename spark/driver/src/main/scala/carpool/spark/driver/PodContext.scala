@@ -5,6 +5,7 @@ import java.nio.file.Path
 
 import scala.concurrent.{ExecutionContext, Future}
 import scala.jdk.CollectionConverters._
+import scala.jdk.FutureConverters._
 
 import carpool.metadata.Pool
 import carpool.metadata.client.FencedException
@@ -12,7 +13,7 @@ import carpool.metadata.common.UnavailableException
 import carpool.metadata.journal.Attempt
 import carpool.metadata.spec.{NodeSpec, PoolSpec, SharedExecutor, SparkSite}
 import carpool.node.client.MulticastCheck
-import carpool.node.process.{ExitStatus, Jvm}
+import carpool.node.process.{ExitStatus, FenceCommand, Jvm}
 import carpool.node.store.StoreClient
 import carpool.shuffle.health.{Loop, NodeTracker}
 import carpool.spark.common.Failures
@@ -123,6 +124,14 @@ final class PodContext(val driver: Driver, val podId: Int, val attempt: Attempt)
   }
 
   loop.execute(() => noteHeaps())
+  loop.execute(() => pod.network.setHasQuorumWhen(() => pool.membership.hasQuorum))
+  FenceCommand.ofThisPool.ifPresent { command =>
+    def switchOff(node: Int) = background[Void] {
+      command.switchOff(pool.spec.node(node))
+      null
+    }
+    loop.execute(() => pod.fencing.use(switchOff(_).asJava.toCompletableFuture))
+  }
   pool.specStore.follow(spec => loop.execute(() => follow(spec)))
   pool.membership.watchCordoned { () =>
     val latest = pool.membership.cordoned

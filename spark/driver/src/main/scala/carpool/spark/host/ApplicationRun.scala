@@ -143,6 +143,7 @@ private[spark] final class ApplicationRun(
   override protected def work(): Output = {
     if (record.program.runningAt != null) ticket.release() // It must hold up no other meanwhile.
     tries.awaitEarlierTry(record)(requireWanted())
+    tries.fenceEarlierTry(record)
     tries.undoSavesOfLostTry(record)
     def waiting(reason: String): Unit = {
       requireWanted()

@@ -2,12 +2,14 @@ package carpool.spark.host
 
 import scala.concurrent.duration._
 import scala.jdk.CollectionConverters._
+import scala.jdk.OptionConverters._
 import scala.util.Try
 
 import carpool.metadata.common.UserError
 import carpool.metadata.jobs.{ApplicationSpec, Job, JobRecord, ProgramState, Redactor}
 import carpool.metadata.jobs.JobRecord.State
 import carpool.metadata.membership.DriverAddress
+import carpool.node.process.FenceCommand
 import carpool.spark.commit.WriteRecorder
 import carpool.spark.program.compat.TryLease
 import carpool.spark.program.protocol.JobFileSystems
@@ -37,6 +39,17 @@ private[spark] final class ProgramTries(podContext: HostContext) extends Logging
         Thread.sleep(200)
       }
     }
+
+  /**
+   * Blocks. The earlier try, or one of its tasks, may be frozen on any node of its pod that is down,
+   * and would write again when it woke.
+   */
+  def fenceEarlierTry(record: JobRecord): Unit = for {
+    command <- FenceCommand.ofThisPool.toScala if !ApplicationSpec.isServer(record.job)
+    site <- Option(record.program.runningAt) if ProgramTries.mayStart(record)
+    live = podContext.pool.membership.live
+    node <- podContext.pool.spec.nodesOf(site.pod).asScala if !live.contains(node.id)
+  } command.switchOff(node)
 
   /**
    * Blocks. Deposes the job's earlier tries, and decides in the same transaction whether it may

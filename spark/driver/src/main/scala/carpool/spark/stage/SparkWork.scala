@@ -253,6 +253,8 @@ private[spark] final class SparkWork[W, R](
         else new StageFailure(FailureKind.FINAL, s"$message. The task may have written its rows")
       )
     }
+    override def gotStuck(task: Int, reason: String): Unit =
+      tasks(task).failed(new StageFailure(FailureKind.FINAL, reason))
     override def ranOutOfMemory(task: Int): Unit = tasks(task).failed(
       new StageFailure(FailureKind.MEMORY, "its executor did little but collect garbage")
     )

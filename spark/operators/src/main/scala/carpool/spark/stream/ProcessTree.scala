@@ -8,7 +8,10 @@ import java.time.Instant
 import java.util.UUID
 
 import scala.jdk.CollectionConverters._
+import scala.jdk.OptionConverters._
 import scala.util.{Try, Using}
+
+import carpool.node.process.CommandTracer
 
 /**
  * A shell command and all that it starts. They end when the command has ended and none of them holds
@@ -17,11 +20,13 @@ import scala.util.{Try, Using}
  *
  * @param folder where it works; a file is left beside it
  * @param environment all that the command gets, but for one variable
+ * @param trace is given the pid of the command's shell before that runs anything
  */
 private[spark] final class ProcessTree(
     command: String,
     folder: Path,
-    environment: Map[String, String]
+    environment: Map[String, String],
+    trace: Int => Option[CommandTracer]
 ) extends AutoCloseable {
   private val mark = UUID.randomUUID.toString
 
@@ -56,6 +61,12 @@ private[spark] final class ProcessTree(
 
   private val startedAt = root.info.startInstant.orElse(Instant.EPOCH)
 
+  /** There is no pid if the shell has been killed, which its status will show. */
+  private val tracer = {
+    val line = Iterator.continually(root.getInputStream.read()).takeWhile(_ >= '0')
+    Try(line.map(_.toChar).mkString.toInt).toOption.flatMap(trace)
+  }
+
   /** The command's ends of its stdin and stderr. It starts once they have been looked at. */
   private val pipes =
     Seq(0, 2).flatMap(fd => ProcessTree.endAt(Path.of(s"/proc/${root.pid}/fd/$fd")))
@@ -68,6 +79,9 @@ private[spark] final class ProcessTree(
 
   // What it left in the background would keep its pipes open.
   root.onExit.thenRun(() => close())
+
+  /** Once its stdout has ended: a process of the command that crashed or was killed. */
+  def accident: Option[CommandTracer.Accident] = tracer.flatMap(_.accident.toScala)
 
   /** If so, only what it left in the background keeps `root` running. */
   def commandHasEnded: Boolean = Files.exists(ended)
@@ -92,6 +106,7 @@ private[spark] final class ProcessTree(
   /** From any thread, any number of times. */
   override def close(): Unit = {
     val isCutShort = root.isAlive
+    tracer.foreach(_.stopJudging())
     root.toHandle.destroyForcibly()
     guard.getOutputStream.close()
     guard.waitFor()
@@ -111,15 +126,15 @@ private[spark] object ProcessTree {
   }.toOption
 
   /**
-   * After an empty line on stdin, runs the command in [[Command]], and then makes the file in its argument. Java closes a
+   * Prints the pid of a shell, which after an empty line on stdin runs the command in [[Command]].
+   * It then makes the file in its argument. Java closes a
    * process's pipes when it exits, which would lose the lines of a child that was not waited for, as
    * in `tee >(sort)`. `cat` reads on for as long as anyone can write. The status goes by descriptor 4.
    */
   private val Relay =
-    """read -r _ || exit
-      |exec 3>&1
+    """exec 3>&1
       |status=$({
-      |  { /bin/sh -c 'eval "unset SCRIPT_COMMAND; $SCRIPT_COMMAND"' 3>&- 4>&-; echo $? >&4; true >"$1"; } | command -p cat >&3
+      |  { /bin/sh -c 'echo $$; read -r _ || exit; eval "unset SCRIPT_COMMAND; $SCRIPT_COMMAND"' 3>&- 4>&-; echo $? >&4; true >"$1"; } | command -p cat >&3
       |} 4>&1) && exit "${status:-1}"
       |""".stripMargin
 

@@ -1,14 +1,16 @@
 package carpool.spark.stream
 
+import java.io.IOException
 import java.nio.file.{Files, Path}
 
 import scala.jdk.CollectionConverters._
 import scala.util.Using
 
 import carpool.metadata.jobs.Redactor
+import carpool.node.process.CommandTracer
 import carpool.shuffle.worker.storage.Folders
 import carpool.spark.scratch.CheckedInput
-import carpool.spark.task.{Counters, Lines}
+import carpool.spark.task.{Counters, Lines, TaskNotes}
 import org.apache.spark.TaskContext
 import org.apache.spark.sql.catalyst.InternalRow
 
@@ -36,7 +38,7 @@ final case class Script(
     val path = "PATH" -> s"$folder:${all("PATH")}"
     val watched = new WatchedCommand(Script.within(folder, command), scratch.resolve("failures"))
     try
-      Using.resource(new ProcessTree(watched.text, folder, all + path)) { tree =>
+      Using.resource(new ProcessTree(watched.text, folder, all + path, trace(task))) { tree =>
         new ScriptRun(this, watched, tree, task).complete(rows, spool, counters)
       }
     finally unpacked.verify() // If the script failed, a damaged file may be why.
@@ -45,6 +47,20 @@ final case class Script(
     Lines.read(in).map(Lines.toRow) ++ counters.toRows
   }
 
+  /** A first try may take the script's own SIGKILL for an accident. Later ones take more care. */
+  private def trace(task: TaskContext)(pid: Int): Option[CommandTracer] =
+    if (environment.get(Script.TraceVariable).contains("0")) None
+    else
+      try Some(CommandTracer.attach(pid, task.attemptNumber() > 0))
+      catch {
+        case refusal: IOException =>
+          TaskNotes.print(
+            s"$role: this node cannot trace it (${refusal.getMessage}), so a command that is " +
+              "killed inside a shell script would go unnoticed"
+          )
+          None
+      }
+
   /** Hides the passwords that the command or its variables hold. */
   def redact(text: String): String = Redactor.ofCommand(command, environment.asJava).redact(text)
 
@@ -52,6 +68,10 @@ final case class Script(
 }
 
 private[spark] object Script {
+
+  /** For a script that uses sudo or a debugger, or that means to go on after a command has crashed. */
+  val TraceVariable = "SCRIPT_TRACE"
+
   private val FirstWord = """(?s)\s*([\w.-]+)([\s;&|<>].*|)""".r
 
   /** A shell prefers its own commands, such as `test`, to any on the PATH, but not to a path. */

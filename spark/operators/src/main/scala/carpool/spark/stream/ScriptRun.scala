@@ -70,6 +70,11 @@ private[spark] final class ScriptRun(
         " If that only means that nothing matched, write { COMMAND || [ $? = 1 ]; }."
       )
     if (process.exitValue != 0) fail(s"$script", process.exitValue)
+    for (it <- tree.accident)
+      throw new UserError(
+        s"in $script, ${it.program} was ended by signal ${it.signal}, so lines may be missing. " +
+          s"If the script allows for that, give it --env ${Script.TraceVariable}=0.$said"
+      )
     tail.linesIterator.foreach(line => TaskNotes.print(s"${script.role}: $line"))
   }
 

@@ -17,7 +17,7 @@ import carpool_checks
 import carpool_classes
 import carpool_keys
 from py4j.java_gateway import JavaPackage
-from pyspark import RDD, SparkContext
+from pyspark import RDD, SparkContext, SparkFiles
 from pyspark.sql import SparkSession
 from pyspark.sql.conf import RuntimeConfig
 
@@ -43,6 +43,7 @@ class Zone:
         self.lock = threading.Lock()
         # An RDD's datetime values have no zone, and would shift if Python followed the session any longer.
         self.context_with_times = None
+        self.cached = {}
 
     def notice(self, event, arguments):
         if event == "os.putenv" and arguments[0] == b"TZ" and not self.is_following and os.getpid() == self.process:
@@ -71,9 +72,32 @@ class Zone:
             return
         zones = context._jvm.org.apache.spark.carpool.PythonZone
         with self.lock:
-            if self.own is None and context is not self.context_with_times:
-                self.follow(zones.known(zones.ofDefaultSession(context._jsc.sc())))
+            if self.own is None:
+                wanted = zones.known(zones.ofDefaultSession(context._jsc.sc()))
+                if wanted != self.followed and self.may_hold_times(context, zones):
+                    raise ValueError(
+                        "Python cannot follow the session to another time zone once the script has computed a cached "
+                        "RDD, or made a frame with timestamps from an RDD: their datetime values would shift. Set the "
+                        f"zone first, or keep Python in its present one with os.environ['TZ'] = '{self.followed}'"
+                    )
+                self.follow(wanted)
             zones.choose(self.followed if self.own is None else self.own)
+
+    def may_hold_times(self, context, zones):
+        cached = [rdd for rdd, its_context in self.cached.items() if its_context is context]
+        return context is self.context_with_times or any(zones.wasComputed(context._jsc.sc(), rdd) for rdd in cached)
+
+    def note_cache_after(self, name):
+        """For a method that makes Spark keep an RDD's records."""
+        stock = getattr(RDD, name)
+
+        @functools.wraps(stock)
+        def method(rdd, *arguments, **options):
+            result = stock(rdd, *arguments, **options)
+            self.cached[rdd.id()] = rdd.ctx
+            return result
+
+        setattr(RDD, name, method)
 
     def agree_after(self, owner, name):
         """For a method that can set the session's time zone."""
@@ -93,11 +117,6 @@ def frame_from_rdd(session, rdd, *arguments, stock=SparkSession._createFromRDD):
     if '"timestamp"' in schema.json():
         zone.context_with_times = rdd.ctx
     return rows, schema
-
-
-def persist(rdd, *arguments, stock=RDD.persist, **options):
-    zone.context_with_times = rdd.ctx
-    return stock(rdd, *arguments, **options)
 
 
 def refuse_missing_class(package, *arguments):
@@ -142,6 +161,20 @@ def guard_effects(lease):
     sys.addaudithook(hook)
 
 
+def report_own_writes(context, *arguments, stock=SparkContext._do_init, **options):
+    """Tells the JVM when the script opens its copy of an added file for writing, so that the change does not pass for damage."""
+    stock(context, *arguments, **options)
+    root, process = os.path.abspath(SparkFiles.getRootDirectory()) + os.sep, os.getpid()
+
+    def hook(event, arguments):
+        if event == "os.truncate" or event == "open" and arguments[2] & WRITING:
+            path = os.fsdecode(arguments[0]) if isinstance(arguments[0], (str, bytes, os.PathLike)) else ""
+            if path.startswith(root) and os.getpid() == process:
+                context._jvm.org.apache.spark.carpool.AddedFiles.noteOpenedForWriting(path)
+
+    sys.addaudithook(hook)
+
+
 def read_arguments(path):
     with open(path, "rb") as file:
         data = file.read()
@@ -169,10 +202,12 @@ SparkSession.Builder.enableHiveSupport = lambda builder: builder
 JavaPackage.__call__ = refuse_missing_class
 SparkContext.textFile = text_file
 SparkSession._createFromRDD = frame_from_rdd
-RDD.persist = persist
+SparkContext._do_init = report_own_writes
 zone = Zone()
 sys.addaudithook(zone.notice)
 os.unsetenv = zone.unsetenv
+for keeping in "persist", "checkpoint", "localCheckpoint":
+    zone.note_cache_after(keeping)
 zone.agree_after(SparkContext, "_do_init")
 zone.agree_after(SparkSession.Builder, "getOrCreate")
 zone.agree_after(SparkSession, "sql")

@@ -15,6 +15,7 @@ import carpool.spark.commit.LocalSaves
 import carpool.spark.lake.{CachedPartitions, CatalogChoice, LakeCache}
 import carpool.spark.plan.rules.TodaysDate
 import carpool.spark.program.compat.ProgramSettings
+import carpool.spark.program.sinks.KeptFiles
 import carpool.spark.program.protocol.{
   Launch,
   LocalChild,
@@ -96,6 +97,7 @@ private final class Application(inherited: Option[(Job, Workspace)]) {
 
   TodaysDate.setRun(launch.functionSalt, job.name, ApplicationSpec.isServer(job))
 
+  KeptFiles.note = text => host(Request.Note(text))
   LocalSaves.current = Some(
     new LocalSaves(Path.of(sys.props("java.io.tmpdir")), Path.of("").toAbsolutePath, isShared)
   )

@@ -29,6 +29,7 @@ import carpool.spark.program.protocol.{
   StageSpec,
   Value
 }
+import carpool.spark.program.sinks.KeptFiles
 import carpool.spark.task.Router
 import org.apache.spark.{ShuffleDependency, SparkContext}
 import org.apache.spark.carpool.{AddedFiles, LocalInputs, Packer, PythonZone}
@@ -165,13 +166,13 @@ private final class Shipper(host: HostLine, job: Job, standIns: () => RDD[_] => 
     val settings = SparkSession.getActiveSession.orElse(SparkSession.getDefaultSession)
     val properties = LocalProperties.of(bound.rows.context)
     val taskSettings = settings.toSeq.flatMap(Shipper.settingsOf) ++ properties.own
-    val code = pack(Code(bound.rows, taskSettings, files))
+    val isAction = bound.rows.isInstanceOf[ResultRDD[_, _]]
+    val code = pack(Code(bound.rows, taskSettings, files, KeptFiles.request.filter(_ => isAction)))
     val router = pack(bound.router)
     val contextSettings = ProgramSettings.forTasks(bound.rows.context.getConf.getAll.toSeq)
     val added = handFiles(AddedFiles.of(bound.rows.context))
     val session = AddedFiles.isolatedSession(bound.rows.context)
 
-    val isAction = bound.rows.isInstanceOf[ResultRDD[_, _]]
     val id = Digest.hasher().putDigest(pack.digest).putString(salt).putString(schema.json)
     // Only their RDDs' ids tell two shuffles of the same code apart, and each context counts anew.
     id.putLong(numberOf(bound.rows.context).toLong)
@@ -319,6 +320,7 @@ private final class Shipper(host: HostLine, job: Job, standIns: () => RDD[_] => 
           finally filling -= id
         }
         caches.put(rdd, reader)
+        PythonZone.noteComputed(rdd)
       }
       val reader = Option[CachedRDD[_]](caches.get(rdd))
       // Spark is about to forget how a checkpoint's partitions are computed.

@@ -55,6 +55,9 @@ private final class Constants {
     }
   }
 
+  def named(owner: String, path: String): Option[Constant] =
+    known.values.asScala.flatten.find(it => it.owner.getName == owner && it.path == path)
+
   def holding(value: AnyRef): Option[Constant] = Option(known.get(value)).map(_.head)
 }
 

@@ -94,17 +94,22 @@ object WholeObjects {
   /** None for a large value, which is written like any other object. Its copy is equal to it. */
   private def referenceTo(constant: Constant): Option[AnyRef] = {
     val layout = ObjectLayout.of(constant.value.getClass)
-    val copy = if (layout.isComparedByValue || layout.isImmutable) smallCopy(constant) else None
+    val copy =
+      if (layout.isComparedByValue || layout.isImmutable) toBytes(constant, MaxBytesOfConstant)
+      else None
     Option.when(copy.nonEmpty || !layout.isComparedByValue) {
       val state = Option.when(!layout.isComparedByValue)(constant.noteState())
       new SharedConstant(constant.owner, constant.path, state, copy)
     }
   }
 
-  private def smallCopy(constant: Constant): Option[Array[Byte]] = {
+  private[compat] def fromBytes(bytes: Array[Byte]): AnyRef =
+    reader(new ByteArrayInputStream(bytes)).readObject[AnyRef]()
+
+  private[compat] def toBytes(constant: Constant, maxBytes: Int): Option[Array[Byte]] = {
     val bytes = new ByteArrayOutputStream {
       override def write(more: Array[Byte], from: Int, length: Int): Unit =
-        if (size + length > MaxBytesOfConstant) throw new IOException("too large")
+        if (size + length > maxBytes) throw new IOException("too large")
         else super.write(more, from, length)
     }
     val none = new Constants
@@ -146,10 +151,12 @@ object WholeObjects {
       copy: Option[Array[Byte]]
   ) extends Serializable {
     protected def readResolve(): AnyRef = {
-      lazy val copied = copy.map(it => reader(new ByteArrayInputStream(it)).readObject[AnyRef]())
+      lazy val copied = copy.map(fromBytes)
       def isTheSame(own: Constant) =
         state.fold(copied.exists(java.util.Objects.deepEquals(_, own.value)))(own.hasHad)
-      Constants.of(owner).get(path).filter(isTheSame).map(_.value).orElse(copied).getOrElse {
+      def fetched = state.flatMap(RemoteConstants.copyOf(owner.getName, path, _))
+      val own = Constants.of(owner).get(path).filter(isTheSame).map(_.value)
+      own.orElse(copied).orElse(fetched).getOrElse {
         throw new UserError(
           s"a cached object refers to ${owner.getName}.$path, which has another state on the node " +
             "that reads the cache. Let the objects hold the values that they need of it, or " +

@@ -8,7 +8,7 @@ import scala.concurrent.duration.FiniteDuration
 import scala.jdk.CollectionConverters._
 
 import carpool.metadata.common.UserError
-import carpool.node.process.Jvm
+import carpool.node.process.{Descendants, Jvm}
 import carpool.shuffle.worker.storage.Folders
 import carpool.spark.commit.SubstituteFolder
 import carpool.spark.common.Settings.PoolDirProperty
@@ -76,9 +76,7 @@ final class LocalChild(
   }
 
   override def kill(): Unit = {
-    val descendants = process.descendants.toList
-    process.toHandle.destroyForcibly()
-    descendants.forEach(_.destroyForcibly())
+    Descendants.killWith(process)
     guard.close()
   }
 

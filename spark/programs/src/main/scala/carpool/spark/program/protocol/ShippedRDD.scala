@@ -8,8 +8,14 @@ import carpool.shuffle.worker.MissingPieceException
 import carpool.spark.columnar.ColumnRouter
 import carpool.spark.commit.SyncOnClose
 import carpool.spark.common.Failures
-import carpool.spark.program.compat.{LocalProperties, OwnFileSystems, OwnJdbcDrivers, SettingsTurns}
-import carpool.spark.program.sinks.StrandedFiles
+import carpool.spark.program.compat.{
+  LocalProperties,
+  OwnFileSystems,
+  OwnJdbcDrivers,
+  RemoteConstants,
+  SettingsTurns
+}
+import carpool.spark.program.sinks.{LeftFiles, StrandedFiles}
 import carpool.spark.scratch.DamagedFileException
 import carpool.spark.task.{
   LocalNode,
@@ -33,7 +39,7 @@ import org.apache.spark.carpool.core.Internals
 import org.apache.spark.carpool.hooks.ProgramEnd
 import org.apache.spark.carpool.task.EnterFile
 import org.apache.spark.rdd.RDD
-import org.apache.spark.scheduler.carpool.{ExecutorLease, InputMetrics, Subtask}
+import org.apache.spark.scheduler.carpool.{ExecutorLease, IdleTasks, InputMetrics, Subtask}
 import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.util.CollectionAccumulator
 
@@ -43,7 +49,8 @@ import org.apache.spark.util.CollectionAccumulator
 final case class Code(
     rows: RDD[InternalRow],
     settings: Seq[(String, String)],
-    files: LocalInputs
+    files: LocalInputs,
+    leftFiles: Option[LeftFiles]
 )
 
 /** One of the partitions that a stage computes, with some of the local files that it reads. */
@@ -74,6 +81,12 @@ final case class Cargo(
 final case class ShippedInput(index: Int, split: HeldBytes, sources: Map[String, RowSource])
     extends ReadsBlocks {
   override def reads: Seq[RowSource] = sources.values.toSeq
+
+  /** Whether it reads several partitions of one cached RDD. `Cache` makes these keys. */
+  def mergesACache: Boolean = {
+    val rdds = sources.keys.toSeq.collect { case s"cached RDD $rdd $_" => rdd }
+    rdds.distinct.size < rdds.size
+  }
 }
 
 /** Unpacks the code anew for each input, so that its accumulators count that input alone. */
@@ -108,6 +121,8 @@ private final class ShippedRDD(
     task.addTaskCompletionListener[Unit](_ => SettingsTurns.leave(thread))
     SettingsTurns.enter(cargo.current.classLoader, thread)
     cargo.current.classLoader.environment.registerJdbcDrivers
+    val program = cargo.executorsWithHooks.id
+    RemoteConstants.enter(task, program, cargo.current.classLoader, input.mergesACache)
     EnterFile.reset()
     // The program's listeners may add to accumulators, or fail, so they run before the rows are kept.
     val own = Subtask.within(task)
@@ -123,6 +138,8 @@ private final class ShippedRDD(
       LocalProperties.Labels.foreach(Internals.propertiesOf(task).remove)
       Internals.propertiesOf(task).putAll((labels ++ opened.settings).asJava)
       StrandedFiles.watchIn(own.context, cargo.current.classLoader.environment.folder)
+      opened.leftFiles.foreach(_.watchIn(own.context, cargo.current.folder))
+      if (mayHaveSideEffects) IdleTasks.watch(own.context)
       val mine = unpack[SplitWithFiles](input.split.get)
       opened.files.requireReachable(mine.files)
       opened.rows.iterator(mine.partition, own.context)

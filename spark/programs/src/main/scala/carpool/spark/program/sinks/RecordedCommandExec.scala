@@ -3,6 +3,8 @@ package carpool.spark.program.sinks
 import java.nio.file.Path
 import java.util.Locale
 
+import scala.util.Try
+
 import carpool.metadata.jobs.WriteLog.Write
 import carpool.spark.commit.{LocalSaves, WriteRecorder}
 import org.apache.spark.rdd.RDD
@@ -35,9 +37,16 @@ final case class RecordedCommandExec(write: Write, localPaths: Seq[String], chil
       val (absolute, relative) = localPaths.partition(_.startsWith("/"))
       def checkPaths(): Unit = for (saves <- LocalSaves.current; path <- absolute)
         saves.checkSinkPath(Path.of(path), recorder.stagingPrefix)
+      def isShared(path: Path) =
+        LocalSaves.current.forall(it =>
+          Try(it.checkSinkPath(path, recorder.stagingPrefix)).isSuccess
+        )
+      val otherPaths = SinkPaths.inOptionsOf(child)
       checkPaths()
       recorder.record(write) {
-        val rows = StrandedFiles.watching(sparkContext, relative)(child.executeCollect())
+        val rows = KeptFiles.around(sparkContext, otherPaths, isShared) {
+          StrandedFiles.watching(sparkContext, relative)(child.executeCollect())
+        }
         checkPaths() // The tasks may have made the path's first folder.
         rows
       }

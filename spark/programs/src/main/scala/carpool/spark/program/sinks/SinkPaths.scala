@@ -43,6 +43,29 @@ private object SinkPaths {
     }
   }
 
+  /** The values of a write's other options that could be local paths, as `fast` or `/data` could. */
+  def inOptionsOf(command: SparkPlan): Seq[String] = {
+    val options = (command, command.logicalLink) match {
+      case (ExecutedCommandExec(save: SaveIntoDataSourceCommand), _) => save.options
+      case (_, Some(write: V2WriteCommand)) =>
+        write.table match {
+          case relation: DataSourceV2Relation => relation.options.asScala.toMap
+          case _ => Map.empty[String, String]
+        }
+      case _ => Map.empty[String, String]
+    }
+    val paths = for {
+      (key, value) <- options.toSeq if value != null && !key.equalsIgnoreCase("path")
+      // A dot or a slash is more often a separator.
+      if value.exists(_.isLetterOrDigit) || value.nonEmpty && NamesAFolder.matches(key)
+      path <- Try(java.nio.file.Path.of(value.stripPrefix("file:")).normalize).toOption
+      if !path.startsWith("..")
+    } yield s"$path"
+    paths.distinct.sorted
+  }
+
+  private val NamesAFolder = "(?i).*(dir|folder|path|location|out).*".r
+
   private def ifLocal(location: String, defaultScheme: => String): Option[String] =
     for {
       uri <- Try(new Path(location).toUri).toOption if uri.getPath != null

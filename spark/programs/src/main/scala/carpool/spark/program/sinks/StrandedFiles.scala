@@ -65,7 +65,7 @@ object StrandedFiles {
     }
 
   /** Each with its length and its time. */
-  private def filesAt(file: File): Iterator[(File, Long, Long)] =
+  private[sinks] def filesAt(file: File): Iterator[(File, Long, Long)] =
     if (file.isFile) Iterator((file, file.length, file.lastModified))
     else
       Option(file.listFiles).iterator

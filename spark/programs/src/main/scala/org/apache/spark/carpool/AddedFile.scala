@@ -31,6 +31,9 @@ private final class AddedFile(own: Path, val original: Path) {
   private val versionAsAdded = version
   @volatile private var isChanged = false
 
+  /** If the program is known to have done so, even the smallest change may be its own. */
+  @volatile var wasOpenedForWriting = false
+
   /** Gives `body` the file as it was added, and throws if either copy is damaged. */
   def read[T](body: InputStream => T): T = {
     verifyOwnCopy()
@@ -43,7 +46,7 @@ private final class AddedFile(own: Path, val original: Path) {
   def verifyOwnCopy(): Unit = if (!isChanged) {
     if (!Try(Digest.of(own)).toOption.contains(digest)) {
       def looksDamaged = Try(UnpackedFiles.looksDamaged(own, Files.newInputStream(original)))
-      if (isUnwritten || looksDamaged.getOrElse(false)) throw damage
+      if (isUnwritten || !wasOpenedForWriting && looksDamaged.getOrElse(false)) throw damage
       isChanged = true
     }
   }

@@ -59,6 +59,10 @@ object AddedFiles {
       case None => Using.resource(Files.newInputStream(file))(body)
     }
 
+  /** For run_script.py. The path may be any. */
+  def noteOpenedForWriting(path: String): Unit =
+    added.get(Path.of(path).normalize).foreach(_.wasOpenedForWriting = true)
+
   /** The main program may have read them too. */
   def verifyAll(): Unit = added.values.foreach(_.verifyOwnCopy())
 

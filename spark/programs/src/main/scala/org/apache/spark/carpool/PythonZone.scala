@@ -3,9 +3,12 @@ package org.apache.spark.carpool
 import java.nio.file.{Files, Path}
 import java.time.{ZoneId, ZoneOffset}
 
+import scala.collection.concurrent.TrieMap
+
 import carpool.metadata.common.UserError
 import carpool.spark.common.Settings
 import org.apache.spark.SparkContext
+import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.SparkSession
 import org.apache.spark.sql.catalyst.util.DateTimeUtils
 
@@ -28,6 +31,13 @@ object PythonZone {
 
   /** A script reports the zone of its own process here, so that its functions get the same. */
   def choose(variable: String): Unit = chosen = Some(variable)
+
+  private val computed = TrieMap.empty[(String, Int), Unit]
+
+  /** An action has read this cached RDD, whose `datetime` values are in the zone of that moment. */
+  def noteComputed(rdd: RDD[_]): Unit = computed(rdd.context.applicationId -> rdd.id) = ()
+
+  def wasComputed(sc: SparkContext, rdd: Int): Boolean = computed.contains(sc.applicationId -> rdd)
 
   /** The zone of the functions that are shipped now. A notebook's follow their own session. */
   def current(sc: SparkContext): String =

@@ -4,7 +4,8 @@ import scala.concurrent.Future
 import scala.concurrent.duration._
 
 import carpool.link.Threads
-import org.apache.spark.SparkContext
+import org.apache.spark.{SparkContext, SparkEnv}
+import org.apache.spark.executor.CoarseGrainedExecutorBackend
 import org.apache.spark.rpc.{RpcCallContext, RpcEndpointRef, RpcTimeout}
 
 /** Runs code in one executor on a thread of its own. Unlike a task, that needs no free core. */
@@ -22,6 +23,16 @@ object ExecutorCall {
   /** One for each executor that the driver has now. May wait for the scheduler's lock. */
   def toEach(sc: SparkContext): Seq[ExecutorCall] = sc.schedulerBackend match {
     case backend: PinnedBackend => backend.calls
+    case _ => Nil
+  }
+
+  private[carpool] final case class ToEach(work: () => Any)
+
+  /** In an executor: blocks until all of its driver's executors have run it. Throws if one is silent. */
+  def onAllPeers[T](work: () => T): Seq[T] = SparkEnv.get.executorBackend.toSeq.flatMap {
+    case backend: CoarseGrainedExecutorBackend =>
+      backend.driver.get
+        .askSync[Seq[T]](ToEach(work), new RpcTimeout(1.minute, "a call of all executors"))
     case _ => Nil
   }
 

@@ -3,9 +3,10 @@ package org.apache.spark.scheduler.carpool
 import java.util.concurrent.atomic.AtomicBoolean
 
 import scala.collection.concurrent.TrieMap
-import scala.concurrent.Future
+import scala.concurrent.{ExecutionContext, Future}
 import scala.concurrent.duration._
 
+import carpool.node.process.JavaEdition
 import org.apache.spark.SparkContext
 import org.apache.spark.rpc.{RpcCallContext, RpcEndpointRef, RpcEnv, RpcTimeout}
 import org.apache.spark.scheduler.{ExecutorProcessLost, TaskSchedulerImpl}
@@ -42,6 +43,18 @@ private class PinnedBackend(scheduler: TaskSchedulerImpl, env: RpcEnv)
 
     override def receiveAndReply(context: RpcCallContext): PartialFunction[Any, Unit] = {
       val exits: PartialFunction[Any, Unit] = {
+        // Its daemon was let in, but may have been cut off since, or its Java patched under it.
+        case executor: RegisterExecutor if javaOf(executor) != JavaEdition.OWN =>
+          val name = s"the executor on ${executor.hostname}"
+          val refusal = JavaEdition.refusal(name, javaOf(executor), "the driver", JavaEdition.OWN)
+          logWarning(refusal.getMessage)
+          context.sendFailure(refusal)
+        case ExecutorCall.ToEach(work) =>
+          implicit val atOnce: ExecutionContext = ExecutionContext.parasitic
+          Future.traverse(calls)(_.run(work)).onComplete(_.fold(context.sendFailure, context.reply))
+        case idle: IdleTask =>
+          scheduler.asInstanceOf[PinnedScheduler].recordIdle(idle)
+          context.reply(true)
         case exiting: ExitingTasks =>
           scheduler.asInstanceOf[PinnedScheduler].recordExit(exiting)
           context.reply(true)
@@ -62,6 +75,9 @@ private class PinnedBackend(scheduler: TaskSchedulerImpl, env: RpcEnv)
     }
   }
 
+  private def javaOf(executor: RegisterExecutor) =
+    executor.attributes.getOrElse(PinnedBackend.JavaAttribute, JavaEdition.OWN)
+
   def executors: Seq[NodeExecutor] = for {
     id <- getExecutorIds()
     node <- PinnedCluster.nodeOf(id)
@@ -76,6 +92,10 @@ private class PinnedBackend(scheduler: TaskSchedulerImpl, env: RpcEnv)
 
   def drop(id: String, reason: String): Unit =
     removeExecutor(id, ExecutorProcessLost(reason, causedByApp = false))
+}
+
+private object PinnedBackend {
+  val JavaAttribute = "JAVA_EDITION"
 }
 
 /** A node's own executor, as the driver knows it. No method blocks. */

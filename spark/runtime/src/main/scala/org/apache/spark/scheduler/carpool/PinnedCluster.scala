@@ -38,6 +38,9 @@ trait Pins {
   /** The task's own code has called `System.exit`. Comes before [[lost]]. */
   def exited(task: Int): Unit = ()
 
+  /** The task still runs, but does nothing: see [[IdleTasks]]. */
+  def gotStuck(task: Int, reason: String): Unit = ()
+
   /** Its executor ends because its heap is full. Comes before [[lost]]. */
   def ranOutOfMemory(task: Int): Unit = ()
 

@@ -55,6 +55,11 @@ private class PinnedScheduler(context: SparkContext) extends TaskSchedulerImpl(c
     }
   }
 
+  def recordIdle(idle: IdleTask): Unit = synchronized {
+    for (executor <- taskIdToExecutorId.get(idle.taskId); (pins, task) <- wantedOn(executor))
+      if (task.taskId == idle.taskId) pins.gotStuck(task.index, idle.reason)
+  }
+
   def recordFullHeap(executorId: String): Unit = synchronized {
     closed += executorId
     for ((pins, task) <- wantedOn(executorId)) pins.ranOutOfMemory(task.index)

@@ -1,5 +1,6 @@
 package org.apache.spark.scheduler.carpool
 
+import carpool.node.process.JavaEdition
 import org.apache.spark.{SparkEnv, TaskContext}
 import org.apache.spark.executor.CoarseGrainedExecutorBackend
 import org.apache.spark.memory.MemoryMode
@@ -50,11 +51,15 @@ object Tasks {
         ) {
           override protected def logName: String = classOf[CoarseGrainedExecutorBackend].getName
 
+          override def extractAttributes: Map[String, String] =
+            super.extractAttributes + (PinnedBackend.JavaAttribute -> JavaEdition.OWN)
+
           override def receiveAndReply(call: RpcCallContext): PartialFunction[Any, Unit] =
             ExecutorCall.answer(call).orElse(super.receiveAndReply(call))
         }
         ExitingTasks.reportAtShutdown(backend, id)
         ExecutorLease.install(backend, id)
+        IdleTasks.reportTo(backend)
         FullHeap.endExecutorAfter(backend, id)(awaitThrashing)
         backend
       }
