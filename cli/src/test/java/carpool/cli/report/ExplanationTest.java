@@ -2,6 +2,7 @@ package carpool.cli.report;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import carpool.metadata.jobs.ApplicationSpec;
 import carpool.metadata.jobs.Job;
 import carpool.metadata.jobs.JobRecord;
 import carpool.metadata.jobs.Night;
@@ -15,7 +16,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class ExplanationTest {
-  private static final Job PROGRAM = new Job("job", Job.APPLICATION, "today");
+  private static final Job PROGRAM = programFor("today");
   private static final Job QUERY = new Job("job", Job.SQL, "SELECT 1");
 
   @Test
@@ -28,7 +29,7 @@ class ExplanationTest {
 
   @Test
   void aProgramIsShownByItsLastRunEvenIfThatHadOtherArguments() {
-    Job yesterday = new Job("job", Job.APPLICATION, "yesterday");
+    Job yesterday = programFor("yesterday");
     var explanation = Explanation.of(List.of(PROGRAM), List.of(), ranAs(yesterday));
 
     assertThat(explanation.isWhole()).isTrue();
@@ -100,5 +101,10 @@ class ExplanationTest {
             .withStages(List.of(stage));
     var night = new Night("night", List.of(job), 0, true, false, 0);
     return Map.of(job.name(), new PastRun(night, record, List.of(record)));
+  }
+
+  private static Job programFor(String day) {
+    return new ApplicationSpec(ApplicationSpec.Form.PYTHON, "job.py", List.of(day), "python3", "/")
+        .toJob("job", Map.of());
   }
 }
