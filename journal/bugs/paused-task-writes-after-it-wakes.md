@@ -28,6 +28,6 @@ So it takes either a store that checks a token, or the power to switch the machi
 A node that answers the driver is never fenced, since it is not frozen and its watchdog works. A new driver does not know where an earlier try's tasks ran, so before it restarts a program it fences every node of that pod which is down.
 The command gets 60 s, because Spark gives up a silent executor's tasks by itself after 120.
 
-`RerunsTest.aLostTaskRunsAgainOnlyOnceItsMachineIsOff` and `FenceCommandTest` cover the rule, and `PausedTaskTest` shows that a real driver runs the command before the second attempt writes.
+`RerunsTest.aLostTaskRunsAgainOnlyOnceItsMachineIsOff` and `FenceCommandTest` cover the rule. `PausedTaskTest` never reaches the command, because its watchdog stays awake and ends the executor first.
 
 **Script.** `known-bugs/paused-task-writes-after-it-wakes`.

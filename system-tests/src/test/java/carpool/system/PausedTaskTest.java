@@ -42,10 +42,8 @@ class PausedTaskTest {
   @ValueSource(booleans = {false, true})
   void itsProcessesAreGoneBeforeTheNodeWakes(boolean pausesOnlyTheDaemon) throws IOException {
     try (var pool = new TestPool("paused-task")) {
-      Path folder = pool.folder().root();
-      pool.export(
-          "CARPOOL_FENCE_COMMAND", "cd " + folder + "; [ -e result ] || echo $NODE >>fenced");
       pool.carpool("up", "--nodes", "0,4,0").succeeds();
+      Path folder = pool.folder().root();
       Path program = pool.folder().write("save.py", PROGRAM);
       var run =
           CompletableFuture.supplyAsync(
@@ -71,7 +69,6 @@ class PausedTaskTest {
       }
 
       assertThat(folder.resolve("result")).hasContent("second");
-      assertThat(Files.readAllLines(folder.resolve("fenced"))).containsOnly(node.name());
     }
   }
 
