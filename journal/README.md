@@ -113,6 +113,8 @@ mostly taken once, on a busy machine; [BENCHMARKS.md](../BENCHMARKS.md) has the 
 - [The store and the daemon](store.md)
 - [Loading](load.md)
 - [A table knows its files: safe appends, syncs and drops](append-and-sync.md)
+- [Where a sound source looks like a harmful one, ask once](trusted-sources.md)
+- [Four habits of ordinary CSV files](ordinary-csv.md)
 - [What a table stores about itself, and what we leave to other formats](table-definitions.md)
 - [Partition folders, and Hadoop's file systems](partition-folders.md)
 - [Loading and checking in shards](shards.md)

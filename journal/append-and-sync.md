@@ -1,6 +1,6 @@
 # A table knows its files: safe appends, syncs and drops
 
-**The rule.** A table knows every file that it has, and an append never leaves a source's rows in it twice. Where the loader cannot tell, it refuses.
+**The rule.** A table knows every file that it has, and an append never leaves a source's rows in it twice. Where the loader cannot tell, it refuses. [A later page](trusted-sources.md) extends that to lost days and cut files, and [the guide](../docs/tables.md#appending) has today's rules.
 
 ## The problem
 

@@ -27,7 +27,7 @@ These leads came from reading the code of 0.4.0. Each was tried on a real pool o
 | dbt under a fault | [dbt-doubles-an-append-after-its-server-is-killed](bugs/dbt-doubles-an-append-after-its-server-is-killed.md) |
 | Several fills on small disks | [fills-at-once-take-over-half-of-the-disks](bugs/fills-at-once-take-over-half-of-the-disks.md) |
 | A sink writes to a path that the nodes do not share | [iceberg-rows-stay-on-one-machines-disk](bugs/iceberg-rows-stay-on-one-machines-disk.md) |
-| A writer is paused in the middle of a line | It is refused if `load` can see its process. [Otherwise it is open](../known-bugs/half-written-line-of-an-unseen-writer-is-loaded/README.md) |
+| A writer is paused in the middle of a line | It is refused if `load` can see its process. [Others were fixed later](bugs/half-written-line-of-an-unseen-writer-is-loaded.md) |
 
 ## Leads that did not show
 

@@ -12,6 +12,13 @@
 
   <dependencies>
     <dependency>
+      <!-- The command line lends its copy to the loader alone, so that a job can bring its own. -->
+      <groupId>net.java.dev.jna</groupId>
+      <artifactId>jna</artifactId>
+      <version>5.17.0</version>
+      <scope>provided</scope>
+    </dependency>
+    <dependency>
       <groupId>org.apache.spark</groupId>
       <artifactId>spark-sql_2.13</artifactId>
       <version>${spark.version}</version>

@@ -4,11 +4,9 @@ One page for each bug. [The known issues](../../known-bugs/README.md) say how to
 
 ## Open
 
-- [Open: An append doubles rows that have moved to another day and changed](append-doubles-rows-that-moved-and-changed.md)
 - [Open: A job's code can change a static field of Spark's libraries for other jobs](code-changes-a-librarys-static-field-for-other-jobs.md)
 - [A dropped copy of files breaks a notebook's lazy checkpoint of an aggregate](dropped-copy-breaks-a-lazy-checkpoint-of-an-aggregate.md)
 - [Open: The files that a jar's task gives to `deleteOnExit` are not deleted](files-that-a-task-marks-for-deletion-remain.md)
-- [Open: `load` takes half of a line for a row if it cannot see the file's writer](half-written-line-of-an-unseen-writer-is-loaded.md)
 - [Open: a job completes although an executor was lost before its tasks' shutdown hooks ran](hooks-are-lost-with-their-executor.md)
 - [A job fails once if the pool's copy of its files has lost a chunk](job-that-meets-a-lost-chunk-of-a-copy-fails.md)
 - [Open: A library's function that a task hands to another thread misses the job's files](library-code-on-another-thread-misses-the-jobs-files.md)
@@ -17,7 +15,6 @@ One page for each bug. [The known issues](../../known-bugs/README.md) say how to
 - [A script that follows a program of a retry has a later time](script-after-a-retried-program-has-a-later-time.md)
 - [Open: A jar's tasks cannot load a native library that an earlier job has loaded](second-run-cannot-load-its-native-library.md)
 - [Open: Small shuffles send more than 1.5 times their computed load](small-shuffles-exceed-their-load.md)
-- [Open: an LZ4 or Snappy file that is cut after a block and a line loads in part](snappy-file-that-is-cut-after-a-line-loads-in-part.md)
 - [Open: `carpool reference` fails for a program that has removed the rows which it read](some-programs-have-no-reference.md)
 - [In a retry, plain SQL misses the stamps of the program that it needs](sql-in-a-retry-misses-the-stamps-of-its-program.md)
 - [Partly open: the threads and commands that a jar's tasks left running outlived their job](threads-and-commands-of-tasks-outlive-their-job.md)
@@ -34,9 +31,13 @@ One page for each bug. [The known issues](../../known-bugs/README.md) say how to
 
 ## Fixed
 
+- [An append doubled rows that had moved to another day and changed](append-doubles-rows-that-moved-and-changed.md)
 - [A cache could not be merged if its constant had a field that is computed on first use](cache-of-a-constant-with-a-lazy-field-is-refused.md)
 - [A cache could not be merged if it referred to a singleton that differs between nodes](cache-that-refers-to-a-lazy-table-or-a-singleton-is-refused.md)
+- [`load` took half of a line for a row if it could not see the file's writer](half-written-line-of-an-unseen-writer-is-loaded.md)
 - [Map tasks wrote beyond a node's disk budget](map-tasks-write-beyond-the-disk-budget.md)
+- [A sync doubled a renamed day if the table had equal snapshots](renamed-day-among-equal-snapshots-is-loaded-twice.md)
+- [An LZ4 or Snappy file that was cut after a block and a line loaded in part](snappy-file-that-is-cut-after-a-line-loads-in-part.md)
 - [A stuck task that may have side effects was awaited for ever](stuck-task-with-side-effects-is-awaited-for-ever.md)
 - [A job waited 90 s for the holders of a chunk](job-waits-90-seconds-for-a-chunks-holders.md)
 - [A random script or function that ran only once got no note that P1 cannot apply](random-script-that-runs-once-gets-no-note.md)

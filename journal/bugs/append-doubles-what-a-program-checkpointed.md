@@ -15,7 +15,7 @@ A new day's folder needs no option, and nor does a late file with new rows. A qu
 
 **Rejected.** Recording every folder that the program has read misses `pandas.read_csv` and `open`. Times alone miss a source that was made anew, and rows alone miss a program that cleans them.
 
-**Limit.** If a program changed every row of a file, and the file was then written again or belongs to another partition than those rows, nothing connects the two. That is [the open bug of rows that move and change](append-doubles-rows-that-moved-and-changed.md).
+**Limit.** If a program changed every row of a file, and the file was then written again or belongs to another partition than those rows, nothing connects the two. [The first case is now refused too](append-doubles-rows-that-moved-and-changed.md).
 
 **Test.** `SafeAppendTest.aFileThatIsOlderThanAProgramsSaveIsRefusedThoughItsRowsDiffer` and `aLaterFileIsRefusedOnlyIfItHasARowThatAProgramSaved`. `TableChangesTest.norThoseWhoseRowsItSavedByADetour` runs real programs. Each was seen to fail without the fix.
 

@@ -12,8 +12,8 @@
 
 **Tried or rejected.** Requiring a last newline of every file would refuse many whole ones. Refusing every open file would refuse a log whose lines are all whole.
 
-**Why no fix is possible for an unseen writer.** A paused writer's file has the same bytes, size, times and mode as that of a writer which has closed it at that point. So only the kernel could tell them apart.
+**Why an unseen writer seemed beyond any fix.** A paused writer's file has the same bytes, size, times and mode as that of a writer which has closed it at that point. So only the kernel could tell them apart.
 It shows a process's descriptors only to that user and to root. A read lease fails while a file is open for writing, but only the file's owner may ask for one. `/proc/locks` lists only writers that lock, and inotify only later events. None of these sees another machine.
-Waiting proves nothing, since a pause has no bound. Once the writer goes on, the next append refuses the changed file, and a sync corrects the row. [A script](../../known-bugs/half-written-line-of-an-unseen-writer-is-loaded/README.md) shows the case.
+Waiting proves nothing, since a pause has no bound. Once the writer goes on, the next append refuses the changed file, and a sync corrects the row. [A later fix](half-written-line-of-an-unseen-writer-is-loaded.md) uses the lease where it can, and otherwise asks.
 
 **Cost.** Each local load lists the open files of the processes that it can see.

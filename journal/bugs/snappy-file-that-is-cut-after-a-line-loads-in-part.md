@@ -1,8 +1,10 @@
-# Open: an LZ4 or Snappy file that is cut after a block and a line loads in part
+# An LZ4 or Snappy file that was cut after a block and a line loaded in part
 
 **Found by** a review of the limits that the guides state.
 
-**State.** Open, with [a script](../../known-bugs/snappy-file-that-is-cut-after-a-line-loads-in-part/README.md). No fix is possible that still loads every whole file.
+**Fix.** No reader can load every whole file and refuse every cut one. So `WholeFiles` loads these formats only beside a `_SUCCESS` file, or after [a promise](../trusted-sources.md) that the table keeps. Spark and MapReduce leave such a file. It does not show that a later copy was whole, but a copy that stops exactly where both a block and a line end is far less likely than a writer that is killed there.
+
+**Test.** `TrustedSourceTest.aFileWithoutAnEndMarkNeedsEvidenceThatItIsWhole`.
 
 **Why.** Each block's declared lengths are checked, but they say nothing of the blocks after it. So the cut file has exactly the bytes that Hadoop writes for the shorter text. `CutFilesTest` shows both halves of that: it cuts a file of each kind at every byte, and only those cuts are read that equal a file which a writer has finished.
 

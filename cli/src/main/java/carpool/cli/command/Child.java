@@ -3,9 +3,12 @@ package carpool.cli.command;
 import carpool.cli.host.Folders;
 import carpool.node.process.Jvm;
 import carpool.node.process.ParentCommand;
+import com.sun.jna.Platform;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
+import java.net.URI;
+import java.net.URL;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -108,13 +111,15 @@ public final class Child {
   /** The same, with the user's settings and jars for Hadoop's file systems. */
   public static int runWithHadoop(String mainClass, List<String> arguments)
       throws IOException, InterruptedException {
-    return runWithHadoop(mainClass, 0, arguments);
+    return runSpark(Jvm.installed().withHadoop(), mainClass, SPARK_HEAP_BYTES, arguments);
   }
 
-  public static int runWithHadoop(String mainClass, long extraHeapBytes, List<String> arguments)
+  /** The same with JNA, which is kept out of Spark's jars, where it would hide a job's own. */
+  public static int runLoader(String mainClass, long extraHeapBytes, List<String> arguments)
       throws IOException, InterruptedException {
-    long heapBytes = SPARK_HEAP_BYTES + extraHeapBytes;
-    return runSpark(Jvm.installed().withHadoop(), mainClass, heapBytes, arguments);
+    URL jna = Platform.class.getProtectionDomain().getCodeSource().getLocation();
+    Jvm jvm = Jvm.installed().withHadoop().withJar(Path.of(URI.create(jna.toString())));
+    return runSpark(jvm, mainClass, SPARK_HEAP_BYTES + extraHeapBytes, arguments);
   }
 
   private static int runSpark(Jvm jvm, String mainClass, long heapBytes, List<String> arguments)

@@ -6,6 +6,7 @@ import carpool.coding.Layout;
 import carpool.metadata.catalog.PartitionFolder;
 import carpool.metadata.catalog.Segment;
 import carpool.metadata.catalog.Table;
+import carpool.metadata.catalog.Trust;
 import carpool.metadata.spec.PoolSpec;
 import carpool.metadata.spec.StoredFile;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies.SnakeCaseStrategy;
@@ -25,7 +26,11 @@ import java.util.TreeMap;
  */
 @JsonNaming(SnakeCaseStrategy.class)
 public record TableDescription(
-    String table, List<Columns.Column> columns, List<String> partitionColumns, List<Row> segments) {
+    String table,
+    List<Columns.Column> columns,
+    List<String> partitionColumns,
+    List<String> trust,
+    List<Row> segments) {
   /** The last ones: the segments that one program saved all begin alike. */
   private static final int SHORT_ID_CHARS = 8;
 
@@ -49,6 +54,7 @@ public record TableDescription(
         table.name(),
         Columns.of(table),
         table.definition().partitionColumns(),
+        table.history().conventions().trust().stream().map(Trust::word).toList(),
         table.segments().stream().map(s -> row(s, pool)).toList());
   }
 
@@ -95,7 +101,9 @@ public record TableDescription(
         partitionColumns.isEmpty()
             ? ""
             : "\nPartitioned by " + String.join(", ", partitionColumns) + "\n";
-    return types + partitions + "\n" + text;
+    String promises =
+        trust.isEmpty() ? "" : "\nLoaded with --trust " + String.join(",", trust) + "\n";
+    return types + partitions + promises + "\n" + text;
   }
 
   private static String range(List<String> folders) {

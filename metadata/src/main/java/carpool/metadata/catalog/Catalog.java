@@ -271,15 +271,17 @@ public final class Catalog {
 
   /**
    * Two loads that overlap have both found that the table lacks a file. In a partition folder that
-   * goes for any version of the file. Elsewhere one name may bring new rows each day.
+   * goes for any version of the file, unless the user has promised that one name brings new rows
+   * each day, as it may elsewhere.
    */
   private static void requireNewFiles(Table table, Table addition) {
     Set<Long> incoming = addition.loadedStamps();
     boolean overlaps = !Collections.disjoint(table.loadedStamps(), incoming);
+    boolean reusesNames = addition.history().conventions().trust().contains(Trust.NEW_ROWS);
     Set<Long> inPartitions = new HashSet<>();
     addition
         .loadedFolders()
-        .filter(folder -> !folder.path().isEmpty())
+        .filter(folder -> !folder.path().isEmpty() && !reusesNames)
         .forEach(folder -> inPartitions.addAll(folder.fileStamps()));
     for (LoadHistory.Root root : addition.history().roots()) {
       List<SeenFile> files =
@@ -343,11 +345,24 @@ public final class Catalog {
 
   /** Notes where the table's files have been seen, so that they need not be read again. */
   public void rememberFiles(String name, List<LoadHistory.Root> seen) {
-    // No rows change, so no night needs a snapshot.
+    note(name, table -> table.withSeen(seen));
+  }
+
+  /** Replaces what the user has promised about the table's source. */
+  public void rememberTrust(String name, List<Trust> trust) {
+    note(
+        name,
+        table ->
+            table.withHistory(
+                table.history().withConventions(table.history().conventions().withTrust(trust))));
+  }
+
+  /** No rows change, so no night needs a snapshot. */
+  private void note(String name, UnaryOperator<Table> change) {
     transact(
         transaction -> {
           Document<Table> current = read(name);
-          return current.optional().map(table -> transaction.put(current, table.withSeen(seen)));
+          return current.optional().map(table -> transaction.put(current, change.apply(table)));
         });
   }
 

@@ -14,21 +14,28 @@ import java.util.stream.Stream;
  * @param headings for each heading of a CSV file, the column that its values went to
  * @param durationUnits for the path of each Parquet value that is a duration, its unit
  * @param decimals for each column of numbers in CSV files, how their fractions are written
+ * @param trust what the user has promised about them
  */
 public record FileConventions(
     Map<String, String> headings,
     Map<String, String> durationUnits,
-    @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, List<Decimals>> decimals) {
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, List<Decimals>> decimals,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Trust> trust) {
   public static final FileConventions NONE = new FileConventions(Map.of(), Map.of());
 
   public FileConventions {
     headings = Map.copyOf(headings);
     durationUnits = Map.copyOf(durationUnits);
     decimals = decimals == null ? Map.of() : Map.copyOf(decimals);
+    trust = trust == null ? List.of() : trust.stream().distinct().sorted().toList();
   }
 
   public FileConventions(Map<String, String> headings, Map<String, String> durationUnits) {
-    this(headings, durationUnits, Map.of());
+    this(headings, durationUnits, Map.of(), List.of());
+  }
+
+  public FileConventions withTrust(List<Trust> promises) {
+    return new FileConventions(headings, durationUnits, decimals, promises);
   }
 
   /** The 1.50 of a price has two decimals, of which one is significant. */
@@ -77,7 +84,8 @@ public record FileConventions(
             (column, ways) ->
                 allDecimals.merge(
                     column, ways, (earlier, own) -> joined(earlier, own, column, files)));
-    return new FileConventions(allHeadings, allUnits, allDecimals);
+    List<Trust> allTrust = Stream.concat(trust.stream(), next.trust.stream()).toList();
+    return new FileConventions(allHeadings, allUnits, allDecimals, allTrust);
   }
 
   private static List<Decimals> joined(

@@ -89,6 +89,8 @@ public record LoadHistory(
    *     them that a file which has replaced this one repeats its rows.
    * @param isRetired whether the file is gone, and the user has confirmed that no other has its
    *     rows
+   * @param isAbsentFromOtherDays whether it is gone, and the user has confirmed that its rows have
+   *     not moved to another day. A new file of its own day may still replace it.
    */
   public record SeenFile(
       long path,
@@ -96,13 +98,14 @@ public record LoadHistory(
       long stamp,
       boolean isEarlier,
       @JsonInclude(Include.NON_EMPTY) List<Long> rowHashes,
-      @JsonInclude(Include.NON_DEFAULT) boolean isRetired) {
+      @JsonInclude(Include.NON_DEFAULT) boolean isRetired,
+      @JsonInclude(Include.NON_DEFAULT) boolean isAbsentFromOtherDays) {
     public SeenFile {
       rowHashes = rowHashes == null ? List.of() : List.copyOf(rowHashes);
     }
 
     public SeenFile(long path, long version, long stamp, boolean isEarlier) {
-      this(path, version, stamp, isEarlier, List.of(), false);
+      this(path, version, stamp, isEarlier, List.of(), false, false);
     }
 
     public SeenFile(long path, long version, long stamp) {
@@ -110,15 +113,21 @@ public record LoadHistory(
     }
 
     public SeenFile withStamp(long newStamp) {
-      return new SeenFile(path, version, newStamp, isEarlier, rowHashes, isRetired);
+      return new SeenFile(
+          path, version, newStamp, isEarlier, rowHashes, isRetired, isAbsentFromOtherDays);
     }
 
     public SeenFile withRowHashes(List<Long> hashes) {
-      return new SeenFile(path, version, stamp, isEarlier, hashes, isRetired);
+      return new SeenFile(
+          path, version, stamp, isEarlier, hashes, isRetired, isAbsentFromOtherDays);
     }
 
     public SeenFile retired() {
-      return new SeenFile(path, version, stamp, isEarlier, rowHashes, true);
+      return new SeenFile(path, version, stamp, isEarlier, rowHashes, true, isAbsentFromOtherDays);
+    }
+
+    public SeenFile absentFromOtherDays() {
+      return new SeenFile(path, version, stamp, isEarlier, rowHashes, isRetired, true);
     }
   }
 
@@ -229,16 +238,19 @@ public record LoadHistory(
 
   /** Adds a load's conventions (see {@link FileConventions#with}), and the folders that it read. */
   public LoadHistory withNotesOf(LoadHistory load) {
-    FileConventions all = conventions.with(load.conventions, "this load");
-    return new LoadHistory(
-            roots,
-            expiredFolders,
-            finishedLoads,
-            all,
-            droppedPartitions,
-            isComplete,
-            foldersReadByPrograms)
+    return withConventions(conventions.with(load.conventions, "this load"))
         .withFoldersRead(load.foldersReadByPrograms);
+  }
+
+  LoadHistory withConventions(FileConventions all) {
+    return new LoadHistory(
+        roots,
+        expiredFolders,
+        finishedLoads,
+        all,
+        droppedPartitions,
+        isComplete,
+        foldersReadByPrograms);
   }
 
   public LoadHistory withFoldersRead(List<Long> more) {

@@ -1,5 +1,6 @@
 package carpool.metadata.catalog;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 
 /**
@@ -10,9 +11,14 @@ import java.util.List;
  *     may
  * @param untracedAtMillis when the last rows were saved whose query does not show their files, as
  *     after a checkpoint. It is 0 if there are none.
+ * @param cameThroughMemory whether some came from a checkpoint, an RDD or the program's own
+ *     objects, which may have any file's rows with other values
  */
-public record OutsideRows(List<Long> partitions, long untracedAtMillis) {
-  public static final OutsideRows NONE = new OutsideRows(List.of(), 0);
+public record OutsideRows(
+    List<Long> partitions,
+    long untracedAtMillis,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean cameThroughMemory) {
+  public static final OutsideRows NONE = new OutsideRows(List.of(), 0, false);
 
   /** Releases up to 0.4.0 recorded nothing, so their programs' rows may be from anywhere. */
   public static OutsideRows in(Segment segment) {
@@ -22,6 +28,6 @@ public record OutsideRows(List<Long> partitions, long untracedAtMillis) {
     boolean isRecorded = segment.load() != null && segment.load().outsideRows() != null;
     return isRecorded
         ? segment.load().outsideRows()
-        : new OutsideRows(null, segment.loadedAtMillis());
+        : new OutsideRows(null, segment.loadedAtMillis(), false);
   }
 }

@@ -96,6 +96,11 @@ public final class Jvm {
     return new Jvm(home, environment, Stream.concat(settings.stream(), jars.stream()).toList());
   }
 
+  public Jvm withJar(Path jar) {
+    return new Jvm(
+        home, environment, Stream.concat(Stream.of(jar.toString()), moreClasses.stream()).toList());
+  }
+
   /** The executable that starts the processes. */
   public Path java() {
     return otherJava().orElse(javaIn(System.getProperty("java.home")));

@@ -9,6 +9,7 @@ import carpool.cli.plan.PlannedTables;
 import carpool.cli.plan.PlannedTables.Storage;
 import carpool.cli.setup.ChunkSize;
 import carpool.metadata.catalog.Shard;
+import carpool.metadata.catalog.Trust;
 import carpool.metadata.common.Names;
 import carpool.metadata.common.UserError;
 import java.io.IOException;
@@ -40,6 +41,7 @@ import picocli.CommandLine.Spec;
       "  carpool load --format csv --schema 'id BIGINT, city STRING' depots depots.csv",
       "  carpool load --pods 0,1 audits data/audits",
       "  carpool load --append scans data/scans/day=2026-03-08",
+      "  carpool load --append --trust new-rows orders exports/today.csv",
       "  carpool load --sync scans data/scans",
       "  carpool load --all --sync data",
       "  carpool load --append --chunk-size 256m scans data/scans/day=2026-03-09",
@@ -120,6 +122,22 @@ public final class LoadCommand extends PoolCommand {
       description =
           "With --append or --sync: the files that the table has not had hold only new rows.")
   private boolean confirmNew;
+
+  /**
+   * Each promise lets a load pass that is refused by default, because its files look exactly like
+   * ones that would give wrong rows. Give one if it is true of the source. See
+   * journal/trusted-sources.md.
+   */
+  @Option(
+      names = "--trust",
+      paramLabel = "PROMISE",
+      split = ",",
+      description = {
+        "What is always true of the source. The table remembers it.",
+        "rolling: it deletes its oldest days. new-rows: it clears or overwrites files, and new ones have only new rows.",
+        "whole-files: no file is half written. nothing: forget the earlier promises."
+      })
+  private List<String> trust = List.of();
 
   @Option(
       names = "--again",
@@ -223,7 +241,7 @@ public final class LoadCommand extends PoolCommand {
       extraHeapBytes =
           Math.max(extraHeapBytes, chunkSizeOf(planned).map(ChunkSize::loaderHeapBytes).orElse(0L));
     }
-    return Child.runWithHadoop("carpool.spark.load.LoadMain", extraHeapBytes, arguments);
+    return Child.runLoader("carpool.spark.load.LoadMain", extraHeapBytes, arguments);
   }
 
   private List<String> loaderOptions(Optional<Storage> planned) {
@@ -252,6 +270,7 @@ public final class LoadCommand extends PoolCommand {
     Stream.of("--append", "--confirm-new", "--again", "--sync", "--delete", "--follow-links")
         .filter(flag -> command.findOption(flag).<Boolean>getValue())
         .forEach(arguments::add);
+    trust.forEach(word -> arguments.addAll(List.of("--trust", word)));
     if (shard != null) {
       arguments.addAll(List.of("--shard", shard.toString(), loadId));
     }
@@ -273,6 +292,12 @@ public final class LoadCommand extends PoolCommand {
     if (all != (path == null)) {
       throw new ParameterException(
           command.commandLine(), "Give TABLE and PATH, or --all and a folder.");
+    }
+    List<String> promises =
+        Stream.concat(Stream.of(Trust.values()).map(Trust::word), Stream.of("nothing")).toList();
+    if (!promises.containsAll(trust)) {
+      throw new ParameterException(
+          command.commandLine(), "--trust takes " + String.join(", ", promises) + ".");
     }
     if (all && (schema != null || shard != null)) {
       throw new UserError("--all cannot be combined with --schema or --shard.");

@@ -5,10 +5,10 @@ import scala.jdk.OptionConverters._
 
 import org.apache.hadoop.fs.Path
 
-import carpool.metadata.catalog.{AppendCondition, LoadHistory, Segment, Table}
+import carpool.metadata.catalog.{AppendCondition, LoadHistory, Segment, Table, Trust}
 import carpool.metadata.common.UserError
 import carpool.spark.hadoop.ReadErrors
-import carpool.spark.load.MissingFile.{Deleted, LostElsewhere, Rewritten}
+import carpool.spark.load.MissingFile.{LostElsewhere, Rewritten}
 import carpool.spark.load.format.{Columns, Units}
 import carpool.spark.load.source.{FileIdentity, FilePlace, FileSelection, LoadedFiles, Source}
 
@@ -43,7 +43,10 @@ private[load] final class AppendRules(
       val files = loaded.identify(source, wanted, trustsTimes = true)
       val fresh = source.identified(files)
       AppendRules.requireNoneDropped(fresh, loaded)
-      refuseChanged(source, files.filter(it => it.isChanged && !it.place.isPlain))
+      refuseChanged(
+        source,
+        files.filter(it => it.isChanged && !it.place.isPlain && !isTrusted(it.partition))
+      )
       fresh
     }
 
@@ -60,12 +63,13 @@ private[load] final class AppendRules(
       val absent = loaded.table.get.loadedFolders.iterator.asScala
         .filter(folder => partitions(AppendRules.keyOf(folder.path)))
         .flatMap(missing.in)
-        .filter(mayBeReplaced)
+        .filter(_.isLost)
         .toSeq
-      val replaced = absent.filterNot(_.seen.isRetired)
-      val moved = missing.movedTo(added)
-      val movedRows = new MovedRows(loaded, fresh, missing)
-      if (!isConfirmed) {
+      val replaced = absent.filterNot(it => it.seen.isRetired || isTrusted(it.partition))
+      def isOther(partition: String) = !partitions(AppendRules.keyOf(partition))
+      val moved = new MovedRows(loaded, fresh, missing, isOther, isSync = false)
+      if (isConfirmed) moved.confirmed(replaced)
+      else {
         requireCompleteHistory(fresh)
         loaded.earlier.requireNoneUnknown(fresh.identities.values.toSeq)
         requireNoneUnstamped(fresh, added, missing)
@@ -73,17 +77,16 @@ private[load] final class AppendRules(
         val (changed, lost) =
           replaced.partition(it => it.partition.isEmpty && it.state == Rewritten)
         if (lost.nonEmpty) throw restated(fresh, added, lost, missing)
-        refuseMoved(moved, missing)
         for (doubt <- missing.doubtAboutCopies)
           throw new UserError(s"nothing was appended, because $doubt")
-        movedRows.requireNoneOf(movedRows.lostOnSameDate)
-        movedRows.requireNoneRepeated(partition => !partitions(AppendRules.keyOf(partition)))
-        requireNoSampledRow(fresh, absent.filter(_.partition.isEmpty), missing)
-        val known = added.filter(_.isChanged).map(_.path)
+        moved.requireNone()
+        val sampled = absent.filter(it => it.partition.isEmpty || isTrusted(it.partition))
+        requireNoSampledRow(fresh, sampled, missing)
+        val known = added.filter(it => it.isChanged && !isTrusted(it.partition)).map(_.path)
         if (known.nonEmpty) throw rewritten(fresh, Units.listedPaths(known))
         if (changed.nonEmpty) throw rewritten(fresh, missing.describe(changed))
+        Nil
       }
-      missing.retiring(replaced ++ moved.map(_._1) ++ movedRows.lostOnSameDate)
     }
 
   /** Applies the rules again at the commit, if the table has changed since it was read. */
@@ -102,9 +105,13 @@ private[load] final class AppendRules(
     }
   }
 
-  /** Any new file may have replaced one that has gone or changed, however the user names it. */
-  private def mayBeReplaced(file: MissingFile): Boolean =
-    Seq(Deleted, Rewritten, LostElsewhere).contains(file.state)
+  /** A day that has lost files and gained others is taken for restated, whatever was promised. */
+  private def isTrusted(partition: String): Boolean =
+    loaded.trust(Trust.NEW_ROWS) && PartitionTimes.dateOf(partition).isEmpty
+
+  private def adviceFor(partitions: Seq[String]): String =
+    if (partitions.exists(PartitionTimes.dateOf(_).nonEmpty)) ""
+    else MovedRows.advice(Trust.NEW_ROWS)
 
   private def requireCompleteHistory(fresh: Source): Unit = if (!loaded.history.isComplete) {
     val adds = if (fresh.fileCount == 0) "no file" else Units.listedPaths(fresh.paths)
@@ -189,26 +196,19 @@ private[load] final class AppendRules(
     }
   }
 
-  private def refuseMoved(moves: Seq[(MissingFile, FileIdentity)], missing: MissingFiles): Unit =
-    if (moves.nonEmpty)
-      throw new UserError(
-        s"nothing was appended, because $name has had ${Units.listedPaths(moves.map(_._2.path))} " +
-          s"in another partition, as ${missing.describe(moves.map(_._1))}. Run " +
-          s"${syncCommand(moves.head._2.root.path)} to move the rows, with --delete if that " +
-          "partition is gone. If they are to count in both, give --confirm-new"
-      )
-
   private def rewritten(fresh: Source, files: String) = new UserError(
     s"nothing was appended, because $name has had another version of $files, whose rows may come " +
       s"again with other values. Run ${syncCommand(fresh.scope.path)} to make the table hold only " +
-      "what is there now. If the files hold only new rows, give --confirm-new"
+      "what is there now. If the files hold only new rows, give --confirm-new" + adviceFor(Nil)
   )
 
   private def refuseChanged(source: Source, files: Seq[FileIdentity]): Unit = if (files.nonEmpty)
     throw new UserError(
       s"$name has had other versions of ${Units.listedPaths(files.map(_.path))}, so an append could " +
         s"add rows twice. Run ${syncCommand(folderToSync(source, files.head))} to replace the " +
-        "partitions that differ. If a file has only new rows, give it a new name"
+        "partitions that differ. If a file has only new rows, give it a new name" + adviceFor(
+          files.map(_.partition)
+        )
     )
 
   private def restated(
@@ -231,7 +231,7 @@ private[load] final class AppendRules(
         s"${missing.describe(replaced)}, which the table has had, and gained " +
         s"${Units.listedPaths(gained.map(_.path))}. If the files were rewritten, compacted or " +
         s"renamed, run ${syncCommand(folderToSync(fresh, gained.head))} to $effect$option. If the new " +
-        "files hold only new rows, give --confirm-new" +
+        "files hold only new rows, give --confirm-new" + adviceFor(partitions) +
         missing.doubtAboutCopies.fold("")(". Besides, " + _)
     )
   }

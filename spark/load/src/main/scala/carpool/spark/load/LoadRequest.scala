@@ -10,7 +10,8 @@ import carpool.metadata.catalog.{
   PartitionFolder,
   ReplacedSegments,
   Shard,
-  TableDefinition
+  TableDefinition,
+  Trust
 }
 import carpool.metadata.common.UserError
 import org.apache.spark.sql.types.StructType
@@ -40,6 +41,8 @@ import org.apache.spark.sql.types.StructType
  * @param deletes see [[SyncPlan]]
  * @param confirmsNew see [[AppendRules]]
  * @param addsAgain see [[AppendRules]]
+ * @param trust what the user promises, beside what the table remembers
+ * @param forgetsTrust whether the table's earlier promises are withdrawn
  */
 final case class LoadRequest(
     poolDir: Path,
@@ -68,7 +71,9 @@ final case class LoadRequest(
     syncs: Boolean = false,
     deletes: Boolean = false,
     confirmsNew: Boolean = false,
-    addsAgain: Boolean = false
+    addsAgain: Boolean = false,
+    trust: Set[Trust] = Set.empty,
+    forgetsTrust: Boolean = false
 ) {
 
   /** Rows may be somewhat larger than they were estimated before their chunk is divided. */
@@ -81,7 +86,7 @@ object LoadRequest {
   private val Usage =
     "usage: POOLDIR TABLE PATH [--coding N] [--code FAMILY] [--planned] [--format F] [--option K=V]... " +
       "[--schema DDL] [--append [--again]] [--sync [--delete]] [--confirm-new] [--follow-links] " +
-      "[--pods K,L] [--chunk-bytes N] [--shard I/N ID]"
+      "[--trust PROMISE]... [--pods K,L] [--chunk-bytes N] [--shard I/N ID]"
 
   /** Requests that are separated by `--and`. */
   def parseAll(args: List[String]): List[LoadRequest] = {
@@ -120,6 +125,9 @@ object LoadRequest {
         withOptions(request.copy(shard = Some(Shard.parse(shard) -> id)), rest)
       case "--append" :: rest => withOptions(request.copy(append = true), rest)
       case "--confirm-new" :: rest => withOptions(request.copy(confirmsNew = true), rest)
+      case "--trust" :: "nothing" :: rest => withOptions(request.copy(forgetsTrust = true), rest)
+      case "--trust" :: word :: rest if Trust.values.exists(_.word == word) =>
+        withOptions(request.copy(trust = request.trust ++ Trust.values.find(_.word == word)), rest)
       case "--again" :: rest => withOptions(request.copy(addsAgain = true), rest)
       case "--sync" :: rest => withOptions(request.copy(append = true, syncs = true), rest)
       case "--delete" :: rest => withOptions(request.copy(deletes = true), rest)

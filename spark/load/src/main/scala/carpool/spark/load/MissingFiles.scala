@@ -26,6 +26,10 @@ private[load] final case class MissingFile(
     root: Option[Path],
     seen: SeenFile
 ) {
+
+  /** Whether it has gone or changed, so that a new file may have replaced it. */
+  def isLost: Boolean = state != MissingFile.Unnamed && state != MissingFile.Elsewhere
+
   def samples: Seq[Long] = seen.rowHashes.asScala.toSeq.map(_.longValue)
 }
 
@@ -123,13 +127,20 @@ private[load] final class MissingFiles(loaded: LoadedFiles, source: Source) {
   def in(folder: PartitionFolder): Seq[MissingFile] =
     sightingsIn(folder).map(_.minBy(it => (it.state.rank, !it.seen.isRetired)))
 
-  /** Those of [[in]] that are no longer where they were. No file is read while all are in place. */
+  /**
+   * Those of [[in]] that are neither where they were nor at that place in the source, which may have
+   * been moved. No file is read while all are there with their sizes.
+   */
   def goneFrom(folder: PartitionFolder): Seq[MissingFile] = {
     def isGone(stamp: Long) = loaded.sightings.getOrElse(stamp, Nil).forall { case (index, seen) =>
-      ownRoots.get(index).orElse(reachable(index)).forall(find(_, folder.path, seen).isEmpty)
+      val sizes = listedSizes.get(seen.path)
+      val roots = ownRoots.get(index).orElse(reachable(index)).iterator ++ sourcePaths
+      !roots.flatMap(find(_, folder.path, seen)).exists { case (_, now) =>
+        !source.identities.contains(now.getPath) && sizes.forall(_.contains(now.getLen))
+      }
     }
     val gone = LoadedFiles.stampsIn(Seq(folder)).diff(namedStamps).filter(isGone)
-    if (gone.isEmpty) Nil else in(folder).filter(it => gone(it.seen.stamp) && it.state != Elsewhere)
+    if (gone.isEmpty) Nil else in(folder).filter(it => gone(it.seen.stamp) && it.isLost)
   }
 
   /** Those of [[in]] that did not lie where the user's path points, or may not have. */
@@ -228,8 +239,15 @@ private[load] final class MissingFiles(loaded: LoadedFiles, source: Source) {
 
   /** What the table is to remember once the user has confirmed that no named file replaces these. */
   def retiring(lost: Seq[MissingFile]): Seq[LoadHistory.Root] =
-    withoutOtherSuccessors(lost.distinct).groupMap(_.rootIndex)(_.seen.retired).toSeq.map {
-      case (index, files) => recorded.all(index).withFiles(files.asJava)
+    records(withoutOtherSuccessors(lost.distinct))(_.retired)
+
+  /** The same once the user has confirmed only that their rows have not moved to other days. */
+  def clearingOtherDays(lost: Seq[MissingFile]): Seq[LoadHistory.Root] =
+    records(lost)(_.absentFromOtherDays)
+
+  private def records(lost: Seq[MissingFile])(change: SeenFile => SeenFile) =
+    lost.groupMap(_.rootIndex)(it => change(it.seen)).toSeq.map { case (index, files) =>
+      recorded.all(index).withFiles(files.asJava)
     }
 
   /** Whether the folder of a lost file's partition has no files at all now. */
@@ -270,11 +288,16 @@ private[load] final class MissingFiles(loaded: LoadedFiles, source: Source) {
     if (paths.size < files.size) Units.counted(files.size, "file") else Units.listedPaths(paths)
   }
 
-  private lazy val listedNames: Map[Long, String] = (for {
+  /** By the hash of a path below its root: that path, and the size, of each file that had it. */
+  private lazy val listed: Map[Long, Seq[(String, Long)]] = (for {
     segment <- loaded.table.toSeq.flatMap(_.segments.asScala)
-    path <- MissingFiles.listedIn(segment)
-    below = FilePlace.of(path, source.folderColumns).below
-  } yield hash(below) -> below).toMap
+    entry <- MissingFiles.entriesIn(segment)
+  } yield FilePlace.of(new Path(entry.path), source.folderColumns).below -> entry.bytes)
+    .groupBy(file => hash(file._1))
+
+  private def listedNames = listed.view.mapValues(_.head._1)
+
+  private def listedSizes = listed.view.mapValues(_.map(_._2))
 
   private def stateOf(partition: String, rootIndex: Int, seen: SeenFile): State = {
     def findIn(root: Path) = find(root, partition, seen)

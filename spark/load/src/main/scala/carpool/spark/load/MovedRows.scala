@@ -4,56 +4,125 @@ import scala.jdk.CollectionConverters._
 
 import org.apache.hadoop.fs.Path
 
+import carpool.metadata.catalog.{LoadHistory, PartitionFolder, Trust}
 import carpool.metadata.common.UserError
 import carpool.spark.hadoop.ReadErrors
-import carpool.spark.load.MissingFile.{Deleted, Rewritten}
+import carpool.spark.load.MissingFile.LostElsewhere
+import carpool.spark.load.PartitionTimes.{dateOf, isLater}
 import carpool.spark.load.format.Units
 import carpool.spark.load.source.{FileIdentity, LoadedFiles, Source}
 
 /**
- * Finds the lost files whose rows may have moved to the new files of another partition, as when
- * `batch=1` and `batch=2` are compacted into `batch=3`.
+ * Refuses new files if a partition that keeps its rows has lost files, since those rows may have moved
+ * to the new ones, with any values. A [[Trust]] excuses some losses, but never one whose content or
+ * sampled rows are in the new files. See journal/trusted-sources.md.
  *
  * @param fresh the files to store
+ * @param isKept whether a partition keeps its rows, and is not judged by the caller
+ * @param isSync whether a partition that still has files is put right by a sync of its own
  */
-private[load] final class MovedRows(loaded: LoadedFiles, fresh: Source, missing: MissingFiles) {
+private[load] final class MovedRows(
+    loaded: LoadedFiles,
+    fresh: Source,
+    missing: MissingFiles,
+    isKept: String => Boolean,
+    isSync: Boolean
+) {
   private val added = fresh.paths.map(fresh.identities).filter(_.partition.nonEmpty)
-  private val addedByDate = added.groupBy(it => PartitionTimes.dateOf(it.partition))
+  private val addedByDate = added.groupBy(it => dateOf(it.partition))
   private val folders = loaded.liveFolders.filter(_.path.nonEmpty && added.nonEmpty)
+  private val (ofSameDates, ofOtherDates) =
+    folders.filter(it => isKept(it.path)).partition(it => addedByDate.contains(dateOf(it.path)))
+  private val trustsNewRows = loaded.trust(Trust.NEW_ROWS)
 
-  /** The files that the source has lost or changed on a date for which it has new ones. */
-  lazy val lostOnSameDate: Seq[MissingFile] = folders
-    .filter(folder => addedByDate.contains(PartitionTimes.dateOf(folder.path)))
+  private lazy val goneOnOtherDates = ofOtherDates.flatMap(missing.goneFrom)
+
+  /** Where no folder names a date, all partitions have the same one. */
+  private lazy val lostOnSameDate: Seq[MissingFile] = ofSameDates
     .flatMap(missing.in)
-    .filter(it => Seq(Deleted, Rewritten).contains(it.state) && !it.seen.isRetired)
+    .filter(it => it.isLost && it.state != LostElsewhere && !it.seen.isRetired)
+    .filter(it => !isSync || missing.isEmptied(it))
+    .filterNot(it => trustsNewRows && dateOf(it.partition).isEmpty)
 
-  /** @param lost some of [[lostOnSameDate]] */
-  def requireNoneOf(lost: Seq[MissingFile]): Unit = for (first <- lost.headOption)
-    throw refusal(lost, addedByDate(PartitionTimes.dateOf(first.partition)))
+  /** Another depot's day that is restated awaits that depot's sync. */
+  private lazy val lostOnOtherDates: Seq[MissingFile] =
+    if (trustsNewRows) Nil
+    else {
+      val onlyReplaces = isSync && added.map(_.partition).forall(folders.map(_.path).toSet)
+      goneOnOtherDates
+        .filterNot(it => it.seen.isRetired || it.seen.isAbsentFromOtherDays)
+        .filterNot(it => loaded.trust(Trust.ROLLING) && isOldest(it))
+        .filter(it => missing.isEmptied(it) || it.state != LostElsewhere && !onlyReplaces)
+    }
 
   /**
-   * The lost files, of any date, each with a new one that has its very content. That shows nothing if
-   * the table already has that content for several dates.
+   * The lost files, each with a new one that has its very content. If the table already has that
+   * content for several dates, as with daily snapshots, it must be the same file and not a copy.
    */
-  lazy val unchangedFiles: Seq[(MissingFile, FileIdentity)] = {
+  private lazy val unchangedFiles: Seq[(MissingFile, FileIdentity)] = {
     lazy val recurring = missing.recurring(added)
-    missing.movedTo(added).filterNot { case (_, file) => recurring(file.path) }
+    lazy val byVersion = added.groupBy(_.seen.version)
+    missing.movedTo(added).filter(it => !isSync || isKept(it._1.partition)).flatMap {
+      case (old, file) =>
+        if (!recurring(file.path)) Some(old -> file)
+        else byVersion.get(old.seen.version).map(old -> _.head)
+    }
   }
 
-  /** @param moves some of [[unchangedFiles]] */
-  def requireNoneMoved(moves: Seq[(MissingFile, FileIdentity)]): Unit =
-    if (moves.nonEmpty) throw refusal(moves.map(_._1), moves.map(_._2))
+  private def requireNoneRenamed(): Unit =
+    if (unchangedFiles.nonEmpty) throw refusal(unchangedFiles.map(_._1), unchangedFiles.map(_._2))
+
+  def requireNone(): Unit = {
+    for (first <- lostOnSameDate.headOption) {
+      val date = dateOf(first.partition)
+      throw refusal(lostOnSameDate, addedByDate(date), Option.when(date.isEmpty)(Trust.NEW_ROWS))
+    }
+    requireNoneRenamed()
+    requireNoneRepeated()
+    if (lostOnOtherDates.nonEmpty) {
+      val promise = if (lostOnOtherDates.forall(isOldest)) Trust.ROLLING else Trust.NEW_ROWS
+      throw refusal(lostOnOtherDates, added, Some(promise))
+    }
+  }
 
   /**
-   * Old days are deleted all the time, so a lost file of any date counts only if the new files have
-   * its sampled rows. Even that shows nothing in a table whose rows recur, as daily snapshots do.
+   * What the table is to remember once the user has confirmed that the new files have only new rows.
    *
-   * @param isKept whether a partition keeps the rows that it has
+   * @param replaced the lost files that the caller has judged
    */
-  def requireNoneRepeated(isKept: String => Boolean): Unit = if (!hasRecurringRows) {
-    val lost = folders
-      .filter(folder => isKept(folder.path) && samplesIn(folder.fileStamps).nonEmpty)
-      .flatMap(missing.goneFrom)
+  def confirmed(replaced: Seq[MissingFile]): Seq[LoadHistory.Root] =
+    missing.clearingOtherDays(lostOnOtherDates) ++
+      missing.retiring(replaced ++ lostOnSameDate ++ unchangedFiles.map(_._1))
+
+  /** Whether neither a new file nor one that its root still has belongs to an earlier day. */
+  private def isOldest(lost: MissingFile): Boolean =
+    isOrdered(lost.partition) && !(earliestInPlace.get(lost.rootIndex) ++ earliestAdded)
+      .exists(isLater(lost.partition, _))
+
+  private lazy val earliestAdded = earliest(added.map(_.partition))
+
+  private lazy val earliestInPlace: Map[Int, String] = {
+    val gone = goneOnOtherDates.map(_.seen.stamp).toSet
+    val places = for {
+      folder <- ofOtherDates
+      stamp <- LoadedFiles.stampsIn(Seq(folder)) if !gone(stamp)
+      (root, _) <- loaded.sightings.getOrElse(stamp, Nil)
+    } yield root -> folder.path
+    places.distinct.groupMap(_._1)(_._2).flatMap { case (root, all) =>
+      earliest(all).map(root -> _)
+    }
+  }
+
+  /** The partition of nulls has no place among the days. */
+  private def isOrdered(partition: String) = dateOf(partition).exists(_.exists(_.isDigit))
+
+  private def earliest(partitions: Seq[String]): Option[String] = partitions.distinct
+    .filter(isOrdered)
+    .reduceOption((one, other) => if (isLater(one, other)) other else one)
+
+  /** Samples show nothing in a table whose rows recur, as daily snapshots do. */
+  private def requireNoneRepeated(): Unit = if (!hasRecurringRows) {
+    val lost = (ofSameDates.flatMap(missing.goneFrom) ++ goneOnOtherDates)
       .filterNot(_.seen.rowHashes.isEmpty)
     val found = RowSampler.find(lost.flatMap(_.samples).toSet, fresh, loaded.workers)
     val repeated = lost.filter(_.samples.forall(found.contains))
@@ -61,17 +130,20 @@ private[load] final class MovedRows(loaded: LoadedFiles, fresh: Source, missing:
       throw refusal(repeated, repeated.flatMap(_.samples).map(found).distinct.map(fresh.identities))
   }
 
-  private def samplesIn(stamps: java.util.List[java.lang.Long]) = stamps.asScala
-    .flatMap(stamp => loaded.sightings.getOrElse(stamp, Nil))
-    .flatMap(_._2.rowHashes.asScala)
-
   private def hasRecurringRows: Boolean = {
-    val samples = folders.flatMap(it => samplesIn(it.fileStamps).map(_ -> it.path)).distinct
+    def samplesIn(folder: PartitionFolder) = folder.fileStamps.asScala
+      .flatMap(stamp => loaded.sightings.getOrElse(stamp, Nil))
+      .flatMap(_._2.rowHashes.asScala)
+    val samples = folders.flatMap(it => samplesIn(it).map(_ -> it.path)).distinct
     samples.distinctBy(_._1).size < samples.size
   }
 
   /** It names the smallest folder that has both, because `--delete` removes all that is gone there. */
-  private def refusal(lost: Seq[MissingFile], gained: Seq[FileIdentity]): UserError = {
+  private def refusal(
+      lost: Seq[MissingFile],
+      gained: Seq[FileIdentity],
+      promise: Option[Trust] = None
+  ): UserError = {
     val (name, file) = (loaded.table.get.name, gained.head)
     val levels = file.partition.split('/').zip(lost.head.partition.split('/'))
     val shared = file.place.folders.split('/').take(levels.takeWhile(it => it._1 == it._2).length)
@@ -81,7 +153,18 @@ private[load] final class MovedRows(loaded: LoadedFiles, fresh: Source, missing:
         s"${missing.describe(lost)}, and gained ${Units.listedPaths(gained.map(_.path))} in another " +
         s"partition. If rows have moved there, run `carpool load --sync --delete $name " +
         s"'${ReadErrors.shown(folder.toString)}'`, which removes every partition that this folder " +
-        "no longer has. If the new files hold only new rows, give --confirm-new"
+        "no longer has. If the new files hold only new rows, give --confirm-new" +
+        promise.map(MovedRows.advice).mkString
     )
+  }
+}
+
+private[load] object MovedRows {
+
+  /** Follows a refusal's advice to give `--confirm-new`. */
+  def advice(promise: Trust): String = {
+    val condition =
+      if (promise == Trust.ROLLING) "the source deletes its oldest days" else "that is always so"
+    s". If $condition, give --trust ${promise.word}, which the table remembers"
   }
 }

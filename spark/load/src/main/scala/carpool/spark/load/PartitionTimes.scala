@@ -59,11 +59,27 @@ private[load] object PartitionTimes {
 
   /** The values in a partition's path that tell its day, or a longer period. There may be none. */
   def dateOf(partition: String): Seq[String] =
-    parsePathFragmentAsSeq(partition).collect {
+    (if (partition.isEmpty) Nil else parsePathFragmentAsSeq(partition)).collect {
       case (_, YearFirst(date)) => date
       case (column, value) if unitsIn(column).exists(_ <= DayUnit) => value
       case (_, value) if value.matches(raw"$Year\D\w{1,3}|(\w{1,3}\W){1,2}$Year") => value
     }
+
+  /**
+   * Whether the first partition's date is certainly the later. The numbers of a date that ends in its
+   * year may begin with the day or with the month, so both readings must agree.
+   */
+  def isLater(partition: String, than: String): Boolean = {
+    def readings(path: String) = {
+      val numbers = """\d+""".r.findAllIn(dateOf(path).mkString("/")).toSeq
+      val orders =
+        if (numbers.lastOption.exists(_.matches(Year)) && !numbers.head.matches(Year))
+          Seq(numbers.reverse, numbers.last +: numbers.init)
+        else Seq(numbers, numbers)
+      orders.map(_.map(BigInt(_)))
+    }
+    readings(partition).lazyZip(readings(than)).forall(Ordering[Seq[BigInt]].gt)
+  }
 
   /**
    * A way to write a date whose order is not that of its digits.

@@ -11,7 +11,7 @@ import org.apache.spark.sql.execution.datasources.PartitionedFile
 import org.apache.spark.sql.types.DataType
 
 import carpool.metadata.Pool
-import carpool.metadata.catalog.{OutsideRows, Segment, Table}
+import carpool.metadata.catalog.{OutsideRows, Segment, Table, Trust}
 import carpool.metadata.common.UserError
 import carpool.node.store.StoreClient
 import carpool.spark.load.format.Units
@@ -23,13 +23,15 @@ import carpool.spark.plan.Snapshot
  * folder, such as a checkpoint, an RDD, pandas or another table.
  *
  * @param fresh the files to store
+ * @param trustsNewRows see [[Trust.NEW_ROWS]]
  */
 private[load] final class ProgramRows(
     table: Table,
     fresh: Source,
     survey: Survey,
     pool: Pool,
-    workers: Workers
+    workers: Workers,
+    trustsNewRows: Boolean
 ) {
   import ProgramRows._
 
@@ -51,6 +53,15 @@ private[load] final class ProgramRows(
     if (neighbours.nonEmpty && DataType.equalsIgnoreCaseAndNullability(schema, fresh.schema))
       for (file <- findRepeated(neighbours.map(_._1), neighbours.flatMap(_._2).map(_.toPath).toSet))
         throw refusal("that are also in", Seq(file))
+    // Such a file may have been written again since the program read it.
+    for (
+      (segment, files) <- neighbours if OutsideRows.in(segment).cameThroughMemory && !trustsNewRows
+    )
+      throw refusal(
+        "that it may have read from an earlier version of",
+        files.map(_.toPath).distinct,
+        MovedRows.advice(Trust.NEW_ROWS)
+      )
   }
 
   /** The files of the partitions in which the segment may have rows from outside the table. */
@@ -113,10 +124,10 @@ private[load] final class ProgramRows(
     }
   }
 
-  private def refusal(relation: String, files: Seq[Path]) = new UserError(
+  private def refusal(relation: String, files: Seq[Path], advice: String = "") = new UserError(
     s"nothing was appended, because a program has saved rows in ${table.name} $relation " +
       s"${Units.listedPaths(files)}. Name only the new files, or give --sync --delete in place of " +
-      "--append to replace the program's rows. If the files hold only new rows, give --confirm-new"
+      "--append to replace the program's rows. If the files hold only new rows, give --confirm-new" + advice
   )
 }
 

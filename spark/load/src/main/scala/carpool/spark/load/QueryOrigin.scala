@@ -3,7 +3,13 @@ package carpool.spark.load
 import scala.jdk.CollectionConverters._
 
 import org.apache.spark.sql.catalyst.InternalRow
-import org.apache.spark.sql.catalyst.plans.logical.{CTERelationRef, LeafNode, LogicalPlan}
+import org.apache.spark.sql.catalyst.plans.logical.{
+  CTERelationRef,
+  LeafNode,
+  LocalRelation,
+  LogicalPlan
+}
+import org.apache.spark.sql.execution.{ExternalRDD, LogicalRDD}
 import org.apache.spark.sql.execution.columnar.InMemoryRelation
 import org.apache.spark.sql.execution.datasources.{
   HadoopFsRelation,
@@ -54,7 +60,11 @@ private[spark] final class QueryOrigin(
       val untracedAtMillis =
         if (others.exists(_.isEmpty)) System.currentTimeMillis
         else own.flatten.map(_.untracedAtMillis).maxOption.getOrElse(0L)
-      new OutsideRows(partitions.orNull, untracedAtMillis)
+      new OutsideRows(
+        partitions.orNull,
+        untracedAtMillis,
+        foldersByLeaf.map(_._1).exists(isFromMemory)
+      )
     }
   }
 }
@@ -63,6 +73,15 @@ private object QueryOrigin {
 
   /** Every daemon holds the catalog in memory. */
   private val MaxRecordedPartitions = 10000
+
+  /** The rows of `VALUES` are local too, but have a line in the query's text. */
+  private def isFromMemory(leaf: LogicalPlan): Boolean = leaf match {
+    case _: LogicalRDD | _: ExternalRDD[_] => true
+    case local: LocalRelation => local.data.nonEmpty && local.origin.line.isEmpty
+    case StoredTable(read, _) =>
+      read.table.segments.asScala.exists(OutsideRows.in(_).cameThroughMemory)
+    case _ => false
+  }
 
   private def leavesOf(plan: LogicalPlan): Seq[LogicalPlan] = plan.collectWithSubqueries {
     case cached: InMemoryRelation => leavesOf(cached.cacheBuilder.logicalPlan)

@@ -1,5 +1,6 @@
 package carpool.spark.load
 
+import scala.jdk.CollectionConverters._
 import scala.util.Using
 
 import org.apache.spark.SparkThrowable
@@ -14,20 +15,29 @@ import org.apache.spark.sql.execution.datasources.parquet.ParquetFileFormat
 import org.apache.spark.sql.internal.SQLConf
 import org.apache.spark.sql.types.{Metadata, StringType, StructType, TimeType}
 
-import carpool.metadata.catalog.FileConventions
+import carpool.metadata.catalog.{FileConventions, Trust}
 import carpool.metadata.common.UserError
 import carpool.spark.hadoop.{LimitedCodec, ReadErrors}
 import carpool.spark.load.format.{
   Columns,
   FolderValues,
+  CsvSource,
   JsonSource,
   NewFiles,
   Reading,
   SourceFormat,
+  TextSource,
   Wanted
 }
 import carpool.spark.load.format.Columns.{lower, named}
-import carpool.spark.load.source.{FileSelection, ListedFileIndex, Listing, Source, Workers}
+import carpool.spark.load.source.{
+  FileSelection,
+  ListedFileIndex,
+  Listing,
+  Source,
+  WholeFiles,
+  Workers
+}
 
 /**
  * Files to load, and what the user has said about them.
@@ -61,10 +71,12 @@ final class SourceFinder(spark: SparkSession, origin: Origin) {
   /**
    * @param table the columns of the table that the rows are to join, if there is one
    * @param selection chooses the files that this table is to get. No others are looked into.
+   * @param trust what the user has promised about the files
    */
   private[load] def find(
       table: Option[StructType],
-      selection: Option[FileSelection] = None
+      selection: Option[FileSelection] = None,
+      trust: Set[Trust] = Set.empty
   ): Source =
     SQLConf.withExistingConf(spark.sessionState.conf) {
       val options = Defaults ++ format.defaults ++ listing.folderOptions(table) ++ chosen
@@ -78,7 +90,8 @@ final class SourceFinder(spark: SparkSession, origin: Origin) {
       Using.resource(newWorkers)(listing.requireClosedFiles)
       val all = new Source(listed, found, listed.schema, listing = Some(listing))
       val fresh = selection.fold(all)(_.newIn(all)).paths.toSet
-      listing.requireWholeLines(fresh)
+      val whole = new WholeFiles(all.paths.filter(fresh), conf, trust(Trust.WHOLE_FILES))
+      whole.requireNoWriterInMidLine()
       val unread =
         found.map(folder => folder.copy(files = folder.files.filter(f => fresh(f.getPath))))
       FolderValues.requireExact(listed.partitionSchema, unread, found, wanted)
@@ -91,6 +104,12 @@ final class SourceFinder(spark: SparkSession, origin: Origin) {
           else Reading(options, inFiles.columns.getOrElse(format.columnsOfNoFiles))
         }
       }
+      if (Seq(CsvSource, TextSource, JsonSource).contains(format))
+        Using.resource(newWorkers) { workers =>
+          // Half of a JSON record is malformed.
+          if (format != JsonSource) whole.requireLastLines(chosen.get("linesep"), workers)
+          whole.requireEndMarks(workers)
+        }
       val relation = listed.copy(
         dataSchema = reading.columns.toNullable,
         fileFormat = format.reader,
@@ -101,7 +120,12 @@ final class SourceFinder(spark: SparkSession, origin: Origin) {
       blamingTheSource(DataSourceUtils.verifySchema(format.reader, reading.columns, true))
       val order = table.filter(sameNames(_, relation.schema)).orElse(schema)
       val columns = inOrder(relation.schema, order).toNullable
-      all.readAs(relation, columns, chosen.get("mode"), reading.conventions)
+      all.readAs(
+        relation,
+        columns,
+        chosen.get("mode"),
+        reading.conventions.withTrust(trust.toSeq.asJava)
+      )
     }
 
   private def newWorkers = new Workers(spark.sparkContext.defaultParallelism)

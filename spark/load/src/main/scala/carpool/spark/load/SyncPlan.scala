@@ -158,18 +158,14 @@ private[load] final class SyncPlan(loaded: LoadedFiles, source: Source, deletes:
    */
   def requireEachRowOnce(isConfirmed: Boolean): Seq[LoadHistory.Root] = {
     val missing = new MissingFiles(loaded, fresh)
-    val moved = new MovedRows(loaded, fresh, missing)
-    // A partition that still has files is put right by its own sync.
-    val lost = moved.lostOnSameDate.filter(it => !changes(it.partition) && missing.isEmptied(it))
-    val renamed = moved.unchangedFiles.filter { case (old, _) => !changes(old.partition) }
-    if (!isConfirmed) {
+    val moved = new MovedRows(loaded, fresh, missing, !changes(_), isSync = true)
+    if (isConfirmed) moved.confirmed(Nil)
+    else {
       for (doubt <- missing.doubtAboutCopies if !deletes)
         throw new UserError(s"nothing was changed, because $doubt")
-      moved.requireNoneOf(lost)
-      moved.requireNoneMoved(renamed)
-      moved.requireNoneRepeated(!changes(_))
+      moved.requireNone()
+      Nil
     }
-    missing.retiring(lost ++ renamed.map(_._1))
   }
 
   /** @param origin completes "the table has rows ..." */

@@ -26,7 +26,8 @@ import carpool.metadata.catalog.{
   Segment,
   SourceFiles,
   Table,
-  TableDefinition
+  TableDefinition,
+  Trust
 }
 import carpool.metadata.common.{UnavailableException, UserError}
 import carpool.metadata.spec.StoredFile
@@ -65,7 +66,10 @@ final class TableLoad(
     pool.membership.live.size
   )
 
-  private[load] lazy val loaded = new LoadedFiles(extended, workers)
+  private val earlierTrust = existing.toSeq.flatMap(_.history.conventions.trust.asScala).toSet
+  private val trust: Set[Trust] = request.trust ++ earlierTrust.filterNot(_ => request.forgetsTrust)
+
+  private[load] lazy val loaded = new LoadedFiles(extended, workers, trust)
 
   private[load] lazy val rules =
     new AppendRules(loaded, request.confirmsNew, request.addsAgain, request.shard.nonEmpty)
@@ -73,11 +77,19 @@ final class TableLoad(
   private var comparedIds = Set.empty[String]
 
   /** Carries out a load, an append or a sync of the user's files, and returns what was done. */
-  def runOn(finder: SourceFinder): String = request.shard match {
-    case Some((shard, id)) => new ShardLoad(request, shard, id, pool, this).runOn(finder)
-    case _ if request.syncs && existing.nonEmpty => new TableSync(request, pool, this).runOn(finder)
-    case _ => addNewFiles(find(finder, rules))
+  def runOn(finder: SourceFinder): String = {
+    // A commit only adds promises. They are withdrawn even if this load is then refused.
+    if (!earlierTrust.subsetOf(trust)) rememberTrust(earlierTrust.intersect(trust))
+    request.shard match {
+      case Some((shard, id)) => new ShardLoad(request, shard, id, pool, this).runOn(finder)
+      case _ if request.syncs && existing.nonEmpty =>
+        new TableSync(request, pool, this).runOn(finder)
+      case _ => addNewFiles(find(finder, rules))
+    }
   }
+
+  private def rememberTrust(promises: Set[Trust]): Unit =
+    catalog.rememberTrust(request.table, promises.toSeq.asJava)
 
   /** An append passes over the files that it has had before, so that it can safely be repeated. */
   private def addNewFiles(all: Source): String = {
@@ -91,6 +103,7 @@ final class TableLoad(
     // A file without rows is never remembered, so it seems new each time.
     val lines = if (survey.rows == 0 && extended.nonEmpty && !confirms) {
       if (fresh.seenFiles.nonEmpty) catalog.rememberFiles(request.table, fresh.seenFiles.asJava)
+      if (!trust.subsetOf(earlierTrust)) rememberTrust(trust)
       val reason =
         if (known == 0) "there are no new rows"
         else s"${request.table} has had the ${Units.counted(known, "file")} already"
@@ -111,7 +124,8 @@ final class TableLoad(
   private[load] def requireNoneSaved(fresh: Source, survey: Survey, latest: Option[Table]): Unit =
     for (table <- latest if !request.confirmsNew && !request.addsAgain) {
       val segments = table.segments.asScala.toSeq.filterNot(it => comparedIds(it.originId))
-      new ProgramRows(table, fresh, survey, pool, workers).requireNoneIn(segments)
+      new ProgramRows(table, fresh, survey, pool, workers, trust(Trust.NEW_ROWS))
+        .requireNoneIn(segments)
       comparedIds ++= segments.map(_.originId)
     }
 
@@ -166,7 +180,7 @@ final class TableLoad(
   }
 
   private[load] def find(finder: SourceFinder, selection: FileSelection): Source = {
-    val all = finder.find(extended.map(TableLoad.columnsOf), extended.map(_ => selection))
+    val all = finder.find(extended.map(TableLoad.columnsOf), extended.map(_ => selection), trust)
     if (existing.nonEmpty && !request.append && request.shard.isEmpty) finder.requireSomeFile(all)
     extended.foreach(TableLoad.requireSameLengthLimits(_, all.schema))
     if (extended.nonEmpty) FolderNames.requireNoneMisspelt(loaded, all)

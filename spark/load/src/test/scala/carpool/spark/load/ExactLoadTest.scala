@@ -37,6 +37,9 @@ class ExactLoadTest {
   private val counter = Iterator.from(0)
   private var root: Path = _
 
+  /** Written after an LZ4 or Snappy file, it shows that the writer had finished. */
+  private val Committed = "_SUCCESS" -> Array.emptyByteArray
+
   @BeforeEach def useFolder(@TempDir dir: Path): Unit = root = dir
 
   @AfterAll def stop(): Unit = loads.close()
@@ -127,10 +130,10 @@ class ExactLoadTest {
     )
     for ((ending, bytes, expected) <- sound) {
       val name = s"a.log.$ending"
-      folderOf(name -> bytes).gives(expected: _*)
-      folderOf(name -> (bytes ++ bytes)).gives(expected ++ expected: _*)
-      folderOf(name -> text).isRefused(name)
-      val cut = folderOf(name -> bytes.take(bytes.length * 5 / 6))
+      folderOf(name -> bytes, Committed).gives(expected: _*)
+      folderOf(name -> (bytes ++ bytes), Committed).gives(expected ++ expected: _*)
+      folderOf(name -> text, Committed).isRefused(name)
+      val cut = folderOf(name -> bytes.take(bytes.length * 5 / 6), Committed)
       cut.isRefused(name)
       assertThrows(classOf[SparkException], () => loads.spark.read.text(s"${cut.dir}").collect())
     }
@@ -155,7 +158,7 @@ class ExactLoadTest {
       val name = s"a.$format.$codec"
       val packed = loads.packed(name, text)
       val firstBlock = packed.take(8 + java.nio.ByteBuffer.wrap(packed).getInt(4))
-      folderOf(name -> firstBlock).isRefused(name, "cut short")
+      folderOf(name -> firstBlock, Committed).isRefused(name, "cut short")
     }
   }
 
@@ -168,7 +171,7 @@ class ExactLoadTest {
   @Test def aCompressedFileThatWasCutToNothingIsRefused(): Unit =
     for (ending <- Seq("gz", "bz2", "zst", "deflate", "lz4", "snappy")) {
       val (name, other) = (s"a.log.$ending", "b.log" -> "one\n".getBytes)
-      folderOf(name -> loads.packed(name, Array.emptyByteArray), other).gives("one")
+      folderOf(name -> loads.packed(name, Array.emptyByteArray), other, Committed).gives("one")
       folderOf(name -> Array.emptyByteArray, other).isRefused(name, "cut short")
     }
 
@@ -373,7 +376,7 @@ class ExactLoadTest {
 
     val german = folder("a.csv" -> "id;price, net\n1;7,25\n")
     german.isRefused("a.csv", "--option sep=';'")
-    german.option("sep=;").gives("1|7,25")
+    german.option("sep=;").option("locale=de").gives("1|7.25")
     folder("a.csv" -> "id,a;b\n1,x\n").gives("1|x")
   }
 
@@ -622,13 +625,59 @@ class ExactLoadTest {
       folder("a.csv" -> s"$header\n18,y\n19,z").gives("18|y", "19|z")
   }
 
-  @Test def aTitleOrPaddedHeadingsAreNamedAsTheCause(): Unit = {
+  @Test def aTitleIsNamedAsTheCause(): Unit = {
     for (title <- Seq("Weekly report,,\n,,", "Weekly report\nby Ada"))
       folder("a.csv" -> s"$title\nid,city,kg\n1,Oslo,2")
         .isRefused("a title, 'Weekly report', above its header 'id, city, kg'")
-    val padded = folder("a.csv" -> "id, due\n1, 2026-03-01")
-    padded.isRefused("spaces around its heading 'due'", "ignoreLeadingWhiteSpace=true")
-    padded.option("ignoreLeadingWhiteSpace=true").gives("1|2026-03-01")
+  }
+
+  @Test def spacesAroundHeadingsLoadLikeTheCleanFile(): Unit = {
+    val clean = folder("a.csv" -> "id,city,due\n1,\"Oslo, NO\",2026-03-01\n2,Rome,\n").run()
+    for (
+      text <- Seq(
+        " id , city,due \n1,\"Oslo, NO\",2026-03-01\n2,Rome,\n",
+        "id, city, due\n1, \"Oslo, NO\", 2026-03-01\n2, Rome, \n",
+        "id ; city ; due\n1 ; Oslo, NO ; 2026-03-01\n2 ; Rome ;\n"
+      )
+    ) {
+      assertEquals(clean, folder("a.csv" -> text).run())
+      assertEquals(clean, folder("a.csv" -> text).onto(clean.columns.toDDL).run())
+    }
+    val mixed = folder("a.csv" -> "id, note\n1, indented\n2,plain\n")
+    mixed.isRefused("spaces around its heading 'note'", "ignoreLeadingWhiteSpace=true")
+    mixed.option("ignoreLeadingWhiteSpace=true").gives("1|indented", "2|plain")
+    mixed.option("ignoreLeadingWhiteSpace=false").gives("1| indented", "2|plain")
+    mixed.onto("id INT, ` note` STRING").gives("1| indented", "2|plain")
+  }
+
+  @Test def aRowOfOnlySeparatorsIsAskedAbout(): Unit = {
+    val skip = "carpool.csv.skip-empty-rows"
+    for (row <- Seq(",", "\"\",\"\"")) {
+      val file = folder("day=1/a.csv" -> s"id,kg\n1,\n$row\n,2\n$row\n")
+      file.isRefused("a.csv, line 3", s"--option $skip=true")
+      file.option(s"$skip=true").gives("1|null|1", "null|2|1")
+      file.option(s"$skip=false").gives("1|null|1", "null|null|1", "null|2|1", "null|null|1")
+    }
+    folder("day=1/a.csv" -> "id,day\n2,1\n,1\n,\n").option(s"$skip=true").gives("2|1", "null|1")
+    folder("a.csv" -> ",\nid,kg\n1,2\n").isRefused("begins with a line that has only separators")
+    folder(s"part-00000-${java.util.UUID.randomUUID}-c000.csv" -> "id,kg\n1,2\n,\n")
+      .gives("1|2", "null|null")
+  }
+
+  @Test def aRowOfUnitsIsNamedAsTheCause(): Unit = {
+    for (units <- Seq(";;kg", "no.;text;[1000 t]", ";;m2"); option <- Seq("sep=;", "header=true"))
+      folder("a.csv" -> s"id;city;size\n$units\n1;Oslo;2,5\n2;Rome;3\n")
+        .option(option)
+        .isRefused("a.csv", "a row of units")
+    for (first <- Seq("A17", "n/a"))
+      folder("a.csv" -> s"name,code\nAnn,$first\nBob,18\n").gives(s"Ann|$first", "Bob|18")
+    folder("a.csv" -> "id,size\n1,XL\n2,42\n").gives("1|XL", "2|42")
+  }
+
+  @Test def decimalCommasAreNumbersOnceTheirLocaleIsGiven(): Unit = {
+    val file = folder("a.csv" -> "bay;euros;lanes\nx;7,25;1,2\ny;-1.234,5;1,2,3\nz;8;\n")
+    file.isRefused("the column euros", "'7,25'", "--option locale=de")
+    file.option("locale=de").gives("x|7.25|1,2", "y|-1234.50|1,2,3", "z|8.00|null")
   }
 
   @Test def aHeaderIsNotTakenForARowOfStrings(): Unit = {
@@ -688,7 +737,8 @@ class ExactLoadTest {
       .gives("1|wet\u0000", "2|a\"\"b\u0000c")
 
   @Test def aRowOfNullsIsNotTakenForAnEmptyLine(): Unit = {
-    folder("a.tsv" -> "a\tb\n\t\n1\t2\n").gives("null|null", "1|2")
+    val tabs = folder("a.tsv" -> "a\tb\n\t\n1\t2\n")
+    tabs.option("carpool.csv.skip-empty-rows=false").gives("null|null", "1|2")
     val single = folder("a.csv" -> "a\n1\n\n2\n\n")
     single.isRefused("a.csv, line 3", "mode=DROPMALFORMED")
     single.option("mode=DROPMALFORMED").gives("1", "2")

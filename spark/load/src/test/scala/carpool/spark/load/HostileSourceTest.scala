@@ -32,11 +32,13 @@ class HostileSourceTest {
 
   @Test def everyCodecStillReadsOrdinaryLines(@TempDir dir: Path): Unit = for (ending <- Endings) {
     val file = compressed(dir.resolve(s"a.txt.$ending"))(_.write("one\ntwo\n".getBytes))
+    Files.writeString(dir.resolve("_SUCCESS"), "done")
     assertEquals(2L, rowsOf(file, "text"), ending)
   }
 
   @Test def everyCodecStopsAtAHugeLine(@TempDir dir: Path): Unit = for (ending <- Endings) {
     val file = compressed(dir.resolve(s"a.$ending"))(beyondTheLimit(""))
+    Files.writeString(dir.resolve("_SUCCESS"), "done")
     val formats = if (ending == "gz") Seq("text", "csv", "json") else Seq("text")
     for (format <- formats) {
       assertThat(assertThrows(classOf[UserError], () => rowsOf(file, format)).getMessage)

@@ -150,8 +150,10 @@ private[load] object RandomLoadTest {
 
     def write(loads: Loads, stem: Path, columns: Seq[Kind], rows: Seq[Row]): Unit
 
-    protected def writeText(loads: Loads, file: String, text: String, encoding: String): Unit =
+    protected def writeText(loads: Loads, file: String, text: String, encoding: String): Unit = {
       loads.write(Path.of(file), loads.packed(file, text.getBytes(encoding)))
+      loads.write(Path.of(file).resolveSibling("_SUCCESS"), Array.emptyByteArray)
+    }
   }
 
   private final case class CsvStyle(

@@ -20,7 +20,8 @@ class SafeAppendTest extends SourceChanges {
     write("logs/day=3/c.csv", 30)
     for (name <- Seq("logs", "logs/day=2", "logs/day=2/b.csv", "logs/*/b*"))
       assertRefused(append(name), "day=2/a.csv", "day=2/b.csv", "carpool load --sync t")
-    append("logs/day=3")
+    assertRefused(append("logs/day=3"), "day=2/a.csv", "day=3/c.csv")
+    append("logs/day=3", "--confirm-new")
     assertIds(10, 20, 30)
   }
 
@@ -97,21 +98,21 @@ class SafeAppendTest extends SourceChanges {
     assertIds(1, 2, 3, 11, 12)
   }
 
-  @Test def daysThatUpstreamHasDeletedNeedNoOption(): Unit =
+  @Test def aRollingSourceIsAskedAboutOnce(): Unit =
     for (form <- Seq("day=%d", "hub=1/p=2026-03-0%d", "y=2026/m=3/d=%d/batch=1", "p=2026030%d12")) {
       commands.pool.catalog.drop("t")
       val root = form.hashCode.toString
       for (day <- 1 to 3) {
         write(s"$root/${form.format(day)}/a.csv", day)
-        append(root)
+        append(root, Seq("--trust", "rolling").filter(_ => day == 2): _*)
         delete(root)
       }
       assertIds(1, 2, 3)
     }
 
-  @Test def snapshotsThatRepeatTheRowsOfDeletedOnesNeedNoOption(): Unit = {
+  @Test def rollingSnapshotsMayRepeatTheRowsOfDeletedOnes(): Unit = {
     for (day <- 1 to 2) write(s"stock/day=$day/a.csv", 1 to day: _*)
-    append("stock")
+    append("stock", "--trust", "rolling")
     delete("stock/day=1")
     write("stock/day=3/a.csv", 1, 2, 3)
     append("stock")

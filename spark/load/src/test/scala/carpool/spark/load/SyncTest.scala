@@ -104,7 +104,7 @@ class SyncTest extends SourceChanges {
     for (day <- 1 to 4) {
       write(s"rates/day=$day/a.csv", 7)
       if (day > 2) delete(s"rates/day=${day - 2}")
-      sync("rates")
+      sync("rates", "--trust", "rolling")
     }
     assertIds(7, 7, 7, 7)
   }

@@ -22,7 +22,7 @@ private[load] final class CsvDialect(files: NewFiles, chosen: Map[String, String
 
   private val charset = TextFile.charsetOf(chosen).getOrElse(UTF_8)
   private val isStrict = SourceFormat.isStrict(chosen)
-  private val keepsEmptyLines = OneColumnCsvFormat.keepsEmptyLines(chosen)
+  private val keepsEmptyLines = EmptyRowsCsvFormat.keepsEmptyLines(chosen)
 
   files.map { file =>
     textOf(file).requireUnpacked()
@@ -62,12 +62,24 @@ private[load] final class CsvDialect(files: NewFiles, chosen: Map[String, String
 
   /** For files of one column, in which an empty line may be a row with a null. Spark drops it. */
   def requireNoEmptyLines(hasHeader: Boolean): Unit =
-    if (isStrict && !chosen.contains(OneColumnCsvFormat.Key))
+    if (isStrict && !chosen.contains(EmptyRowsCsvFormat.KeepLinesKey))
       refuse(scan => scan.leadingEmptyLine.filterNot(_ => hasHeader).orElse(scan.emptyLine)) {
         "it is empty, and in a file of one column that may be a row; give --option " +
-          s"${OneColumnCsvFormat.Key}=true to load each such line as a NULL, or =false to leave " +
+          s"${EmptyRowsCsvFormat.KeepLinesKey}=true to load each such line as a NULL, or =false to leave " +
           "them out, as --option mode=DROPMALFORMED does too"
       }
+
+  /** A spreadsheet writes a blank row just as other programs write a row of nulls. Spark writes no blank ones. */
+  def requireNoEmptyRows(): Unit =
+    if (isStrict && !chosen.contains(EmptyRowsCsvFormat.SkipRowsKey))
+      for (
+        (file, scan) <- files.paths.zip(scans); line <- scan.emptyRow if !CsvHeader.isSparks(file)
+      )
+        throw new UserError(
+          s"${shown(file)}, line $line: it has only separators, which may be a blank row of a " +
+            s"spreadsheet; give --option ${EmptyRowsCsvFormat.SkipRowsKey}=true to leave such rows " +
+            "out, or =false to load each as a row of NULLs"
+        )
 
   /** A reader that keeps empty lines would take the first for the header. */
   def requireHeaderOnFirstLine(): Unit =

@@ -47,7 +47,7 @@ private[load] final class CsvHeader(
   def isClearlyHeader: Boolean = !likeness.repeatsAField && {
     if (headings.nonEmpty || fitting.nonEmpty) hasWordAboveNumbers && fitting.forall(Year.matches)
     else
-      ColumnNames.areCommon(fields) && !SparkFile.matches(file.getName) && !likeness.hasColumnNames
+      ColumnNames.areCommon(fields) && !isSparks(file) && !likeness.hasColumnNames
   }
 
   /** Several files that begin with different lines have no header. */
@@ -89,6 +89,14 @@ private[load] object CsvHeader {
 
   private val SparkFile = """part-\d{5,}-[-0-9a-f]{36}[-.]c\d{3,}\..*""".r
 
+  def isSparks(file: Path): Boolean = SparkFile.matches(file.getName)
+
+  /** Such as `kg`, `m2`, `%` or `[1000 EUR]`, but not a code such as `A17`. */
+  def mayBeUnit(field: String): Boolean = !MissingValue.matches(field.trim) &&
+    (!hasDigit(field) || UnitWithDigits.matches(field.trim))
+
+  private val UnitWithDigits = """[(\[].*[)\]]|([a-zA-Z]+/)?[a-zµ]+\^?[23](/[a-z]+)?""".r
+
   private val MaxTitleLines = 10
 
   private def hasDigit(field: String) = field.exists(_.isDigit)
@@ -123,20 +131,12 @@ private[load] object CsvHeader {
       )
   }
 
-  /** Spark keeps the spaces of `id, city` in the columns' names and in the values. */
-  def requireNoPadding(header: (Path, Seq[String]), chosen: Map[String, String]): Unit = {
-    val (file, fields) = header
-    val needed = Seq(
-      "ignoreLeadingWhiteSpace" -> fields.find(it => it.startsWith(" ") && !it.isBlank),
-      "ignoreTrailingWhiteSpace" -> fields.find(it => it.endsWith(" ") && !it.isBlank)
-    )
-    for ((option, Some(field)) <- needed if !chosen.contains(Columns.lower(option)))
+  def requireNoBlankRowAbove(firsts: Seq[(Path, Seq[String])]): Unit =
+    for ((file, fields) <- firsts if fields.size > 1 && fields.forall(_.isBlank))
       throw new UserError(
-        s"${ReadErrors.shown(file.toString)} has spaces around its heading " +
-          s"'${ReadErrors.brief(field)}'; give --option $option=true to remove them from all " +
-          "headings and values, or =false to keep them"
+        s"${ReadErrors.shown(file.toString)} begins with a line that has only separators; delete " +
+          "the lines above the header, or give --option header=false if it has none"
       )
-  }
 
   def headerOrRow(first: (Path, Seq[String])): UserError = new UserError(
     s"${ReadErrors.shown(first._1.toString)} begins with '${CsvSource.listed(first._2)}', which " +

@@ -21,6 +21,7 @@ import org.apache.spark.sql.catalyst.csv.CSVOptions
  * @param hasBlankRecord whether a line has nothing but separators and white space, as `\t\t` has
  * @param leadingEmptyLine the first line before any record that has nothing but white space
  * @param emptyLine the first line after a record that has nothing but white space
+ * @param emptyRow the first line that has separators, and no value but white space
  */
 private[load] final case class CsvQuoting(
     spanningLine: Option[Long],
@@ -34,7 +35,8 @@ private[load] final case class CsvQuoting(
     recordEnds: Set[String],
     hasBlankRecord: Boolean,
     leadingEmptyLine: Option[Long],
-    emptyLine: Option[Long]
+    emptyLine: Option[Long],
+    emptyRow: Option[Long]
 ) {
   def isReadable: Boolean = brokenLine.isEmpty && unclosedLine.isEmpty
 
@@ -59,8 +61,9 @@ private[load] object CsvQuoting {
     private var line = 1L
     private var isBlank = true
     private var hasRecords = false
+    private var hasValue = false
 
-    private var spanningLine, brokenLine, unclosedLine, leadingEmptyLine, emptyLine =
+    private var spanningLine, brokenLine, unclosedLine, leadingEmptyLine, emptyLine, emptyRow =
       Option.empty[Long]
     private var hasLooseQuotes, hasEscapes, hasLoneBackslash, hasQuotedNul, hasBlankRecord = false
     private var firstBreak = Option.empty[String]
@@ -85,12 +88,14 @@ private[load] object CsvQuoting {
         recordEnds,
         hasBlankRecord,
         leadingEmptyLine,
-        emptyLine
+        emptyLine,
+        emptyRow
       )
     }
 
     private def record(): Unit = {
       isBlank = true
+      hasValue = false
       value()
       val hasSeparator = !atLineEnd
       while (!atLineEnd) {
@@ -103,13 +108,18 @@ private[load] object CsvQuoting {
       } else {
         hasRecords = true
         hasBlankRecord ||= isBlank
+        if (hasSeparator && !hasValue) emptyRow = emptyRow.orElse(Some(line))
       }
     }
 
     private def value(): Unit = {
       if (dialect.ignoreLeadingWhiteSpaceInRead) skipSpaces()
       if (peek == quote && quote != 0) quoted()
-      while (!atValueEnd) if (take() == quote && quote != 0) hasLooseQuotes = true
+      while (!atValueEnd) {
+        val char = take()
+        hasValue ||= char > ' '
+        hasLooseQuotes ||= char == quote && quote != 0
+      }
     }
 
     private def quoted(): Unit = {
@@ -124,6 +134,7 @@ private[load] object CsvQuoting {
           else if (char == '\\') backslash()
           else if (char == 0) hasQuotedNul = true
           else isClosed = char == quote
+          hasValue ||= !isClosed
         }
       skipSpaces()
       if (isClosed && atValueEnd) {

@@ -55,7 +55,8 @@ private[load] trait SourceFormat {
         throw new UserError(
           s"unknown --option mode=$value; use one of ${SourceFormat.Modes.mkString(", ")}"
         )
-      case OneColumnCsvFormat.Key if value.toBooleanOption.isEmpty =>
+      case EmptyRowsCsvFormat.KeepLinesKey | EmptyRowsCsvFormat.SkipRowsKey
+          if value.toBooleanOption.isEmpty =>
         throw new UserError(s"unknown --option $key=$value; use true or false")
       case "carpool.files.are-new" =>
         throw new UserError(s"--option $key is now called --confirm-new")

@@ -118,15 +118,6 @@ private[load] final class Listing(name: String, fileGlob: Option[String], conf: 
     }
   }
 
-  /** See [[LocalWriters]]. */
-  def requireWholeLines(read: Set[Path]): Unit = files match {
-    case local: LocalFileSystem if read.nonEmpty =>
-      FileSystems.explaining("open", name) {
-        LocalWriters.requireNoneInMidLine(read.toSeq.map(local.pathToFile(_).toPath))
-      }
-    case _ =>
-  }
-
   /** WebHDFS does not say whether a file is open, except by refusing to give its checksum. */
   private def isUnderConstruction(web: WebHdfsFileSystem, file: Path): Boolean =
     try {

@@ -17,7 +17,8 @@ import carpool.metadata.catalog.{
   PartitionFolder,
   PassedOver,
   SourceFiles,
-  Table
+  Table,
+  Trust
 }
 import carpool.metadata.catalog.LoadHistory.SeenFile
 import carpool.spark.hadoop.FileSystems
@@ -61,10 +62,12 @@ private[load] trait FileSelection {
  * [[FileVersions version]] is one that the table remembers.
  *
  * @param table the one that the rows are to join, if any
+ * @param trust what the user has promised about its source, now or earlier
  */
 private[load] final class LoadedFiles(
     val table: Option[Table],
     val workers: Workers,
+    val trust: Set[Trust] = Set.empty,
     digests: TrieMap[(Path, Long), Digest] = TrieMap.empty
 ) {
   import LoadedFiles._
@@ -100,7 +103,7 @@ private[load] final class LoadedFiles(
   def earlierLoads: Seq[SourceFiles] = earlier.sources.reverse
 
   /** The same for a later version of the table. No file is read twice. */
-  def withTable(latest: Option[Table]) = new LoadedFiles(latest, workers, digests)
+  def withTable(latest: Option[Table]) = new LoadedFiles(latest, workers, trust, digests)
 
   /** Whether the partition was dropped by its value, and has not been loaded again on purpose. */
   def isDropped(partition: String): Boolean =
@@ -209,7 +212,8 @@ private[load] final class LoadedFiles(
       isNew = !stamps(ownStamp),
       isKnownHere = same.nonEmpty,
       isChanged = same.isEmpty && before.nonEmpty,
-      isRemembered = same.exists(it => it.version == version && !it.isRetired)
+      isRemembered =
+        same.exists(it => it.version == version && !it.isRetired && !it.isAbsentFromOtherDays)
     )
   }
 

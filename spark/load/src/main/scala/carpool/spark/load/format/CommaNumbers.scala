@@ -1,0 +1,34 @@
+package carpool.spark.load.format
+
+import org.apache.hadoop.fs.Path
+import org.apache.spark.sql.types.DecimalType
+
+/**
+ * A column of text whose values so far are all numbers in the style of `1.234,5`.
+ *
+ * @param example one of them that is not a plain whole number, with its file
+ */
+private final case class CommaNumbers(digits: Int, decimals: Int, example: Option[(Path, String)]) {
+
+  /** None if the text is no such number. */
+  def add(text: String, file: Path): Option[CommaNumbers] = Some(text).collect {
+    case CommaNumbers.Number(whole, fraction) =>
+      val own = Option.when(fraction != null || whole.contains('.'))(file -> text)
+      this ++ CommaNumbers(whole.count(_.isDigit), Option(fraction).fold(0)(_.length), own)
+  }
+
+  def ++(other: CommaNumbers): CommaNumbers = {
+    val telling = (example ++ other.example).maxByOption(_._2.contains(','))
+    CommaNumbers(digits.max(other.digits), decimals.max(other.decimals), telling)
+  }
+
+  /** It leaves room for the larger numbers of later appends. */
+  def decimalType: Option[DecimalType] =
+    Seq(18, DecimalType.MAX_PRECISION).find(_ >= digits + decimals).map(DecimalType(_, decimals))
+}
+
+private object CommaNumbers {
+  val Empty: CommaNumbers = CommaNumbers(0, 0, None)
+
+  private val Number = """-?(0|[1-9]\d*|[1-9]\d{0,2}(?:\.\d{3})+)(?:,(\d+))?""".r
+}
