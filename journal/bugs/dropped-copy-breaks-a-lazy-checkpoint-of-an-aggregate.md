@@ -1,5 +1,11 @@
-# A dropped copy of files breaks a notebook's lazy checkpoint of an aggregate
+# A dropped copy of files broke a notebook's lazy checkpoint of an aggregate
 
-**Found by** testing of [the fix for cached frames](dropped-lake-cache-breaks-a-notebooks-cached-frame.md), which does not reach a stage that has already been handed to the driver.
+**Found by** testing of [the fix for cached frames](dropped-lake-cache-breaks-a-notebooks-cached-frame.md).
 
-**State.** Open, with [a script](../../known-bugs/dropped-copy-breaks-a-lazy-checkpoint-of-an-aggregate/README.md). No fix has been tried. The server could hold a lease until such a checkpoint has run, but an idle notebook would then keep all dropped data on the disks.
+**Cause.** The checkpoint hands the stage before its shuffle to the driver at once, with the copy's chunks as its inputs. The nodes keep no dropped chunks for an idle server.
+
+**Fix.** To its tasks such a chunk is a lost one, so [it is cut again](job-that-meets-a-lost-chunk-of-a-copy-fails.md). The action's lease keeps it until the action ends.
+
+**Rejected.** Holding a lease until the checkpoint has run. An idle notebook would then keep all dropped data on the disks.
+
+**Test.** `UnusedStagesTest.aNotebookReadsTheFilesOnceTheirCopiesHaveBeenDropped`.

@@ -10,7 +10,7 @@
 
 **A failed attempt** dropped it in the program's own process. The driver ends that process as soon as such a stage fails.
 
-**What is left.** The action that meets the loss still fails, explicitly. That takes the loss of all holders of a chunk, which is more than the one node that the promises cover. Asking every holder before each query was rejected, since it would cost a call for each chunk.
+**What was left.** The action that met the loss still failed, [until a later fix](job-that-meets-a-lost-chunk-of-a-copy-fails.md). That takes the loss of all holders of a chunk, which is more than the one node that the promises cover. Asking every holder before each query was rejected, since it would cost a call for each chunk.
 
 **Test.** `LakeCacheTest.aCopyThatHasLostAChunkIsFilledAgain` has the steps of the script that showed the bug. It was seen to fail without the fix.
 

@@ -33,6 +33,8 @@ def read_after_a_drop(session: SparkSession) -> None:
     time.sleep(3)  # The cache takes no file that has just changed.
     cached, plain = (session.read.parquet(path).groupBy().sum("id") for path in paths)
     print(cached.collect()[0][0], plain.collect()[0][0])
+    # Its first stage goes to the driver at once, and runs only after the drop.
+    lazy = session.read.parquet(paths[1]).groupBy("id").count().localCheckpoint(eager=False)
     cached.cache()
     own = copies() - others
     print(sorted("_lake_" in copy for copy in own))
@@ -41,6 +43,7 @@ def read_after_a_drop(session: SparkSession) -> None:
     for blob in blobs() - earlier:  # As the nodes would, a while later.
         blob.unlink(missing_ok=True)
     print(cached.collect()[0][0], plain.where("`sum(id)` > 0").collect()[0][0])
+    assert lazy.groupBy().sum("id").collect()[0][0] == 501501
 
 
 port = str(reserve_port())

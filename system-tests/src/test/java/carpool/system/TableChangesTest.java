@@ -384,6 +384,8 @@ class TableChangesTest {
         spark.table("by_checkpoint").write.saveAsTable("by_table", partitionBy="day")
         row = json.load(open(folder + "/a.json")) | {"day": datetime.date(2026, 3, 2)}
         spark.createDataFrame([row], rows.schema).write.saveAsTable("by_hand", partitionBy="day")
+        values = spark.sql("SELECT * FROM VALUES ('Oslo', 7L, DATE '2026-03-02') v(hub, id, day)")
+        values.write.saveAsTable("by_values", partitionBy="day")
         """;
     pool.carpool("run", pool.folder().write("detours.py", program), "--", logs.root()).succeeds();
 
@@ -393,11 +395,30 @@ class TableChangesTest {
     logs.write("day=2026-03-02/a.json", monday);
     pool.carpool("load", "--append", "by_hand", logs.root()).failsSaying("that are also in");
 
-    Path late = logs.write("day=2026-03-02/late.json", "{\"id\": 3, \"hub\": \"Bern\"}");
-    for (Path ordinary : List.of(tuesday.getParent(), late)) {
-      pool.carpool("load", "--append", "by_checkpoint", ordinary).succeeds();
+    for (String table : List.of("by_checkpoint", "by_table")) {
+      pool.carpool("load", "--append", table, logs.root()).failsSaying("an earlier version of");
     }
+
+    Path late = logs.write("day=2026-03-02/late.json", "{\"id\": 3, \"hub\": \"Bern\"}");
+    pool.carpool("load", "--append", "by_checkpoint", tuesday.getParent()).succeeds();
+    pool.carpool("load", "--append", "--trust", "new-rows", "by_checkpoint", late).succeeds();
+    pool.carpool("load", "--append", "by_values", late).succeeds();
     assertJobAnswers("all_ids", "SELECT id FROM by_checkpoint", "VALUES (2), (3), (11)");
+  }
+
+  @Test
+  void aProgramThatRewritesATableFromItselfHasAReference() {
+    pool.carpool("load", "stock", pool.folder().write("stock.csv", "id\n1\n2\n")).succeeds();
+    String program =
+        """
+        from pyspark.sql import SparkSession
+        spark = SparkSession.builder.getOrCreate()
+        print(spark.table("stock").collect())
+        spark.sql("INSERT OVERWRITE stock SELECT * FROM stock WHERE id > 1")
+        """;
+    pool.carpool("run", pool.folder().write("prune.py", program)).succeeds();
+
+    pool.get("prune").assertIdenticalTo(pool.reference("prune"));
   }
 
   /** A line for each query, with its rows in order, and one for each statement that is refused. */

@@ -1,6 +1,7 @@
 package carpool.metadata.catalog;
 
 import carpool.metadata.jobs.JobRecord;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -16,8 +17,49 @@ import java.util.stream.Stream;
  *
  * @param atSubmission null if there was no such table
  * @param writes what programs have written to it since, oldest first
+ * @param afterlife null until the night has ended. It then has only the rows that references need.
  */
-public record TableSnapshot(String night, String name, Table atSubmission, List<Write> writes) {
+public record TableSnapshot(
+    String night,
+    String name,
+    Table atSubmission,
+    List<Write> writes,
+    @JsonInclude(JsonInclude.Include.NON_NULL) Afterlife afterlife) {
+
+  /** No job reads the snapshot of a night with this name. */
+  private static final String NO_NIGHT = "that has ended";
+
+  /**
+   * Why replaced rows are still kept.
+   *
+   * @param programs the complete programs of the night that read them and changed the table
+   * @param laterSegments the ids of the table's segments when the night had ended
+   */
+  record Afterlife(String night, List<String> programs, Set<String> laterSegments) {}
+
+  public TableSnapshot(String night, String name, Table atSubmission, List<Write> writes) {
+    this(night, name, atSubmission, writes, null);
+  }
+
+  /** Only the segments that these programs have read, and that the table has since lost. */
+  TableSnapshot forReferencesOf(List<JobRecord> programs, Table latest) {
+    Set<String> wanted = new HashSet<>();
+    programs.forEach(
+        it -> wanted.addAll(it.decisions().tableSegments().getOrDefault(name, List.of())));
+    wanted.removeAll(latest.segmentIds());
+    List<Segment> replaced =
+        tables()
+            .flatMap(it -> it.segments().stream())
+            .filter(it -> wanted.remove(it.id()))
+            .toList();
+    List<String> names = programs.stream().map(it -> it.job().name()).toList();
+    return new TableSnapshot(
+        NO_NIGHT,
+        name,
+        new Table(name, latest.schemaJson(), replaced),
+        List.of(),
+        new Afterlife(night, names, latest.segmentIds()));
+  }
 
   /**
    * One change by a program.
@@ -135,7 +177,7 @@ public record TableSnapshot(String night, String name, Table atSubmission, List<
   public TableSnapshot withEachTable(UnaryOperator<Table> change) {
     List<Write> changed = writes.stream().map(old -> old.withContent(change)).toList();
     Table first = atSubmission == null ? null : change.apply(atSubmission);
-    return new TableSnapshot(night, name, first, changed);
+    return new TableSnapshot(night, name, first, changed, afterlife);
   }
 
   private static boolean hasSameColumns(Table tableOrNull, Table other) {

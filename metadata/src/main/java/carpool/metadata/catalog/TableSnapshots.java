@@ -13,6 +13,7 @@ import carpool.metadata.jobs.ApplicationSpec;
 import carpool.metadata.jobs.JobRecord;
 import carpool.metadata.jobs.JobStore;
 import carpool.metadata.jobs.JobTag;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -30,6 +31,8 @@ import java.util.stream.Collectors;
  * journal/snapshots.md. Thread-safe.
  */
 public final class TableSnapshots {
+  private static final Duration AFTERLIFE = Duration.ofDays(1);
+
   private final Session session;
   private final Documents documents;
   private final JobStore jobs;
@@ -68,19 +71,67 @@ public final class TableSnapshots {
         .toList();
   }
 
-  /** Deletes the snapshots that no job can read any more, so that their chunks are collected. */
-  public void releaseUnused() {
+  /**
+   * Deletes the snapshots that no job can read any more, so that their chunks are collected. Rows
+   * that a complete program read and replaced stay for its reference, for a day at most.
+   *
+   * @param spareBytes the room that all copies of such rows may take
+   */
+  public void releaseUnused(long spareBytes) {
     List<Document<TableSnapshot>> all = all();
     if (all.isEmpty()) {
       return;
     }
     session.barrier();
     Set<String> inUse = nightsInUse();
+    long room = spareBytes;
     for (Document<TableSnapshot> snapshot : all) {
       if (!inUse.contains(snapshot.value().night())) {
-        documents.transact(null, transaction -> erase(transaction, snapshot.path()));
+        Optional<TableSnapshot> wanted = forReferences(snapshot.value());
+        long bytes = wanted.map(it -> bytesOnDisks(it.atSubmission())).orElse(0L);
+        if (bytes == 0 || bytes > room) {
+          documents.transact(null, transaction -> erase(transaction, snapshot.path()));
+        } else {
+          room -= bytes;
+          if (snapshot.value().afterlife() == null) {
+            documents.transact(null, transaction -> beginAfterlife(transaction, snapshot.path()));
+          }
+        }
       }
     }
+  }
+
+  /** Whoever removes rows from the table later may mean to erase the replaced ones too. */
+  private Optional<TableSnapshot> forReferences(TableSnapshot snapshot) {
+    TableSnapshot.Afterlife afterlife = snapshot.afterlife();
+    String night = afterlife == null ? snapshot.night() : afterlife.night();
+    List<String> writers =
+        afterlife == null
+            ? snapshot.writes().stream().map(TableSnapshot.Write::job).distinct().toList()
+            : afterlife.programs();
+    long oldestMillis = System.currentTimeMillis() - AFTERLIFE.toMillis();
+    List<JobRecord> programs =
+        jobs.briefRecords(writers).stream()
+            .filter(it -> it.state() == JobRecord.State.COMPLETE && it.decisions() != null)
+            .filter(it -> night.equals(it.snapshotNight()) && it.startedAtMillis() > oldestMillis)
+            .toList();
+    return tables.all().stream()
+        .map(Document::value)
+        .filter(latest -> !programs.isEmpty() && latest.name().equals(snapshot.name()))
+        .filter(
+            latest ->
+                afterlife == null || latest.segmentIds().containsAll(afterlife.laterSegments()))
+        .findAny()
+        .map(latest -> afterlife == null ? snapshot.forReferencesOf(programs, latest) : snapshot);
+  }
+
+  private Optional<?> beginAfterlife(Transaction transaction, String path) {
+    Document<TableSnapshot> current = documents.read(path, TableSnapshot.class);
+    return current.optional().flatMap(this::forReferences).map(it -> transaction.put(current, it));
+  }
+
+  private static long bytesOnDisks(Table table) {
+    return table.chunks().stream().mapToLong(it -> it.bytes() * it.holders().size()).sum();
   }
 
   /** To see all chunks that must be kept, call this after reading the latest tables. */

@@ -35,6 +35,8 @@ import java.util.stream.Stream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class TableSnapshotsTest extends OneKeeper {
   private final Job query = job("query", 10);
@@ -76,15 +78,48 @@ class TableSnapshotsTest extends OneKeeper {
 
     assertThat(holdings.replaceHolders(file -> List.of(1, 2))).isEqualTo(4);
     complete(query);
-    pool.snapshots().releaseUnused();
+    pool.snapshots().releaseUnused(Long.MAX_VALUE);
     assertThat(tablesFor("query").get(0).chunks())
         .hasSize(4)
         .allMatch(chunk -> chunk.holders().equals(List.of(1, 2)));
 
     journal.cancel(List.of("other"));
-    pool.snapshots().releaseUnused();
+    pool.snapshots().releaseUnused(Long.MAX_VALUE);
     assertThat(holdings.inventoryOf(0).files()).isEmpty();
     assertThat(holdings.all()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"no room", "too old", "a drop", "a new run"})
+  void rowsThatACompleteProgramReadAndReplacedStayForItsReferenceUntil(String end) {
+    Job prune = program("prune");
+    journal.submit(night("one", prune));
+    Attempt attempt = takeAllJobs();
+    catalog.under(beginTry(attempt, "prune")).commit(table("t", "c", "d"));
+    var read = new Decisions(1, "", Map.of("t", List.of("a")));
+    attempt.update(
+        "prune",
+        prune,
+        it ->
+            completed(it, new Output("f", List.of()))
+                .withDecisions(read)
+                .withStartedAtMillis(end.equals("too old") ? 1 : System.currentTimeMillis()));
+    pool.snapshots().releaseUnused(Long.MAX_VALUE);
+    if (!end.equals("too old")) {
+      catalog.append("t", SCHEMA, segment("e", 1));
+      pool.snapshots().releaseUnused(Long.MAX_VALUE);
+      assertThat(describe(pool.holdings().tables())).isEqualTo("t=cde t=a");
+      assertThat(seenBy("prune")).isEqualTo("t=cde");
+    }
+
+    if (end.equals("a drop")) {
+      catalog.changeSegments("t", all -> all.subList(1, 3));
+    } else if (end.equals("a new run")) {
+      journal.submit(night("two", prune));
+    }
+    pool.snapshots().releaseUnused(end.equals("no room") ? 1 : Long.MAX_VALUE);
+
+    assertThat(pool.snapshots().all()).isEmpty();
   }
 
   @Test
@@ -233,7 +268,7 @@ class TableSnapshotsTest extends OneKeeper {
     catalog.commit(table("t", "c"));
     journal.submit(night("two", jobs));
     catalog.drop("t");
-    pool.snapshots().releaseUnused();
+    pool.snapshots().releaseUnused(Long.MAX_VALUE);
 
     assertThat(seenBy("started")).isEqualTo("t=ab");
     assertThat(seenBy("waiting")).isEqualTo("t=c");
@@ -249,7 +284,7 @@ class TableSnapshotsTest extends OneKeeper {
     catalog.append("t", SCHEMA, segment("c", 1));
     journal.submit(night("two", jobs));
     complete(reader);
-    pool.snapshots().releaseUnused();
+    pool.snapshots().releaseUnused(Long.MAX_VALUE);
     Catalog writer = catalog.under(beginTry(journal.takeOver(0), "writer"));
 
     assertThat(seenBy("writer")).isEqualTo("t=abc");
@@ -282,7 +317,7 @@ class TableSnapshotsTest extends OneKeeper {
     }
     Attempt attempt = takeAllJobs();
     catalog.under(beginTry(attempt, "ingest")).append("t", SCHEMA, segment("d", 1));
-    pool.snapshots().releaseUnused();
+    pool.snapshots().releaseUnused(Long.MAX_VALUE);
 
     assertThat(seenBy("compact")).isEqualTo("t=abc");
     assertWouldLoseRows(() -> catalog.under(beginTry(attempt, "compact")).commit(table("t", "w")));
@@ -321,7 +356,7 @@ class TableSnapshotsTest extends OneKeeper {
     nights.complete(clean);
     nights.fail(store);
     change.run();
-    pool.snapshots().releaseUnused();
+    pool.snapshots().releaseUnused(Long.MAX_VALUE);
     nights.run("monday").submit(clean, store);
     return catalog.under(beginTry(takeAllJobs(), "store"));
   }
@@ -380,7 +415,7 @@ class TableSnapshotsTest extends OneKeeper {
     catalog.changeSegments("t", all -> all.subList(0, 1));
     journal.submit(night("two", jobs));
     complete(reader);
-    pool.snapshots().releaseUnused();
+    pool.snapshots().releaseUnused(Long.MAX_VALUE);
     JobRecord writer = journal.job("writer").orElseThrow();
 
     assertThat(seenBy("writer")).isEqualTo("t=a");

@@ -1,5 +1,7 @@
 package carpool.shuffle.health;
 
+import carpool.link.Digest;
+import java.util.Optional;
 import java.util.concurrent.CompletionException;
 
 /** Why a task, or a whole stage, did not finish. The message is for the user. */
@@ -31,15 +33,30 @@ public final class StageFailure extends RuntimeException {
 
   private final FailureKind blame;
   private final byte[] thrown;
+  private final Digest missingFile;
 
   public StageFailure(FailureKind blame, String message) {
     this(blame, message, new byte[0]);
   }
 
   public StageFailure(FailureKind blame, String message, byte[] thrown) {
+    this(blame, message, thrown, null);
+  }
+
+  private StageFailure(FailureKind blame, String message, byte[] thrown, Digest missingFile) {
     super(message, null, false, false);
     this.blame = blame;
     this.thrown = thrown;
+    this.missingFile = missingFile;
+  }
+
+  public StageFailure withMissingFile(Digest file) {
+    return new StageFailure(blame, getMessage(), thrown, file);
+  }
+
+  /** The stored file that no holder gave, if that is why the work failed. */
+  public Optional<Digest> missingFile() {
+    return Optional.ofNullable(missingFile);
   }
 
   /** What the job's own code threw, in a form that only the job can read, or empty. */

@@ -121,7 +121,10 @@ final class TaskFailures<R> {
             : Optional.empty();
     tooLarge.ifPresentOrElse(
         verdict -> failForMemory.accept(index, verdict),
-        () -> outOfTries(index, node, failure).ifPresent(failStage));
+        () ->
+            outOfTries(index, node, failure)
+                .map(last -> failure.missingFile().map(last::withMissingFile).orElse(last))
+                .ifPresent(failStage));
   }
 
   private Optional<StageFailure> outOfTries(int index, int node, StageFailure failure) {

@@ -55,12 +55,8 @@ class LakeCacheTest {
       }
     }
 
-    // This failure is known-bugs/job-that-meets-a-lost-chunk-of-a-copy-fails.
-    pool.carpool("run", "--cache", "lost", pool.job("meets", "SELECT sum(n) FROM lost"))
-        .failsSaying("no intact copy");
-    Meanwhile.await("the damaged copy to be dropped", () -> cachedRows() == 0);
-
     assertThat(cached("lost", "SELECT max(n + 1) FROM lost")).isEqualTo("62994");
+    assertThat(chunk).exists();
   }
 
   private List<Path> blobs() {

@@ -103,8 +103,12 @@ private[spark] final class ApplicationRun(
   /** Others share a server, and one's query of a table that is gone must not end their sessions. */
   override protected def abandon(void: StageFailure): Unit = {
     // If the catalog is out of reach, the next run that meets the loss tries again.
-    if (void.blame == FailureKind.POD)
-      Threads.start("lost-copies", () => Try(LostCopies.dropNamedBy(void, podContext.pool.catalog)))
+    void.missingFile.ifPresent { lost =>
+      Threads.start(
+        "lost-copies",
+        () => Try(LostCopies.dropThoseWith(lost, podContext.pool.catalog))
+      )
+    }
     if (void.blame != FailureKind.POD || !ApplicationSpec.isServer(record.job)) super.abandon(void)
   }
 

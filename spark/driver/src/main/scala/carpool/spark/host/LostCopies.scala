@@ -2,17 +2,16 @@ package carpool.spark.host
 
 import scala.jdk.CollectionConverters._
 
+import carpool.link.Digest
 import carpool.metadata.catalog.{Catalog, Segment}
 import carpool.metadata.common.Names
-import carpool.shuffle.health.StageFailure
 
-/** Drops a copy of files that has lost a chunk, or every later run would find it and fail too. */
+/** Drops a copy of files whose lost chunk was not made again, or every later run would fail on it too. */
 private object LostCopies {
 
-  /** Blocks. A node names a chunk by its digest when it can fetch it from none of its holders. */
-  def dropNamedBy(failure: StageFailure, catalog: Catalog): Unit = {
-    def isLost(segment: Segment) =
-      segment.chunks.asScala.exists(chunk => failure.getMessage.contains(s"blob ${chunk.digest}"))
+  /** Blocks. */
+  def dropThoseWith(lost: Digest, catalog: Catalog): Unit = {
+    def isLost(segment: Segment) = segment.chunksWithDigest(_ == lost).findAny.isPresent
     for (table <- catalog.tables.asScala if table.name.startsWith(Names.CACHED_FILES_PREFIX)) {
       if (table.segments.asScala.exists(isLost)) {
         // Only the lake's cache notices a missing segment. Any other copy must go whole.

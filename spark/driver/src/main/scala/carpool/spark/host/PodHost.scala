@@ -133,6 +133,8 @@ private[spark] final class PodHost(
 
   override def lease(): AutoCloseable = podContext.pool.catalog.lease()
 
+  override def missingChunks: Set[Digest] = podContext.missingBlobs.all
+
   override def stow(bytes: Array[Byte]): BlockSource =
     ChunkSource(
       Using.resource(new Uploader(podContext.pool))(

@@ -61,7 +61,10 @@ private[spark] final class Leader(
           open
         }
         .flatMap(open => if (open.isEmpty) rest() else examine(open))
-        .flatMap(_ => podContext.background(pool.snapshots.releaseUnused()))
+        .flatMap(_ => podContext.background(pool.snapshots.releaseUnused(spareBytes)))
+
+  /** For replaced rows that only references need. A node cannot evict them when it needs room. */
+  private def spareBytes: Long = pool.spec.nodes.asScala.map(_.diskBytes).sum / 100
 
   private def rest(): Future[Unit] = {
     health = PodHealth.Unknown

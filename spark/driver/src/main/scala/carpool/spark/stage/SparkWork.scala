@@ -277,6 +277,7 @@ private[spark] final class SparkWork[W, R](
       if (failure.blame == FailureKind.INPUT)
         (partitionsOf(task).map(_._1) ++ stage.multicastsRead).foreach(_.distrust(task.node))
       if (failure.blame == FailureKind.GONE) stage.moved.look()
+      failure.missingFile.ifPresent(podContext.missingBlobs.add)
       task.failed(failure)
   }
 }

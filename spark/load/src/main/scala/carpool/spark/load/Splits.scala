@@ -26,15 +26,21 @@ trait Splits {
    */
   private[load] final def cut[T](cuts: IndexedSeq[Cut], workers: Workers)(
       store: Chunk => T
-  ): IndexedSeq[T] = workers
-    .map(cuts.indices) { split =>
+  ): IndexedSeq[T] = cutOnly(cuts.indices, cuts(_).holders, workers)(store)
+
+  private[load] final def cutOnly[T](
+      splits: IndexedSeq[Int],
+      holdersOf: Int => java.util.List[Integer],
+      workers: Workers
+  )(store: Chunk => T): IndexedSeq[T] = workers
+    .map(splits) { split =>
       Using.resource(new ChunkBuffer(schema)) { buffer =>
         val stored = ArrayBuffer.empty[T]
         var firstRow = 0L
         def endChunk(): Unit = {
           val rows = buffer.rows
           stored += store(
-            new Chunk(firstRow, rows, buffer.take(), cuts(split).holders, Splits.prefix(split))
+            new Chunk(firstRow, rows, buffer.take(), holdersOf(split), Splits.prefix(split))
           )
           firstRow += rows
         }

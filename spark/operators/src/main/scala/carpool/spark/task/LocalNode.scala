@@ -113,7 +113,12 @@ final class LocalNode private (override val spec: NodeSpec) extends RunHost {
       .orElse {
         val latest = LocalNode.holders.value.getOrElse(file.digest, Nil).map(Int.box)
         val located = file.withHolders((latest ++ file.holders.asScala).distinct.asJava)
-        val sentBytes = await(store.copy(spec.id, located)).toLong
+        val sentBytes =
+          try await(store.copy(spec.id, located)).toLong
+          catch {
+            case gone: StageFailure if gone.blame == FailureKind.GONE =>
+              throw gone.withMissingFile(file.digest)
+          }
         if (sentBytes > 0) LocalNode.fetches.value.foreach(_.update(file.digest, sentBytes))
         intact(file)
       }

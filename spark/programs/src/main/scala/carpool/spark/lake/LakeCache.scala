@@ -156,7 +156,8 @@ final class LakeCache(
       lazy val asSparkLists = if (pruning.isEmpty) listing() else index
       val inPlace = () => scan.copy(relation = files.copy(location = asSparkLists)(session))
       val current = () => versionOf(foldersIn(asSparkLists, pruning), conf)
-      watch(snapshot, Copied(inPlace, pruning, digestOf(wanted.flatMap(_.versions)), current))
+      val version = digestOf(wanted.flatMap(_.versions))
+      watch(snapshot, Copied(inPlace, pruning, version, current, wanted.map(_.source)))
       StoredTable(snapshot, scan.output)
     }
   }
@@ -201,12 +202,14 @@ object LakeCache {
    * The files that a copy stands for.
    *
    * @param scan reads them in place, as Spark would have listed them
+   * @param sources of each of the copy's segments
    */
   final case class Copied(
       scan: () => LogicalRelation,
       onPartitions: Seq[Expression],
       version: Digest,
-      currentVersion: () => Digest
+      currentVersion: () => Digest,
+      sources: Seq[() => Source]
   )
 
   /** Each is a segment in the catalog, and takes a load of its own. */

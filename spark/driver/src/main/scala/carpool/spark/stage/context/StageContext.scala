@@ -53,6 +53,8 @@ trait StageContext extends Timers {
   /** Those of the pod's unfinished jobs. Tasks carry them, so that executors can hide them. */
   @volatile var passwords: Redactor = Redactor.NONE
 
+  private[spark] val missingBlobs = new MissingBlobs
+
   def tasks: TaskLauncher
   def stageJournal: StageJournal
   def files: StageFiles

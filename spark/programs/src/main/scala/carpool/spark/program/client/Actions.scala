@@ -229,7 +229,7 @@ private final class Actions(application: Application) extends Internals.Elsewher
   ): A = {
     val pending = last.pending
     action.announce(pending.map(_.shown))
-    val done = host.cancellable(request, action)
+    val done = application.fileTables.refills.during(host.cancellable(request, action))
     val byNumber = pending.map(stage => stage.number -> stage.shown).toMap
     for (news <- done.news) {
       val isLast = news.number == last.number

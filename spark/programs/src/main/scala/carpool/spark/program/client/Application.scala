@@ -13,6 +13,7 @@ import carpool.metadata.spec.{LocalMetastore, StoredFile}
 import carpool.node.store.{SharedFolders, StoreClient}
 import carpool.spark.commit.LocalSaves
 import carpool.spark.lake.{CachedPartitions, CatalogChoice, LakeCache}
+import carpool.spark.load.ChunkRecipe
 import carpool.spark.plan.rules.TodaysDate
 import carpool.spark.program.compat.ProgramSettings
 import carpool.spark.program.sinks.KeptFiles
@@ -84,8 +85,11 @@ private final class Application(inherited: Option[(Job, Workspace)]) {
       FileTables.readersSettings(hadoop) ++
         Shipper.settingsOf(session).filter(setting => LakeCache.mayChangeRows(setting._1)),
     note => host(Request.Note(note)),
-    // A script runs each plan once, as soon as it has made it.
-    (snapshot, copied) => if (!Extensions.isScript) fileTables.watch(snapshot, copied)
+    (snapshot, copied) => {
+      fileTables.refills.add(snapshot.table, copied.sources.map(ChunkRecipe.ofSource))
+      // A script runs each plan once, as soon as it has made it.
+      if (!Extensions.isScript) fileTables.watch(snapshot, copied)
+    }
   )
   val shipper = new Shipper(host, job, () => fileTables.standIns())
   val sharedWork: Option[SharedWork] = Option.when(launch.hasPeers)(new SharedWork(host, shipper))

@@ -69,7 +69,7 @@ final class Extensions extends (SparkSessionExtensions => Unit) {
 
 private object Extensions {
   private def rule(rewrite: LogicalPlan => LogicalPlan) = new Rule[LogicalPlan] {
-    override def apply(plan: LogicalPlan) = if (Locally.isOn) plan else rewrite(plan)
+    override def apply(plan: LogicalPlan) = if (Locally.leavesPlansAlone) plan else rewrite(plan)
   }
 
   /** Without a metastore, names in `spark_catalog` mean the pool's tables. */

@@ -12,7 +12,7 @@ import carpool.metadata.jobs.ApplicationSpec
 import carpool.spark.hadoop.FileContents
 import carpool.spark.hadoop.FileContents.Content
 import carpool.spark.lake.LakeCache
-import carpool.spark.load.{SourceSplits, TableLoad}
+import carpool.spark.load.{ChunkRecipe, SourceSplits, TableLoad}
 import carpool.spark.load.source.{Source, Workers}
 import carpool.spark.plan.{Snapshot, StoredTable}
 import carpool.spark.plan.rules.TodaysDate
@@ -65,6 +65,8 @@ private final class FileTables(application: Application) extends PredicateHelper
   private val needTheDate = mutable.Set.empty[String]
   private val ofLake = CacheBuilder.newBuilder.weakKeys.build[Table, Origin]()
   private val texts = CacheBuilder.newBuilder.weakKeys.build[RDD[_], (Snapshot, StoredText)]()
+
+  val refills = new CopyRefills(pool, host)
 
   /** Files that are left as they are, each task reads for itself. */
   def substitute(plan: LogicalPlan): LogicalPlan = {
@@ -166,6 +168,7 @@ private final class FileTables(application: Application) extends PredicateHelper
     } yield Option(texts.getIfPresent(rdd)).filter(_._1 eq table).map(_._2).getOrElse {
       val text = new StoredText(table, new TextSplits.Reader(rdd.context, name))
       texts.put(rdd, table -> text)
+      refills.add(table.table, Seq(ChunkRecipe.ofSplits(() => splits.heldTo(files))))
       text
     }
   }
@@ -257,6 +260,10 @@ private final class FileTables(application: Application) extends PredicateHelper
       }
     } yield {
       val name = table.table.name
+      val recipe =
+        if (withPaths) ChunkRecipe.ofSplits(() => new SourceSplits(source))
+        else ChunkRecipe.ofSource(() => source)
+      refills.add(table.table, Seq(recipe))
       val current = () => contentsOf(now.map(_.path), conf).map(_.map(_.digest))
       synchronized(origins(name) = Origin(name, () => scan, onFolders, now.map(_.digest), current))
       table
@@ -319,9 +326,17 @@ private final class FileTables(application: Application) extends PredicateHelper
   }
 
   private def load(name: String, run: TableLoad => Unit): Option[Snapshot] = unlessRefused {
+    if (!application.launch.isReference && pool.catalog.table(name).toScala.exists(isOutOfReach))
+      application.tables.drop(name)
     if (pool.catalog.table(name).isEmpty) application.tables.load(name)(run)
     application.tables.find(name).map(new Snapshot(_))
   }.flatten
+
+  /** Whether all the holders of some chunk are down. Loading it again is better than waiting for them. */
+  private def isOutOfReach(copy: Table): Boolean = {
+    val live = pool.membership.live
+    copy.chunks.asScala.exists(!_.holders.asScala.exists(live.contains))
+  }
 
   /** The program may have asked Spark to bear with malformed records, or with missing files. */
   private def unlessRefused[T](step: => T): Option[T] =

@@ -54,7 +54,7 @@ private object MultiInsert {
       session,
       TableWrites.isLeftToSpark(_, Extensions.isScript),
       // It must show the lake's own files, and not their copies in the cache.
-      query => Locally(session.sessionState.executePlan(query).optimizedPlan)
+      query => Locally.planning(session.sessionState.executePlan(query).optimizedPlan)
     )
     union.copy(children = order.of(union.children))
   }

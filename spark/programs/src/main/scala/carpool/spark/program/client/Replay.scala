@@ -24,8 +24,14 @@ import carpool.spark.plan.Snapshot
  * @param folder where the host looks for a chunk, under its digest, before it asks the pool.
  *   Without one, such rows stay gone.
  * @param stored gives the tables that the pool has now
+ * @param replaced have the segments that programs have replaced, as far as the pool still keeps them
  */
-private final class Replay(reads: ProgramReads, folder: Option[Path], stored: () => Seq[Table]) {
+private final class Replay(
+    reads: ProgramReads,
+    folder: Option[Path],
+    stored: () => Seq[Table],
+    replaced: Seq[Table]
+) {
   private val recorded = reads.segments.asScala.map(segment => segment.id -> segment).toMap
   private val remade = mutable.Map.from(recorded.filter(_._2.chunks.isEmpty))
   private val changes = mutable.Map.empty[String, Int].withDefaultValue(0)
@@ -88,7 +94,10 @@ private final class Replay(reads: ProgramReads, folder: Option[Path], stored: ()
   }
 
   private def segmentsIn(tables: Seq[Table]): Map[String, Segment] =
-    tables.flatMap(_.segments.asScala).map(segment => segment.id -> segment).toMap ++ remade
+    (replaced ++ tables)
+      .flatMap(_.segments.asScala)
+      .map(segment => segment.id -> segment)
+      .toMap ++ remade
 
   private def missingAfterChange(name: String): Seq[Segment] = {
     val (known, before) = (segmentsIn(stored()), versionOf(name, 0).segmentIds)

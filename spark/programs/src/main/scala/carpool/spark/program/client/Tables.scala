@@ -50,7 +50,8 @@ private final class Tables(
 
   val replay: Option[Replay] = launch.replay.map { inputs =>
     val reads = Json.fromBytes(inputs.reads, classOf[ProgramReads]).expanded
-    new Replay(reads, inputs.folder.map(Path.of(_)), () => stored)
+    val replaced = if (launch.isReplayOnPod) Nil else pool.holdings.tables.asScala.toSeq
+    new Replay(reads, inputs.folder.map(Path.of(_)), () => stored, replaced)
   }
 
   /** Where this thread's writes wait, within [[together]]. */

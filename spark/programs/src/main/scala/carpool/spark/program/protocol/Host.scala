@@ -2,6 +2,7 @@ package carpool.spark.program.protocol
 
 import scala.concurrent.Future
 
+import carpool.link.Digest
 import carpool.metadata.catalog.Table
 import carpool.metadata.spec.StoredFile
 import carpool.spark.plan.Stage
@@ -31,6 +32,9 @@ trait Host {
 
   /** See [[Request.TakeLease]]. Closing it does not block. */
   def lease(): AutoCloseable
+
+  /** See [[Request.MissingChunks]]. */
+  def missingChunks: Set[Digest] = Set.empty
 
   /** By input, the memos of a stage that has run. None if it left no map outputs. */
   def memos(stage: Stage): Seq[Array[Byte]]

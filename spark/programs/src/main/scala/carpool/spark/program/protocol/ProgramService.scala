@@ -97,6 +97,7 @@ final class ProgramService(
       val published = done(stage)(host.publish(_, cancelled))
       if (!ApplicationSpec.isServer(job)) synchronized(written(name) = stage -> published.value)
       published
+    case MissingChunks => host.missingChunks
     case TakeLease => leases.add(host.lease())
     case EndLease(number) => leases.end(number)
     case Cancel(_) | Finish => ()

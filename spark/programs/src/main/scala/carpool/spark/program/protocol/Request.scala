@@ -77,6 +77,9 @@ object Request {
 
   final case class EndLease(number: Long) extends Request[Unit]
 
+  /** The chunks that the pod's tasks are waiting for, because no holder has them. */
+  case object MissingChunks extends Request[Set[Digest]]
+
   /** Makes a [[Run]] or [[Publish]] of the channel's number `request` fail, unless it has ended. */
   final case class Cancel(request: Long) extends Request[Unit]
 

@@ -17,7 +17,8 @@ private[client] object InputFiles {
     Interception.around(BytecodePatch.DatasetInputFiles) { call =>
       val query = call.receiver.asInstanceOf[Dataset[_]].queryExecution
       val (session, plan) = (query.sparkSession, query.withCachedData.clone())
-      Locally(session.withActive(session.sessionState.optimizer.execute(plan)))
+      Locally
+        .planning(session.withActive(session.sessionState.optimizer.execute(plan)))
         .collect {
           case LogicalRelation(files: FileRelation, _, _, _, _) => files.inputFiles
           case files: FileRelation => files.inputFiles
