@@ -16,3 +16,5 @@ Each of these should load like the clean file, or be refused with the cause. In 
 **Units.** The first row counts as units if it has no number or date at all, and has a word above a column that otherwise has no text. A code such as `A17` and a mark such as `n/a` are not words. A real row such as `Ann,absent` is refused too, and needs `--schema`. Skipping the row unasked was rejected for that reason.
 
 **Decimal commas.** `1,2` may be a list, and `1,250` may be thousands, so the loader does not guess. Spark reads a locale's numbers only into decimals and never infers those, so the option alone used to change nothing. `CommaNumbers` now infers `DECIMAL(18, s)`. The pass ends at each column's first other value, and comma-separated files do not have it.
+
+**What 68 rewritten forms of one file found.** The first version missed three: a quoted value with no space before it in a padded file, a row of units that has only `-`, and spaces between thousands. Dates such as `01/03/2026`, a row of totals and cells such as `n/a` still load as the text that they are.

@@ -637,6 +637,7 @@ class ExactLoadTest {
       text <- Seq(
         " id , city,due \n1,\"Oslo, NO\",2026-03-01\n2,Rome,\n",
         "id, city, due\n1, \"Oslo, NO\", 2026-03-01\n2, Rome, \n",
+        "id, city, due\n1,\"Oslo, NO\", 2026-03-01\n2, Rome, \n",
         "id ; city ; due\n1 ; Oslo, NO ; 2026-03-01\n2 ; Rome ;\n"
       )
     ) {
@@ -665,7 +666,10 @@ class ExactLoadTest {
   }
 
   @Test def aRowOfUnitsIsNamedAsTheCause(): Unit = {
-    for (units <- Seq(";;kg", "no.;text;[1000 t]", ";;m2"); option <- Seq("sep=;", "header=true"))
+    for (
+      units <- Seq(";;kg", "no.;text;[1000 t]", ";;m2", ";;-");
+      option <- Seq("sep=;", "header=true")
+    )
       folder("a.csv" -> s"id;city;size\n$units\n1;Oslo;2,5\n2;Rome;3\n")
         .option(option)
         .isRefused("a.csv", "a row of units")
@@ -678,6 +682,9 @@ class ExactLoadTest {
     val file = folder("a.csv" -> "bay;euros;lanes\nx;7,25;1,2\ny;-1.234,5;1,2,3\nz;8;\n")
     file.isRefused("the column euros", "'7,25'", "--option locale=de")
     file.option("locale=de").gives("x|7.25|1,2", "y|-1234.50|1,2,3", "z|8.00|null")
+    val spaced = folder("a.csv" -> "bay;euros\nx;7,25\ny;1\u00a0234,5\n")
+    spaced.option("locale=de").isRefused("--option locale=pl")
+    spaced.option("locale=pl").gives("x|7.25", "y|1234.50")
   }
 
   @Test def aHeaderIsNotTakenForARowOfStrings(): Unit = {

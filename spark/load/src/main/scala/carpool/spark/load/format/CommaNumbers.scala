@@ -1,5 +1,8 @@
 package carpool.spark.load.format
 
+import java.text.DecimalFormatSymbols
+import java.util.Locale
+
 import org.apache.hadoop.fs.Path
 import org.apache.spark.sql.types.DecimalType
 
@@ -7,20 +10,42 @@ import org.apache.spark.sql.types.DecimalType
  * A column of text whose values so far are all numbers in the style of `1.234,5`.
  *
  * @param example one of them that is not a plain whole number, with its file
+ * @param marks what stands between their thousands
  */
-private final case class CommaNumbers(digits: Int, decimals: Int, example: Option[(Path, String)]) {
+private final case class CommaNumbers(
+    digits: Int,
+    decimals: Int,
+    example: Option[(Path, String)],
+    marks: Set[Char]
+) {
 
   /** None if the text is no such number. */
   def add(text: String, file: Path): Option[CommaNumbers] = Some(text).collect {
     case CommaNumbers.Number(whole, fraction) =>
       val own = Option.when(fraction != null || whole.contains('.'))(file -> text)
-      this ++ CommaNumbers(whole.count(_.isDigit), Option(fraction).fold(0)(_.length), own)
+      this ++ CommaNumbers(
+        whole.count(_.isDigit),
+        Option(fraction).fold(0)(_.length),
+        own,
+        whole.filterNot(_.isDigit).toSet
+      )
   }
 
   def ++(other: CommaNumbers): CommaNumbers = {
     val telling = (example ++ other.example).maxByOption(_._2.contains(','))
-    CommaNumbers(digits.max(other.digits), decimals.max(other.decimals), telling)
+    CommaNumbers(
+      digits.max(other.digits),
+      decimals.max(other.decimals),
+      telling,
+      marks ++ other.marks
+    )
   }
+
+  def fits(symbols: DecimalFormatSymbols): Boolean = marks.forall(_ == symbols.getGroupingSeparator)
+
+  /** One that reads them. These have a point, a no-break space and a narrow one between thousands. */
+  def locale: Option[String] =
+    Seq("de", "pl", "fr").find(tag => fits(new DecimalFormatSymbols(Locale.forLanguageTag(tag))))
 
   /** It leaves room for the larger numbers of later appends. */
   def decimalType: Option[DecimalType] =
@@ -28,7 +53,7 @@ private final case class CommaNumbers(digits: Int, decimals: Int, example: Optio
 }
 
 private object CommaNumbers {
-  val Empty: CommaNumbers = CommaNumbers(0, 0, None)
+  val Empty: CommaNumbers = CommaNumbers(0, 0, None, Set.empty)
 
-  private val Number = """-?(0|[1-9]\d*|[1-9]\d{0,2}(?:\.\d{3})+)(?:,(\d+))?""".r
+  private val Number = """-?(0|[1-9]\d*|[1-9]\d{0,2}(?:[.\p{Zs}]\d{3})+)(?:,(\d+))?""".r
 }

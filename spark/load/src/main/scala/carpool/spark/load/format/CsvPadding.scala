@@ -25,7 +25,7 @@ private[load] final class CsvPadding(
   def names(header: Seq[String]): Seq[String] =
     header.map(heading => sides.foldLeft(heading)((name, side) => side.strip(name)))
 
-  def judge(values: CsvValues): Verdict = {
+  def judge(values: CsvValues, separator: String): Verdict = {
     val byFile = headers.toMap
     val seen = sides.map { side =>
       val slices = values.bySlice { (slice, records) =>
@@ -33,7 +33,9 @@ private[load] final class CsvPadding(
         var (followsHeadings, hasSpaces) = (true, false)
         for (fields <- records; i <- isPadded.indices if fields(i) != null && fields(i).nonEmpty) {
           hasSpaces ||= side.pads(fields(i))
-          followsHeadings &&= side.pads(fields(i)) == isPadded(i)
+          // A value that had to be quoted may have its quote right after the separator.
+          followsHeadings &&= side.pads(fields(i)) == isPadded(i) ||
+            isPadded(i) && fields(i).contains(separator)
         }
         (followsHeadings, hasSpaces)
       }

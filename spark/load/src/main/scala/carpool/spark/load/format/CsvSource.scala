@@ -69,7 +69,7 @@ private[load] object CsvSource extends SourceFormat {
       known.`with`(own, shown(firsts.head._1))
       val mayBeHeader = Option.when(settings.headerFlag || isHeaderGuessed)(firsts.head._2)
       val values = new CsvValues(files, options, columns, mayBeHeader.getOrElse(Nil))
-      val spaces = padding.judge(values)
+      val spaces = padding.judge(values, settings.delimiter)
       if (spaces.options.nonEmpty) return examine(files, chosen ++ spaces.options, wanted)
       values.requireFolderValues()
       if (wanted.columns.isEmpty && header.nonEmpty) values.requireNoRowOfUnits()

@@ -76,13 +76,17 @@ private[load] final class CsvValues(
     }
 
   private def typeOf(numbers: CommaNumbers, column: String): DataType = {
-    val (file, text) = numbers.example.get
-    if (!options.contains("locale"))
+    val symbols = new DecimalFormatSymbols(settings.locale)
+    val hasCommas = symbols.getDecimalSeparator == ','
+    if (!options.contains("locale") || hasCommas && !numbers.fits(symbols)) {
+      val (file, text) = numbers.example.get
+      val remedy =
+        numbers.locale.fold("remove the marks between thousands")(it => s"give --option locale=$it")
       throw new UserError(
-        s"the column $column of ${shown(file)} has numbers such as '$text'; give --option locale=de " +
-          "if the comma marks decimals. If it does not, state the column's type with --schema"
+        s"the column $column of ${shown(file)} has numbers such as '$text'; $remedy if the comma " +
+          "marks decimals. If it does not, state the column's type with --schema"
       )
-    val hasCommas = new DecimalFormatSymbols(settings.locale).getDecimalSeparator == ','
+    }
     numbers.decimalType.filter(_ => hasCommas).getOrElse(StringType)
   }
 
@@ -94,6 +98,9 @@ private[load] final class CsvValues(
         row.map(it => if (it != null && DecimalComma.matches(it)) "0.5" else it)
       )
     def isText(kind: DataType) = kind == StringType || kind == NullType
+    // A dash stands for a number without a unit.
+    def hasOnlyDashes(row: Array[String]) =
+      row.length > 1 && row.forall(it => it == null || it == "-")
     val wordRows = bySlice { (slice, records) =>
       records.take(if (slice.start == 0) 1 else 0).toSeq.collect {
         case row if typesOf(new CSVInferSchema(settings), noTypes, row).forall(isText) =>
@@ -110,7 +117,7 @@ private[load] final class CsvValues(
     }
     for {
       (file, row) <- wordRows
-      i <- row.indices if row(i) != null && CsvHeader.mayBeUnit(row(i))
+      i <- row.indices if row(i) != null && (CsvHeader.mayBeUnit(row(i)) || hasOnlyDashes(row))
       if below.forall(_(i) != StringType) && below.exists(_(i) != NullType)
     } throw new UserError(
       s"${shown(file)} seems to have a row of units under its header: the column ${columns(i).name} " +
