@@ -5,17 +5,15 @@ One page for each bug. [The known issues](../../known-bugs/README.md) say how to
 ## Open
 
 - [Open: A job's code can change a static field of Spark's libraries for other jobs](code-changes-a-librarys-static-field-for-other-jobs.md)
-- [A dropped copy of files breaks a notebook's lazy checkpoint of an aggregate](dropped-copy-breaks-a-lazy-checkpoint-of-an-aggregate.md)
 - [Open: The files that a jar's task gives to `deleteOnExit` are not deleted](files-that-a-task-marks-for-deletion-remain.md)
 - [Open: a job completes although an executor was lost before its tasks' shutdown hooks ran](hooks-are-lost-with-their-executor.md)
-- [A job fails once if the pool's copy of its files has lost a chunk](job-that-meets-a-lost-chunk-of-a-copy-fails.md)
 - [Open: A library's function that a task hands to another thread misses the job's files](library-code-on-another-thread-misses-the-jobs-files.md)
 - [Open: A program fails if it changes exactly one byte of its copy of an added file](one-changed-byte-of-an-added-file-passes-for-damage.md)
 - [Open: A restarted program maps again after `rand()` or a sample without a seed](restarted-program-maps-again-with-bad-lines-or-rand.md)
 - [A script that follows a program of a retry has a later time](script-after-a-retried-program-has-a-later-time.md)
 - [Open: A jar's tasks cannot load a native library that an earlier job has loaded](second-run-cannot-load-its-native-library.md)
 - [Open: Small shuffles send more than 1.5 times their computed load](small-shuffles-exceed-their-load.md)
-- [Open: `carpool reference` fails for a program that has removed the rows which it read](some-programs-have-no-reference.md)
+- [Open: `carpool reference` fails for a program that has removed the files which it read](some-programs-have-no-reference.md)
 - [In a retry, plain SQL misses the stamps of the program that it needs](sql-in-a-retry-misses-the-stamps-of-its-program.md)
 - [Partly open: the threads and commands that a jar's tasks left running outlived their job](threads-and-commands-of-tasks-outlive-their-job.md)
 
@@ -34,7 +32,10 @@ One page for each bug. [The known issues](../../known-bugs/README.md) say how to
 - [An append doubled rows that had moved to another day and changed](append-doubles-rows-that-moved-and-changed.md)
 - [A cache could not be merged if its constant had a field that is computed on first use](cache-of-a-constant-with-a-lazy-field-is-refused.md)
 - [A cache could not be merged if it referred to a singleton that differs between nodes](cache-that-refers-to-a-lazy-table-or-a-singleton-is-refused.md)
+- [A dropped copy of files broke a notebook's lazy checkpoint of an aggregate](dropped-copy-breaks-a-lazy-checkpoint-of-an-aggregate.md)
 - [`load` took half of a line for a row if it could not see the file's writer](half-written-line-of-an-unseen-writer-is-loaded.md)
+- [`inputFiles()` failed on a Delta table that the program had read](input-files-of-a-delta-table-crashes.md)
+- [A job failed once if the pool's copy of its files had lost a chunk](job-that-meets-a-lost-chunk-of-a-copy-fails.md)
 - [Map tasks wrote beyond a node's disk budget](map-tasks-write-beyond-the-disk-budget.md)
 - [A sync doubled a renamed day if the table had equal snapshots](renamed-day-among-equal-snapshots-is-loaded-twice.md)
 - [An LZ4 or Snappy file that was cut after a block and a line loaded in part](snappy-file-that-is-cut-after-a-line-loads-in-part.md)
