@@ -82,6 +82,9 @@ The worst gap was a packed environment. With one of 120 MB (pandas and Arrow), a
 So each process's folder now keeps the last four environments, and a job gets hard links (`EnvironmentCache`). Sharing the folder itself would let one job's `pip install` or its eviction reach another. The files are hashed at each use, so a damaged or
 overwritten one is unpacked anew. Only a job that overwrites a file in place can affect another that is running already. Other archives are not cached for that reason.
 
+**The cache's gain was not measured cleanly.** Before it, at a load of 20, that job took 17 s in the pool and about 5 s with an installed Python. After it, at a load of 80 and without class archives or warm-up,
+it took 53 s the first time, and then 36 and 44 s, against 29 and 32 s. It spares `tar` in each process. We did not profile what remains, but suspect that Python compiles PySpark from its zip at every start.
+
 The nodes do not store a part twice, so the second submission of that environment sent nothing: 4.5 s before the job began, against 11.9 s.
 
 ## Checked
