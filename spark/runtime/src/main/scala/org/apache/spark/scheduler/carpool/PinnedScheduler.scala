@@ -21,15 +21,27 @@ private class PinnedScheduler(context: SparkContext) extends TaskSchedulerImpl(c
   /** The nodes whose cores are on offer just now. A shared executor's are those of no one node. */
   var offered: Set[Option[Int]] = Set.empty
 
-  /** Spark would offer every executor to every job, and after a fault there are thousands of jobs. */
+  /**
+   * Spark would offer every executor to every job, under this lock. While a wide pod waits for its
+   * rows, it has hundreds of idle executors and thousands of jobs. So Spark sees only the executors
+   * that have a task to start, and new ones, which it learns of here.
+   */
   override def resourceOffers(
       offers: IndexedSeq[WorkerOffer],
       isAllFreeResources: Boolean
   ): Seq[Seq[TaskDescription]] = synchronized {
     val free = offers.filter(_.cores > 0)
-    offered = free.map(offer => PinnedCluster.nodeOf(offer.executorId)).toSet
-    super.resourceOffers(free, isAllFreeResources)
+    def nodeOf(offer: WorkerOffer) = PinnedCluster.nodeOf(offer.executorId)
+    offered = withTasksToStart(free.map(nodeOf).toSet)
+    val useful = free.filter(it => offered(nodeOf(it)) || !isExecutorAlive(it.executorId))
+    super.resourceOffers(useful, isAllFreeResources)
   }
+
+  private def withTasksToStart(nodes: Set[Option[Int]]): Set[Option[Int]] =
+    nodes -- rootPool.schedulableQueue.asScala.foldLeft(nodes) {
+      case (idle, tasks: PinnedTasks) => idle -- tasks.readyAmong(idle)
+      case _ => Set.empty
+    }
 
   override def createTaskSetManager(tasks: TaskSet, maxFailures: Int): TaskSetManager =
     PinnedCluster.jobOf(tasks).fold(super.createTaskSetManager(tasks, maxFailures)) { job =>

@@ -21,11 +21,14 @@ private class PinnedTasks(scheduler: PinnedScheduler, all: TaskSet, val pins: Pi
   private val binary = InlineBinary.of(tasks.head)
   private val executorsWithBinary = mutable.Set.empty[String]
 
-  override def isSchedulable: Boolean = !isZombie && queues.nonEmpty && {
-    val offered = scheduler.offered
-    if (offered.size <= queues.size) offered.exists(_.forall(queues.contains))
-    else offered(None) || queues.keysIterator.exists(node => offered(Some(node)))
-  }
+  override def isSchedulable: Boolean = readyAmong(scheduler.offered).hasNext
+
+  /** Those of the nodes on which a task could start now. None stands for a shared executor. */
+  def readyAmong(nodes: Set[Option[Int]]): Iterator[Option[Int]] =
+    if (isZombie || queues.isEmpty) Iterator.empty
+    else if (nodes.size <= queues.size || nodes(None)) {
+      nodes.iterator.filter(_.forall(node => queues.contains(node) && pins.isReady(node)))
+    } else queues.keysIterator.filter(pins.isReady).map(Option(_)).filter(nodes)
 
   override def resourceOffer(
       executorId: String,
