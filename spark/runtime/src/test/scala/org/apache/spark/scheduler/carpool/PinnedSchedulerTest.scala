@@ -1,0 +1,99 @@
+package org.apache.spark.scheduler.carpool
+
+import java.util.Properties
+
+import scala.collection.mutable
+
+import org.apache.spark.{JobArtifactSet, Partition, SparkConf, SparkContext}
+import org.apache.spark.executor.TaskMetrics
+import org.apache.spark.resource.ResourceProfile
+import org.apache.spark.scheduler._
+import org.junit.jupiter.api.{AfterEach, Test}
+import org.junit.jupiter.api.Assertions.{assertEquals, assertTrue}
+
+/** A wide pod whose executors are idle, while each of many jobs waits for one node's rows. */
+class PinnedSchedulerTest {
+  private val (nodes, jobs) = (150, 600)
+  private val sc = new SparkContext(
+    new SparkConf().setMaster("local").setAppName("test").set("spark.ui.enabled", "false")
+  )
+  private val binary = sc.broadcast(Array.emptyByteArray)
+  private val readyJobs = mutable.Set.empty[Int]
+  private var offersToJobs = 0
+
+  private val scheduler = new PinnedScheduler(sc) {
+    override def createTaskSetManager(tasks: TaskSet, maxFailures: Int): TaskSetManager =
+      new PinnedTasks(this, tasks, pinsOf(tasks.stageId)) {
+        override def resourceOffer(
+            executorId: String,
+            host: String,
+            locality: TaskLocality.TaskLocality,
+            cpus: Int,
+            resources: Map[String, Map[String, Long]]
+        ): (Option[TaskDescription], Boolean, Int) = {
+          offersToJobs += 1
+          super.resourceOffer(executorId, host, locality, cpus, resources)
+        }
+      }
+  }
+
+  @AfterEach def stop(): Unit = sc.stop()
+
+  @Test def jobsThatWaitForRowsCostNoOffers(): Unit = {
+    scheduler.setDAGScheduler(sc.dagScheduler)
+    scheduler.initialize(sc.schedulerBackend)
+    (0 until jobs).foreach(job => scheduler.submitTasks(oneTask(job)))
+    val offers = (0 until nodes).map { node =>
+      WorkerOffer(PinnedCluster.executorId(Some(node)), s"h$node", cores = 1)
+    }
+    def launchedOn() = scheduler.resourceOffers(offers, true).flatten.map(_.executorId).toSet
+
+    assertEquals(Set.empty, launchedOn())
+    assertEquals(0, offersToJobs)
+    assertTrue(offers.forall(offer => scheduler.isExecutorAlive(offer.executorId)))
+
+    readyJobs ++= Seq(7, nodes + 9)
+    assertEquals(Set(offers(7).executorId, offers(9).executorId), launchedOn())
+    assertTrue(offersToJobs <= 16, s"$offersToJobs offers for two tasks")
+  }
+
+  private def pinsOf(job: Int): Pins = new Pins {
+    override def priority: Int = 0
+    override def node(task: Int): Int = job % nodes
+    override def cores(node: Int): Int = 1
+    override def isReady(node: Int): Boolean = readyJobs(job)
+    override def mayLaunch(task: Int): Boolean = true
+    override def lost(task: Int, reason: String): Unit = ()
+  }
+
+  private def oneTask(job: Int): TaskSet = {
+    val metrics = sc.env.closureSerializer.newInstance().serialize(TaskMetrics.registered).array()
+    val (artifacts, properties) = (JobArtifactSet.emptyJobArtifactSet, new Properties)
+    val task =
+      new ResultTask[Unit, Unit](
+        job,
+        0,
+        binary,
+        OnlyPartition,
+        1,
+        Nil,
+        0,
+        artifacts,
+        properties,
+        metrics
+      )
+    new TaskSet(
+      Array(task),
+      job,
+      0,
+      0,
+      properties,
+      ResourceProfile.DEFAULT_RESOURCE_PROFILE_ID,
+      None
+    )
+  }
+}
+
+private object OnlyPartition extends Partition {
+  override def index: Int = 0
+}
