@@ -48,6 +48,8 @@ One page for each bug. [The known issues](../../known-bugs/README.md) say how to
 - [A node with other time zone rules split one instant into two groups](node-with-other-time-zone-rules-splits-groups.md)
 - [`restart` from a shell with another Java left a node down](restart-with-another-java-leaves-a-node-down.md)
 - [The end of a program's process killed the children of whoever had its pid next](ended-process-kills-the-children-of-its-pids-next-owner.md)
+- [A resumed dynamic overwrite replaced other partitions than its first try](resumed-overwrite-with-a-limit-replaces-other-partitions.md)
+- [A metastore service that was killed in a rename left a table with no rows](metastore-killed-in-a-rename-leaves-an-empty-table.md)
 - [The end of a killed program cut its running maps short, and its retry reused them](end-of-a-killed-program-cuts-its-running-maps-short.md)
 - [After `up --accept-catalog`, the pool ran a complete program again](accepted-catalog-runs-a-complete-program-again.md)
 - [An accepted backup ran a complete program again, if the nodes had gone back too](accepted-backup-repeats-a-program-on-nodes-that-went-back-too.md)

@@ -12,4 +12,4 @@
 
 **Cost.** Each listing of partitions makes one more call to the metastore. Without a service, a lookup of a managed table also looks for one or two files, a lookup of a missing table makes two more calls, and the renames of one database take turns. The time was not measured. The first job after a kill waits 20 s.
 
-**Limits.** Other engines do not know the note. The kill of a metastore service in the middle of its own rename is not covered. As in Spark, a query that has already listed its partitions when a rename begins is not held back.
+**Limits.** Other engines do not know the note. The kill of a metastore service needed [a second fix](metastore-killed-in-a-rename-leaves-an-empty-table.md). As in Spark, a query that has already listed its partitions when a rename begins is not held back.

@@ -105,4 +105,22 @@ class InterruptedWriteTest extends InterruptedWrites {
       assertThat(run(script, "--forget-writes").succeeds().out()).isEqualTo("4\toslo\n");
     }
   }
+
+  @Test
+  void anOverwriteIsRepeatedOnlyIfItReplacesAllThePartitionsOfItsEarlierTry() {
+    String view = "CREATE OR REPLACE VIEW arrived AS SELECT id, explode(array(%s)) FROM range(4)";
+    for (String format :
+        List.of("USING parquet OPTIONS (partitionOverwriteMode 'dynamic')", "STORED AS TEXTFILE")) {
+      String table = "moved" + format.length();
+      run(pool.job("oslo_" + table, view.formatted("'oslo'"))).succeeds();
+      Path script =
+          interrupted(table, format, "INSERT OVERWRITE " + table + " FROM arrived SELECT *");
+
+      run(pool.job("bergen_" + table, view.formatted("'bergen'"))).succeeds();
+      run(script).failsSaying("would replace other partitions", "=oslo", "target of statement 3");
+
+      run(pool.job("both_" + table, view.formatted("'bergen', 'oslo'"))).succeeds();
+      assertThat(run(script).succeeds().out()).isEqualTo("8\toslo\n");
+    }
+  }
 }

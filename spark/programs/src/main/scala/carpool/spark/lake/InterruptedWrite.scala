@@ -3,7 +3,6 @@ package carpool.spark.lake
 import java.util.UUID
 
 import carpool.metadata.common.UserError
-import carpool.metadata.jobs.ScriptProgress
 import carpool.spark.commit.{StagingFolder, WriteRecorder}
 import org.apache.hadoop.fs.Path
 import org.apache.spark.sql.catalyst.TableIdentifier
@@ -95,11 +94,7 @@ private object InterruptedWrite {
   def expect(table: CatalogTable, isAppend: Boolean): Unit =
     for (recorder <- WriteRecorder.current if recorder.statementMark.nonEmpty) {
       val values = Seq(table.database, table.identifier.table, recorder.fileMark, s"$isAppend")
-      def noted(progress: ScriptProgress) = {
-        val all = Memo.decode(progress.memos) :+ Memo(progress.confirmed, Memo.Target, values)
-        progress.withMemos(Memo.encode(all.distinct))
-      }
-      recorder.recordScript(Option(_).map(noted).orNull)
+      Memo.add(recorder, Memo.Target, values)
     }
 
   /** Those among the memos whose tables still exist. */

@@ -7,6 +7,8 @@ import java.util.zip.{DeflaterOutputStream, InflaterInputStream}
 import scala.util.Using
 
 import carpool.metadata.common.Json
+import carpool.metadata.jobs.ScriptProgress
+import carpool.spark.commit.WriteRecorder
 
 /**
  * What a finished statement has left outside the lake, which a resumed script must bring back.
@@ -32,6 +34,9 @@ private object Memo {
   /** It is not finished, and writes to the table that the values name: see [[InterruptedWrite]]. */
   val Target = "target"
 
+  /** It is not finished, and may have replaced these partitions: see [[ReplacedPartitions]]. */
+  val Replaced = "replaced"
+
   /** It is the next to run, and the values are the times of its clock: see [[ScriptClock]]. */
   val Time = "time"
 
@@ -42,10 +47,19 @@ private object Memo {
   val Revision: Memo = Memo(0, "revision", Seq("1"))
 
   /** The kinds that no finished statement has left. */
-  val NotOfFinished: Set[String] = Set(Revision.kind, Target, Time, Others)
+  val NotOfFinished: Set[String] = Set(Revision.kind, Target, Replaced, Time, Others)
 
   /** The job's record is written with each change to it, so it must stay small. */
   val MaxEncodedChars: Int = 32 << 10
+
+  /** Records one for the running statement. */
+  def add(recorder: WriteRecorder, kind: String, values: Seq[String]): Unit = {
+    def noted(progress: ScriptProgress) = {
+      val all = decode(progress.memos) :+ Memo(progress.confirmed, kind, values)
+      progress.withMemos(encode(all.distinct))
+    }
+    recorder.recordScript(Option(_).map(noted).orNull)
+  }
 
   def encode(memos: Seq[Memo]): String = {
     val rows = memos.map(memo => (Seq(s"${memo.statement}", memo.kind) ++ memo.values).toArray)

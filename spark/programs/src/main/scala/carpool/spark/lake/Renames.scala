@@ -1,10 +1,13 @@
 package carpool.spark.lake
 
+import java.io.IOException
+import java.net.SocketTimeoutException
 import java.util.Locale
 
 import scala.util.Try
 
 import carpool.spark.program.compat.RenameNote
+import org.apache.commons.lang3.exception.ExceptionUtils
 import org.apache.hadoop.conf.Configuration
 import org.apache.hadoop.fs.Path
 import org.apache.spark.sql.catalyst.catalog.CatalogTypes.TablePartitionSpec
@@ -19,7 +22,11 @@ import org.apache.spark.sql.catalyst.catalog._
  * So a rename leaves a [[RenameNote]] while it runs. Whoever finds one waits for the rename to end,
  * and then moves the folder to the name that the metastore has.
  *
- * @param isService whether Hive runs in a service, which finishes its part without its client
+ * A service may go on with a rename after its client has died, and nobody can ask it whether it has.
+ * So the folder is moved back only if the client saw the call end. Otherwise the table is refused for
+ * as long as its folder is away.
+ *
+ * @param isService whether Hive runs in a service
  */
 private final class Renames(
     catalog: ExternalCatalog,
@@ -31,11 +38,16 @@ private final class Renames(
   /** Each name gets a note, because the metastore may end up with either. */
   def ofTable[T](database: String, from: String, to: String)(rename: => T): T = {
     val names = Seq(from, to).map(lower)
-    lazy val folder = folderOf(database)
-    val movesFolder = !isService && liesIn(folder, database, names.head) &&
-      names.map(name => exists(new Path(folder, name))) == Seq(true, false)
-    if (!movesFolder) rename
-    else noted(names.map(noteIn(folder, _)), names, repairTable(database, folder))(rename)
+    notingIfPossible(rename) { rename =>
+      val folder = folderOf(database)
+      val movesFolder = liesIn(folder, database, names.head) &&
+        names.map(name => exists(new Path(folder, name))) == Seq(true, false)
+      if (!movesFolder) rename()
+      else
+        noted(names.map(noteIn(folder, _)), names, repairTable(database, folder)) {
+          if (isService) awaitingAnswer(unansweredNote(folder, names))(rename()) else rename()
+        }
+    }
   }
 
   def ofPartition[T](
@@ -45,20 +57,38 @@ private final class Renames(
       to: TablePartitionSpec
   )(
       rename: => T
-  ): T = {
+  ): T = notingIfPossible(rename) { rename =>
     val table = catalog.getTable(database, name)
     val values = table.partitionColumnNames.map(to)
     lazy val source = new Path(catalog.getPartition(database, name, from).location)
     if (!movesPartitions(table) || !exists(source) || foldersFor(table, values).exists(exists))
-      rename
-    else noted(Seq(partitionNote(table)), s"$source" +: values, repairPartition(table))(rename)
+      rename()
+    else noted(Seq(partitionNote(table)), s"$source" +: values, repairPartition(table))(rename())
+  }
+
+  /** A service moves folders with its own rights, so its client may be unable to leave a note. */
+  private def notingIfPossible[T](rename: => T)(withNotes: (() => T) => T): T = {
+    var hasBegun = false
+    try withNotes { () => hasBegun = true; rename }
+    catch { case _: IOException if isService && !hasBegun => rename }
+  }
+
+  /** The note stays if this process is killed, or stops waiting for the service. */
+  private def awaitingAnswer[T](note: RenameNote)(rename: => T): T = {
+    note.write(Nil)
+    val outcome = Try(rename)
+    // Hive often keeps only the text of a cause.
+    val hasTimedOut = outcome.failed.toOption
+      .exists(ExceptionUtils.getStackTrace(_).contains(classOf[SocketTimeoutException].getName))
+    if (!hasTimedOut) note.remove()
+    outcome.get
   }
 
   /** Call it before using a table. If it returns true, ask the metastore again. */
   def settle(table: CatalogTable): Boolean = isManaged(table) && {
     // Made from a URI, a path would keep a trailing slash, and be its own parent.
     val folder = new Path(CatalogUtils.URIToString(table.location)).getParent
-    !isService && settleName(table.database, folder, table.identifier.table) ||
+    settleName(table.database, folder, table.identifier.table) ||
     movesPartitions(table) && ifNoted(partitionNote(table)) { note =>
       repairPartition(table)(note, note.read())
       note.remove()
@@ -67,7 +97,7 @@ private final class Renames(
 
   /** Call it before taking a name for free: its folder may have the only copy of another table. */
   def settleUnused(database: String, name: String): Boolean =
-    !isService && catalog.databaseExists(database) && settleName(database, folderOf(database), name)
+    catalog.databaseExists(database) && settleName(database, folderOf(database), name)
 
   private def settleName(database: String, folder: Path, name: String): Boolean =
     ifNoted(noteIn(folder, lower(name))) { note =>
@@ -79,6 +109,7 @@ private final class Renames(
         repairTable(database, folder)(note, names)
         for (used <- lower(name) +: noted if catalog.tableExists(database, used))
           noteIn(folder, used).remove()
+        if (isService) unansweredNote(folder, names).remove()
       }
     }
 
@@ -110,7 +141,13 @@ private final class Renames(
   )(note: RenameNote, names: Seq[String]): Unit =
     for (case Seq(name, other) <- Seq(names, names.reverse) if liesIn(folder, database, name)) {
       val (home, away) = (new Path(folder, name), new Path(folder, other))
-      if (!catalog.tableExists(database, other)) note.gather(home, Seq(away))
+      val mayBeUnderWay = name == names.head && !exists(home) && exists(away) &&
+        unansweredNote(folder, names).exists
+      if (mayBeUnderWay)
+        throw note.refusal(
+          s"the metastore may still be at work on it, so try again later. If its service has been restarted since, move $away back to $home"
+        )
+      else if (!catalog.tableExists(database, other)) note.gather(home, Seq(away))
       else if (!exists(home) && exists(away))
         throw note.refusal(s"the files of $home may be in $away, whose name another table has now")
     }
@@ -150,7 +187,7 @@ private final class Renames(
     }
 
   private def movesPartitions(table: CatalogTable) =
-    isManaged(table) && table.partitionColumnNames.nonEmpty && (!isService || hasCapitals(table))
+    isManaged(table) && table.partitionColumnNames.nonEmpty
 
   private def isManaged(table: CatalogTable) =
     table.tableType == CatalogTableType.MANAGED && table.storage.locationUri.nonEmpty
@@ -158,6 +195,8 @@ private final class Renames(
   private def hasCapitals(table: CatalogTable) =
     table.partitionColumnNames.exists(it => it != lower(it))
   private def partitionNote(table: CatalogTable) = noteIn(new Path(table.location), "a-partition")
+  private def unansweredNote(folder: Path, names: Seq[String]) =
+    noteIn(folder, names.mkString("", "-to-", "-unanswered"))
   private def noteIn(folder: Path, name: String) =
     new RenameNote(folder.getFileSystem(hadoop), folder, name)
   private def folderOf(database: String) = new Path(catalog.getDatabase(database).locationUri)

@@ -11,7 +11,8 @@ import org.apache.spark.sql.hive.execution.{InsertIntoHiveDirCommand, InsertInto
 
 /**
  * Decides whether a statement that may have taken effect wholly, in part or not at all can be run
- * again. It can only if the lake is then as one whole run would have left it.
+ * again. It can only if the lake is then as one whole run would have left it. [[ReplacedPartitions]]
+ * checks what only the rows can tell.
  */
 private final class Repeatability(session: SparkSession) {
   import Repeatability._

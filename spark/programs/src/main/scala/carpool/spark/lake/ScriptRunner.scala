@@ -8,6 +8,7 @@ import carpool.metadata.common.UserError
 import carpool.metadata.jobs.ScriptProgress
 import carpool.metadata.jobs.WriteLog.Write
 import carpool.spark.commit.WriteRecorder
+import org.apache.commons.lang3.exception.ExceptionUtils
 import org.apache.spark.sql.classic.SparkSession
 
 /**
@@ -111,13 +112,25 @@ final class ScriptRunner(
     val unseen = Option.when(StatementKinds.writesUnseen(script.parsed(index))) {
       recorder.begin(new Write("run statement", s"${index + 1}"))
     }
-    val memo = InterruptedWrite.marking(recorder)(session.run(index))
+    val memo = advising(InterruptedWrite.marking(recorder)(session.run(index)))
     unseen.foreach(_.confirm())
     hasUsersCode ||= session.hasUsersCode
     memos = memos
       .map(_ ++ memo)
       .filter(_.iterator.flatMap(_.values).map(_.length.toLong).sum < MaxMemoChars)
   }
+
+  /** Some repeats turn out to be unsafe only just before their commit. */
+  private def advising[T](statement: => T): T =
+    try statement
+    catch {
+      case NonFatal(failure) =>
+        throw Option(ExceptionUtils.throwableOfType(failure, classOf[ReplacedPartitions.LeftOut]))
+          .fold(failure) { cause =>
+            val advice = notRepeatable(recorder.state.script, "").advice
+            new UserError(s"It was not repeated, because ${cause.getMessage}.$advice")
+          }
+    }
 
   private def confirm(count: Int, clock: ScriptClock): Unit = {
     val encoded =

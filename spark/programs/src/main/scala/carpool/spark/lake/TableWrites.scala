@@ -6,12 +6,16 @@ import carpool.spark.program.compat.StagedCommitProtocol
 import org.apache.spark.sql.SaveMode
 import org.apache.spark.sql.catalyst.catalog.{CatalogTable, ExternalCatalogUtils}
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan
+import org.apache.spark.sql.catalyst.util.CaseInsensitiveMap
 import org.apache.spark.sql.classic.SparkSession
 import org.apache.spark.sql.execution.command.{
   CreateDataSourceTableAsSelectCommand,
   DataWritingCommand
 }
-import org.apache.spark.sql.execution.datasources.InsertIntoHadoopFsRelationCommand
+import org.apache.spark.sql.execution.datasources.{
+  DataSourceUtils,
+  InsertIntoHadoopFsRelationCommand
+}
 import org.apache.spark.sql.hive.execution.InsertIntoHiveTable
 import org.apache.spark.sql.internal.SQLConf
 
@@ -29,19 +33,32 @@ object TableWrites {
       write match {
         case files: InsertIntoHadoopFsRelationCommand =>
           files.catalogTable.foreach(InterruptedWrite.expect(_, files.mode == SaveMode.Append))
-          val check = files.catalogTable
-            .filter(_ => files.mode == SaveMode.Append)
-            .flatMap(checkOfAppend(_, Nil))
+          val check =
+            if (files.mode == SaveMode.Append) files.catalogTable.flatMap(checkOfAppend(_, Nil))
+            else if (overwritesDynamically(files)) ReplacedPartitions.check()
+            else None
           StagedCommitProtocol.withIntent(files.copy(options = files.options ++ check))
         case withHiveSerDe: InsertIntoHiveTable =>
           InterruptedWrite.expect(withHiveSerDe.table, isAppend = !withHiveSerDe.overwrite)
-          if (!withHiveSerDe.overwrite)
-            for ((key, value) <- checkOfAppend(withHiveSerDe.table, staticFolders(withHiveSerDe)))
-              withHiveSerDe.hiveTmpPath.hadoopConf.set(key, value)
+          val check =
+            if (!withHiveSerDe.overwrite)
+              checkOfAppend(withHiveSerDe.table, staticFolders(withHiveSerDe))
+            else if (withHiveSerDe.partition.values.exists(_.isEmpty)) ReplacedPartitions.check()
+            else None
+          for ((key, value) <- check) withHiveSerDe.hiveTmpPath.hadoopConf.set(key, value)
           write
         case _ => write
       }
   }
+
+  private def overwritesDynamically(write: InsertIntoHadoopFsRelationCommand): Boolean =
+    write.mode == SaveMode.Overwrite && write.staticPartitions.size < write.partitionColumns.size &&
+      CaseInsensitiveMap(write.options)
+        .getOrElse(
+          DataSourceUtils.PARTITION_OVERWRITE_MODE,
+          s"${SQLConf.get.partitionOverwriteMode}"
+        )
+        .equalsIgnoreCase("dynamic")
 
   /** @param above the partition's folders that the write does not make itself */
   private def checkOfAppend(table: CatalogTable, above: Seq[String]): Option[(String, String)] =

@@ -1,6 +1,7 @@
 package carpool.spark.lake
 
-import java.io.IOException
+import java.io.{EOFException, IOException}
+import java.net.{SocketTimeoutException, URI}
 import java.nio.file.{Files, Path}
 
 import scala.util.control.ControlThrowable
@@ -16,8 +17,13 @@ import org.junit.jupiter.api.{BeforeEach, Test}
 
 /** Each test takes some of Hive's steps by hand, and then ends the rename as a kill would. */
 class RenamesTest {
-  private val catalog = new InMemoryCatalog
-  private val renames = new Renames(catalog, new Configuration, isService = false)
+  private var isDown = false
+  private val catalog = new InMemoryCatalog {
+    override def tableExists(database: String, table: String): Boolean =
+      if (isDown) throw new IOException("no answer") else super.tableExists(database, table)
+  }
+  private var isService = false
+  private def renames = new Renames(catalog, new Configuration, isService)
   private var lake: Path = _
   private object Killed extends ControlThrowable
 
@@ -84,10 +90,57 @@ class RenamesTest {
     assertFalse(settle("archive"))
   }
 
+  @Test def aTableGetsItsFolderBackAfterAServiceHasDiedInItsRename(): Unit = {
+    isService = true
+    create("ledger")
+    fill("ledger")
+    def dying(): Unit = { move("ledger", "archive"); isDown = true; throw new EOFException }
+    assertThrows(classOf[EOFException], () => renames.ofTable("dw", "ledger", "archive")(dying()))
+    isDown = false
+
+    assertTrue(settle("ledger"))
+    assertHasRows("ledger")
+  }
+
+  @Test def aFolderIsNotMovedWhileAServiceMayStillBeRenamingIt(): Unit =
+    for ((from, to, end) <- Seq(("a", "b", Killed), ("c", "d", new SocketTimeoutException))) {
+      isService = true
+      create(from)
+      fill(from)
+      def unanswered(): Unit = { move(from, to); throw end }
+      assertThrows(end.getClass, () => renames.ofTable("dw", from, to)(unanswered()))
+
+      val message = assertThrows(classOf[UserError], () => settle(from)).getMessage
+      assertTrue(message.contains("may still be at work"), message)
+      assertHasRows(to)
+
+      move(to, from) // The catalog of this test moves the folder itself.
+      catalog.renameTable("dw", from, to)
+      assertTrue(settle(to))
+      assertHasRows(to)
+      assertFalse(settle(to))
+    }
+
+  @Test def aServiceRenamesATableWhoseFilesItsClientCannotReach(): Unit = {
+    isService = true
+    catalog.alterDatabase(CatalogDatabase("dw", "", new URI("unknown://lake/dw"), Map.empty))
+    catalog.createTable(
+      CatalogTable(
+        TableIdentifier("ledger", Some("dw")),
+        CatalogTableType.MANAGED,
+        CatalogStorageFormat.empty.copy(locationUri = Some(new URI("unknown://lake/dw/ledger"))),
+        new StructType
+      ),
+      false
+    )
+    assertEquals("renamed", renames.ofTable("dw", "ledger", "archive")("renamed"))
+  }
+
   @Test def aPartitionsFolderFollowsItsNewNameFromWhereverItWasLeft(): Unit = {
     val steps = Seq("Day=1/Hour=1", "day=2/hour=2", "Day=2/hour=2", "Day=2/Hour=2")
     val cases = steps.map(Seq("Day", "Hour") -> _) :+ (Seq("day") -> "day=1")
-    for (((columns, leftAt), number) <- cases.zipWithIndex) {
+    for (((columns, leftAt), number) <- (cases ++ cases).zipWithIndex) {
+      isService = number >= cases.size
       val table = s"scans$number"
       def spec(value: Int) = columns.map(_ -> s"$value").toMap
       def folder(value: Int) = columns.map(it => s"$it=$value").mkString(s"$table/", "/", "")
