@@ -10,11 +10,9 @@ One page for each bug. [The known issues](../../known-bugs/README.md) say how to
 - [Open: A library's function that a task hands to another thread misses the job's files](library-code-on-another-thread-misses-the-jobs-files.md)
 - [Open: A program fails if it changes exactly one byte of its copy of an added file](one-changed-byte-of-an-added-file-passes-for-damage.md)
 - [Open: A restarted program maps again after `rand()` or a sample without a seed](restarted-program-maps-again-with-bad-lines-or-rand.md)
-- [A script that follows a program of a retry has a later time](script-after-a-retried-program-has-a-later-time.md)
 - [Open: A jar's tasks cannot load a native library that an earlier job has loaded](second-run-cannot-load-its-native-library.md)
 - [Open: Small shuffles send more than 1.5 times their computed load](small-shuffles-exceed-their-load.md)
 - [Open: `carpool reference` fails for a program that has removed the files which it read](some-programs-have-no-reference.md)
-- [In a retry, plain SQL misses the stamps of the program that it needs](sql-in-a-retry-misses-the-stamps-of-its-program.md)
 - [Partly open: the threads and commands that a jar's tasks left running outlived their job](threads-and-commands-of-tasks-outlive-their-job.md)
 
 ## Stated limits
@@ -51,6 +49,8 @@ One page for each bug. [The known issues](../../known-bugs/README.md) say how to
 - [A resumed dynamic overwrite replaced other partitions than its first try](resumed-overwrite-with-a-limit-replaces-other-partitions.md)
 - [A metastore service that was killed in a rename left a table with no rows](metastore-killed-in-a-rename-leaves-an-empty-table.md)
 - [The end of a killed program cut its running maps short, and its retry reused them](end-of-a-killed-program-cuts-its-running-maps-short.md)
+- [In a retry, plain SQL misses the stamps of the program that it needs](sql-in-a-retry-misses-the-stamps-of-its-program.md)
+- [A script that follows a program of a retry has a later time](script-after-a-retried-program-has-a-later-time.md)
 - [After `up --accept-catalog`, the pool ran a complete program again](accepted-catalog-runs-a-complete-program-again.md)
 - [An accepted backup ran a complete program again, if the nodes had gone back too](accepted-backup-repeats-a-program-on-nodes-that-went-back-too.md)
 - [An append to an external table registered the files that a failed job of 0.4.0 left](append-to-an-external-table-registers-unmarked-files.md)

@@ -86,6 +86,55 @@ class RetriesTest {
   }
 
   @Test
+  void aProgramAndTheJobThatNeedsItHaveOneClockInARetry() {
+    Object[] run = failedIngest("spark", "F.current_timestamp()");
+    long retriedAtMillis = System.currentTimeMillis();
+
+    pool.carpool(run).succeeds();
+
+    pool.oracle().assertAnswers(pool.get("mart_spark"), "SELECT 2::BIGINT AS seen");
+    String check =
+        "SELECT count(DISTINCT at) AS stamps, unix_millis(max(at)) < %d AS early FROM raw_spark";
+    pool.carpool("run", pool.job("stamps", check.formatted(retriedAtMillis))).succeeds();
+    pool.oracle().assertAnswers(pool.get("stamps"), "SELECT 2::BIGINT AS stamps, true AS early");
+  }
+
+  @Test
+  void aJobFollowsAProgramThatReadsPythonsClockOnlyOnRequest() {
+    Object[] run = failedIngest("python", "F.lit(datetime.datetime.now())");
+
+    pool.carpool(run).failsSaying("reads the clock", "ingest_python", "--clock real");
+    pool.carpool(run, "--clock", "real").succeeds();
+
+    pool.oracle().assertAnswers(pool.get("mart_python"), "SELECT 2::BIGINT AS seen");
+  }
+
+  /** Gives the command of a night whose program has appended one stamp, and then failed. */
+  private Object[] failedIngest(String name, String stamp) {
+    Path late = pool.folder().write(name + ".late", "");
+    String program =
+        """
+        import datetime, os
+        from pyspark.sql import SparkSession, functions as F
+        rows = SparkSession.builder.getOrCreate().range(1).select(%s.alias("at"))
+        rows.write.mode("append").saveAsTable("raw_%s")
+        assert not os.path.exists("%s")
+        """;
+    pool.folder().write(name + "_stamps.py", program.formatted(stamp, name, late));
+    String jobs =
+        """
+        jobs.ingest_%1$s = { file = "%1$s_stamps.py", restartable = true }
+        jobs.mart_%1$s = { sql = "SELECT count_if(at <= now()) AS seen FROM raw_%1$s", needs = ["ingest_%1$s"] }
+        """;
+    Object[] run = {
+      "run", "--run-id", name, pool.folder().write(name + ".toml", jobs.formatted(name))
+    };
+    pool.carpool(run).failsSaying("AssertionError");
+    pool.folder().resolve(name + ".late").delete();
+    return run;
+  }
+
+  @Test
   void aNightThatWaitedPastMidnightIsRetriedForItsOwnDate() {
     String slow = "jobs.dated = { input = 'grams', mapper = 'sleep 10' }";
     pool.carpool("run", "--detach", pool.folder().write("slow.toml", slow)).succeeds();

@@ -62,6 +62,10 @@ public record NightOrder(
         name, jobs, deadlineMillis, priorities, restarts.withInterrupted(verdicts));
   }
 
+  public NightOrder withRealClock(boolean isReal) {
+    return new NightOrder(name, jobs, deadlineMillis, priorities, restarts.withRealClock(isReal));
+  }
+
   private static Verdict repeatOf(String text) {
     if (!text.matches("\\d{1,9}(\\.\\d{1,9})?")) {
       throw new UserError("--repeat takes a script and a statement's number, as in billing=7.");

@@ -1,6 +1,8 @@
 package carpool.metadata.jobs;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,7 +27,11 @@ public record Decisions(
   public record StripedKey(String table, String column) {}
 
   /** The time that the job's query sees in every attempt of this night, since the epoch. */
-  public record Clock(String night, long micros) {}
+  public record Clock(String night, long micros) {
+    public Instant time() {
+      return Instant.EPOCH.plus(micros, ChronoUnit.MICROS);
+    }
+  }
 
   public Decisions {
     tableSegments = Map.copyOf(tableSegments);

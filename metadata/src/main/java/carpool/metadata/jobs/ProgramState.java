@@ -2,6 +2,8 @@ package carpool.metadata.jobs;
 
 import carpool.metadata.journal.KeptProgram;
 import com.fasterxml.jackson.annotation.JsonInclude;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -28,6 +30,7 @@ import java.util.stream.Stream;
  * @param tries the ids of the latest tries that may have made its {@code writes}
  * @param script null unless it is an SQL script that a later try may resume
  * @param failedTries the latest {@link JobRecord#failedTries} of earlier runs under the job's name
+ * @param clock null unless it runs in a retry
  */
 public record ProgramState(
     boolean restartable,
@@ -43,7 +46,8 @@ public record ProgramState(
     PendingKeep pendingKeep,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> tries,
     @JsonInclude(JsonInclude.Include.NON_NULL) ScriptProgress script,
-    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> failedTries) {
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> failedTries,
+    @JsonInclude(JsonInclude.Include.NON_NULL) ClockUse clock) {
   public static final ProgramState NONE =
       new ProgramState(
           false,
@@ -59,7 +63,8 @@ public record ProgramState(
           PendingKeep.NONE,
           List.of(),
           null,
-          List.of());
+          List.of(),
+          null);
 
   /** For a program that an older release began. That release did not record writes. */
   public static final ProgramState UNKNOWN =
@@ -72,6 +77,24 @@ public record ProgramState(
 
   /** The driver that started a try. */
   public record Site(int pod, int node) {}
+
+  /**
+   * Which times a job of a retry has seen, for the jobs that need it.
+   *
+   * @param micros since the epoch. The real clock was read from then on, and the run's until then.
+   */
+  public record ClockUse(long micros, boolean real) {
+    /** For a job that may read the real clock, and has not started. */
+    public static final ClockUse ALLOWED = new ClockUse(0, true);
+
+    public static ClockUse at(Instant time, boolean real) {
+      return new ClockUse(ChronoUnit.MICROS.between(Instant.EPOCH, time), real);
+    }
+
+    public Instant time() {
+      return Instant.EPOCH.plus(micros, ChronoUnit.MICROS);
+    }
+  }
 
   /**
    * Whether the record still holds a complete run that a retry may keep, although the job's state
@@ -189,7 +212,8 @@ public record ProgramState(
         PendingKeep.NONE,
         inheritedWrites.isEmpty() ? List.of() : tries,
         null,
-        failedTries);
+        failedTries,
+        null);
   }
 
   public ProgramState withWrites(UnaryOperator<WriteLog> change) {
@@ -211,6 +235,14 @@ public record ProgramState(
 
   public ProgramState withFailedTries(List<String> ids) {
     return edited(draft -> draft.failedTries = ids);
+  }
+
+  public ProgramState withClock(ClockUse use) {
+    return edited(draft -> draft.clock = use);
+  }
+
+  public boolean readsRealClock() {
+    return clock != null && clock.real();
   }
 
   public ProgramState withRefused(boolean value) {
@@ -246,7 +278,8 @@ public record ProgramState(
         draft.pendingKeep,
         draft.tries,
         draft.script,
-        draft.failedTries);
+        draft.failedTries,
+        draft.clock);
   }
 
   private final class Draft {
@@ -262,5 +295,6 @@ public record ProgramState(
     List<String> tries = tries();
     ScriptProgress script = script();
     List<String> failedTries = failedTries();
+    ClockUse clock = clock();
   }
 }

@@ -12,13 +12,15 @@ import java.util.Set;
  * @param parameters a digest of the night's name and its parameters, or empty without a night file
  * @param keep the programs whose complete runs stand, whatever has become of their inputs
  * @param interrupted what to do with the interrupted statement of each of these scripts
+ * @param realClock whether the user has given {@code --clock real}
  */
 public record RestartOptions(
     Set<String> restartable,
     boolean forgetWrites,
     String parameters,
     Set<String> keep,
-    Map<String, ScriptProgress.Verdict> interrupted) {
+    Map<String, ScriptProgress.Verdict> interrupted,
+    boolean realClock) {
   public static final RestartOptions NONE = new RestartOptions(Set.of(), false);
 
   public RestartOptions {
@@ -28,7 +30,7 @@ public record RestartOptions(
   }
 
   public RestartOptions(Set<String> restartable, boolean forgetWrites, String parameters) {
-    this(restartable, forgetWrites, parameters, Set.of(), Map.of());
+    this(restartable, forgetWrites, parameters, Set.of(), Map.of(), false);
   }
 
   public RestartOptions(Set<String> restartable, boolean forgetWrites) {
@@ -36,10 +38,15 @@ public record RestartOptions(
   }
 
   public RestartOptions withKeep(Set<String> programs) {
-    return new RestartOptions(restartable, forgetWrites, parameters, programs, interrupted);
+    return new RestartOptions(
+        restartable, forgetWrites, parameters, programs, interrupted, realClock);
   }
 
   public RestartOptions withInterrupted(Map<String, ScriptProgress.Verdict> verdicts) {
-    return new RestartOptions(restartable, forgetWrites, parameters, keep, verdicts);
+    return new RestartOptions(restartable, forgetWrites, parameters, keep, verdicts, realClock);
+  }
+
+  public RestartOptions withRealClock(boolean isReal) {
+    return new RestartOptions(restartable, forgetWrites, parameters, keep, interrupted, isReal);
   }
 }

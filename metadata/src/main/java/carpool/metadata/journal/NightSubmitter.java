@@ -16,6 +16,7 @@ import carpool.metadata.jobs.JobRecord;
 import carpool.metadata.jobs.JobStore;
 import carpool.metadata.jobs.NeededRun;
 import carpool.metadata.jobs.Night;
+import carpool.metadata.jobs.ProgramState.ClockUse;
 import carpool.metadata.jobs.RestartOptions;
 import carpool.metadata.jobs.RunIdentity;
 import carpool.metadata.jobs.WriteLog;
@@ -199,6 +200,7 @@ final class NightSubmitter {
     RetryRules.Outcome outcome = RetryRules.apply(night, restarts, jobs, ranLongAgo);
     Map<String, JobRecord> records = new HashMap<>(outcome.records());
     restoreClocks(night, jobs, records);
+    jobs.forEach(job -> allowRealClock(job, restarts, records));
     for (int i = 0; i < names.size(); i++) {
       store.put(transaction, entries.get(i), records.get(names.get(i)));
     }
@@ -224,13 +226,13 @@ final class NightSubmitter {
 
   /**
    * A retry has the time and the seeds of its first attempt. If another run has had a job's name
-   * since, only the history still knows them. SQL that the retry adds to the run gets its time too.
+   * since, only the history still knows them. A job that the retry adds to the run gets its time
+   * too.
    */
   private void restoreClocks(Night night, List<SubmittedJob> jobs, Map<String, JobRecord> records) {
     List<String> names =
         jobs.stream()
             .filter(job -> !job.joins())
-            .filter(job -> !job.job().isProgram() || job.isScript() || !job.isRetry())
             .map(SubmittedJob::name)
             .filter(name -> records.get(name).state() == JobRecord.State.QUEUED)
             .filter(name -> records.get(name).clockFor(night).isEmpty())
@@ -242,14 +244,22 @@ final class NightSubmitter {
         journal.history().attemptsAt(night.runId(), List.copyOf(records.keySet()));
     for (String name : names) {
       List<AttemptTimes> own = attempts.stream().filter(it -> it.jobs().contains(name)).toList();
-      Job job = records.get(name).job();
-      if (own.isEmpty()
-          && (!job.isProgram() || ApplicationSpec.of(job).form() == ApplicationSpec.Form.SQL)) {
+      if (own.isEmpty()) {
         own = attempts;
       }
       if (!own.isEmpty()) {
         records.put(name, withClockOf(own, records.get(name), night.runId()));
       }
+    }
+  }
+
+  /** A job that has read the real clock goes on with it, or its stamps would go back. */
+  private static void allowRealClock(
+      SubmittedJob job, RestartOptions restarts, Map<String, JobRecord> records) {
+    JobRecord record = records.get(job.name());
+    boolean hasReadIt = job.isRetry() && job.earlier().program().readsRealClock();
+    if ((restarts.realClock() || hasReadIt) && record.program().clock() == null) {
+      records.put(job.name(), record.withProgram(record.program().withClock(ClockUse.ALLOWED)));
     }
   }
 

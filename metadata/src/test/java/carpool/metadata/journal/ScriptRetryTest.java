@@ -150,7 +150,7 @@ class ScriptRetryTest extends OneKeeper {
       nights.update(daily, now -> now.withState(FAILED).withSeconds(86_400));
       nights.run("tuesday").forgetWrites().submit(daily);
 
-      Instant start = RetriedScript.of(pool.journal(), "daily").orElseThrow().start();
+      Instant start = RetryClock.of(pool.journal(), "daily").start().orElseThrow();
       assertThat(start).isAfter(stamp);
       stamp = start;
     }
@@ -165,32 +165,9 @@ class ScriptRetryTest extends OneKeeper {
     nights.fail(after);
     nights.run("tuesday").submit(daily, after);
 
-    Instant began = RetriedScript.beginningOf(pool.journal(), "daily").orElseThrow();
-    assertThat(RetriedScript.of(pool.journal(), "daily").orElseThrow().start())
+    Instant began = RetryClock.of(pool.journal(), "daily").beginning().orElseThrow();
+    assertThat(RetryClock.of(pool.journal(), "daily").start().orElseThrow())
         .isBetween(began, began.plusSeconds(1));
-  }
-
-  @Test
-  void itFollowsTheClockOfANeededProgramOnlyIfThatRanInARetry() {
-    Job ingest = SimulatedNights.program("ingest");
-    Job mart = SimulatedNights.needing(daily, ingest);
-    for (boolean fails : List.of(true, false)) {
-      nights.run("fails " + fails).submit(ingest, mart);
-      String first = nights.record(mart).night();
-      if (fails) {
-        nights.fail(ingest);
-      } else {
-        nights.complete(ingest);
-      }
-      nights.fail(mart);
-      nights.run("fails " + fails).submit(ingest, mart);
-      nights.complete(ingest);
-      planFor(first);
-
-      assertThat(RetriedScript.of(pool.journal(), "daily").orElseThrow().followsARetriedProgram())
-          .isEqualTo(fails);
-      nights.fail(mart);
-    }
   }
 
   private void planFor(String firstAttempt) {

@@ -65,6 +65,7 @@ public final class SimulatedNights {
     private boolean replace;
     private boolean forgetWrites;
     private boolean detached;
+    private boolean realClock;
     private String parameters = "";
     private Set<String> restartable = Set.of();
     private Set<String> keep = Set.of();
@@ -91,6 +92,11 @@ public final class SimulatedNights {
 
     Command forgetWrites() {
       forgetWrites = true;
+      return this;
+    }
+
+    Command realClock() {
+      realClock = true;
       return this;
     }
 
@@ -124,7 +130,8 @@ public final class SimulatedNights {
       String id = UUID.randomUUID().toString();
       var night =
           new Night(id, List.of(jobs), 0, true, again, 0, "", 0, Map.of(), detached, runId, user);
-      var options = new RestartOptions(restartable, forgetWrites, parameters, keep, verdicts);
+      var options =
+          new RestartOptions(restartable, forgetWrites, parameters, keep, verdicts, realClock);
       return journal.submit(journal.withOriginalFolders(night), null, replace, options)
           ? Stream.of(jobs).map(job -> record(job).state()).toList()
           : List.of();

@@ -52,6 +52,28 @@ class InterruptedWriteTest extends InterruptedWrites {
   }
 
   @Test
+  void aScriptThatFollowsAProgramOfARetryHasTheFirstAttemptsTime() {
+    Path late = pool.folder().write("late", "");
+    pool.folder()
+        .write("ingest.py", "import os\nassert not os.path.exists('%s')\n".formatted(late));
+    String jobs =
+        """
+        jobs.ingest.file = "ingest.py"
+        jobs.mart = { sql = "SELECT concat('ends at ', unix_millis(now()))", needs = ["ingest"] }
+        """;
+    Path night = pool.folder().write("marts.toml", jobs);
+    run(night).failsSaying("AssertionError");
+    pool.folder().resolve("late").delete();
+    long retriedAtMillis = System.currentTimeMillis();
+
+    run(night).succeeds();
+
+    String printed = pool.carpool("logs", "mart").succeeds().out();
+    assertThat(Long.parseLong(printed.replaceFirst("(?s).*ends at (\\d+).*", "$1")))
+        .isLessThan(retriedAtMillis);
+  }
+
+  @Test
   void anAppendIsRepeatedOnlyOnceItsFilesAreGone() {
     String insert = "INSERT INTO fees PARTITION (Depot = 'oslo') SELECT id FROM range(0, 4, 1, 2)";
     Path script = interrupted("fees", "STORED AS PARQUET", insert);

@@ -112,6 +112,24 @@ public final class RunCommand extends PoolCommand {
               + " taken effect.")
   private Map<String, Integer> skip = new HashMap<>();
 
+  enum Clock {
+    RUN,
+    REAL
+  }
+
+  /**
+   * {@code real} lets a job find the stamps of a program that calls {@code datetime.now()}. It is
+   * not the default because "the last hour" then ends in the retry. Give it when a job asks for it,
+   * or when a program needs Spark's clock to move. See journal/retry-clock.md.
+   */
+  @Option(
+      names = "--clock",
+      paramLabel = "run|real",
+      description =
+          "The time that a retry's programs see, and so the jobs that need them. Default: run,"
+              + " which is that of the first attempt.")
+  private Clock clock = Clock.RUN;
+
   @Option(
       names = "--cache",
       split = ",",
@@ -164,6 +182,7 @@ public final class RunCommand extends PoolCommand {
     return settings
         .applyTo(choice.read(paths, programs, settings.metastore(local), today))
         .withRestarts(restartable, forgetWrites, keep)
-        .withVerdicts(repeat, skip);
+        .withVerdicts(repeat, skip)
+        .withRealClock(clock == Clock.REAL);
   }
 }

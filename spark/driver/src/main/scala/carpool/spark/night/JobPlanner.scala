@@ -1,8 +1,6 @@
 package carpool.spark.night
 
 import java.nio.charset.StandardCharsets.UTF_8
-import java.time.Instant
-import java.time.temporal.ChronoUnit
 
 import scala.concurrent.Future
 import scala.jdk.CollectionConverters._
@@ -14,9 +12,11 @@ import scala.util.chaining._
 import carpool.link.Digest
 import carpool.metadata.Pool
 import carpool.metadata.catalog.Table
-import carpool.metadata.jobs.{Decisions, JobRecord, Night, Output, Redactor, SharedStages}
+import carpool.metadata.jobs.{Decisions, Job, JobRecord, Night, Output, Redactor, SharedStages}
 import carpool.metadata.journal.CrashMarkers.Phase
+import carpool.metadata.journal.RetryClock
 import carpool.planner.Prices
+import carpool.spark.clock.ClockGap
 import carpool.spark.common.RedactedConsole
 import carpool.spark.plan.Snapshot
 import carpool.spark.plan.jobs.JobPlan
@@ -43,7 +43,10 @@ private[spark] final class JobPlanner(podContext: NightContext) extends Logging 
             journal.inputs.tablesOf(record.job, loaded(record.job.name).asJava).asScala.toSeq
           val firstAttempt = record.identity.firstAttemptOf(night)
           val seed = Digest.of(s"$firstAttempt ${record.job.name}".getBytes(UTF_8)).low
-          val clock = clockOf(night, record)
+          val retry = new RetryClock(journal, night, record)
+          val clock = retry.decide()
+          if (record.job.kind == Job.SQL)
+            ClockGap.of(retry).foreach(_.check(clock.time, record.job, Iterator(record.job.text)))
           def decisions(read: Seq[Snapshot]) =
             decide(night, record, JobPlan.segmentsOf(read), read, clock)
           JobPlan(
@@ -180,24 +183,8 @@ private[spark] final class JobPlanner(podContext: NightContext) extends Logging 
   /** Blocks. Nobody knows which tables an application will read, so it is sized for any. */
   def decideForApplication(night: Night, record: JobRecord): Decisions = {
     val all = podContext.pool.snapshots.read.tablesFor(record).asScala.toSeq.map(new Snapshot(_))
-    decide(night, record, java.util.Map.of(), all, clockOf(night, record))
+    decide(night, record, java.util.Map.of(), all, new RetryClock(journal, night, record).decide())
   }
-
-  /**
-   * The time at which the job was first planned for this night, or for the one that it retries. If
-   * that one never came to the job, it is the time at which it would have.
-   */
-  private def clockOf(night: Night, record: JobRecord): Decisions.Clock =
-    record.clockFor(night).toScala.getOrElse {
-      val firstAttempt = record.identity.firstAttemptOf(night)
-      val time =
-        if (firstAttempt == night.id) Instant.now
-        else
-          journal.history
-            .timeOfUnreached(record.job.name, night.runId, firstAttempt)
-            .orElse(Instant.now)
-      new Decisions.Clock(firstAttempt, ChronoUnit.MICROS.between(Instant.EPOCH, time))
-    }
 
   /** Earlier decisions stand while the tables do, so that a second attempt has the same stages. */
   private def decide(

@@ -1,10 +1,11 @@
 package carpool.spark.lake
 
-import java.time.{Instant, LocalDate}
+import java.time.{Instant, LocalDate, ZoneId}
 
 import scala.util.Try
 
 import carpool.metadata.common.UserError
+import carpool.spark.clock.ClockUses
 import org.apache.spark.sql.catalyst.analysis.UnresolvedExecuteImmediate
 import org.apache.spark.sql.catalyst.plans.logical.{CompoundBody, CreateView}
 import org.apache.spark.sql.catalyst.util.DateTimeUtils
@@ -13,9 +14,9 @@ import org.apache.spark.sql.execution.CommandExecutionMode
 import org.apache.spark.sql.execution.command.CreateViewCommand
 
 /**
- * A script's clock can have a later date than its run: if it needs a program that ran in a retry, or
- * starts over after a try that ran past midnight. It would then compute another day than the run is
- * for. A statement that only stamps its rows with the present time may go on.
+ * A script's clock has a later date than its run if it starts over after a try that ran past midnight.
+ * It would then compute another day than the run is for. A statement that only stamps its rows with
+ * the present time may go on.
  */
 private object RunDate {
   private val EarlyCall = """(?i)\b(identifier|range)\s*\(""".r
@@ -23,31 +24,39 @@ private object RunDate {
 
   /** @param began when the first attempt at the run did */
   def requireSameFor(session: SparkSession, sql: String, began: Instant, now: Instant): Unit = {
-    val zone = DateTimeUtils.getZoneId(session.sessionState.conf.sessionLocalTimeZone)
+    val zone = zoneOf(session)
     val day = LocalDate.ofInstant(began, zone)
-    lazy val parsed = session.sessionState.sqlParser.parsePlan(sql)
-    def computesWithClock = StatementKinds.revealed(parsed) match {
-      case _ if earlyParts(sql).exists(ClockUses.InText.findFirstIn(_).nonEmpty) => true
-      case _: CreateView | _: CreateViewCommand => false
-      case dynamic: UnresolvedExecuteImmediate =>
-        val text = ClockUses.valueOf(session, dynamic.sqlStmtStr)
-        ClockUses.InText.findFirstIn(s"$sql ${text.getOrElse("")}").nonEmpty
-      // To analyse these is to run them.
-      case kind if kind.isInstanceOf[CompoundBody] || StatementKinds.writesUnseen(parsed) =>
-        ClockUses.InText.findFirstIn(sql).nonEmpty
-      // A partition's value is no expression.
-      case _ if ClockUses.TypedLiteral.findFirstIn(sql).nonEmpty => true
-      case _ =>
-        Try(session.sessionState.executePlan(parsed, CommandExecutionMode.SKIP).analyzed).toOption
-          .exists(new ClockUses(_).areMoreThanStamps)
-    }
-    if (day != LocalDate.ofInstant(now, zone) && session.withActive(computesWithClock))
+    if (day != LocalDate.ofInstant(now, zone) && computesWith(session, sql, ClockUses.DateOrTime))
       throw new UserError(
         s"it was not run, because it reads the clock, and this retries a run that began on $day. " +
           s"Write DATE '$day' or a parameter in place of the clock, and retry. To compute today, " +
           "give a new --run-id."
       )
   }
+
+  def zoneOf(session: SparkSession): ZoneId =
+    DateTimeUtils.getZoneId(session.sessionState.conf.sessionLocalTimeZone)
+
+  /** Whether the statement may do more with those readings than stamp its rows. */
+  def computesWith(session: SparkSession, sql: String, readings: ClockUses.Readings): Boolean =
+    session.withActive {
+      def reads(text: String) = readings.inText.findFirstIn(text).nonEmpty
+      val parsed = session.sessionState.sqlParser.parsePlan(sql)
+      StatementKinds.revealed(parsed) match {
+        case _ if earlyParts(sql).exists(reads) => true
+        case _: CreateView | _: CreateViewCommand => false
+        case dynamic: UnresolvedExecuteImmediate =>
+          reads(s"$sql ${ClockUses.valueOf(session, dynamic.sqlStmtStr).getOrElse("")}")
+        // To analyse these is to run them.
+        case kind if kind.isInstanceOf[CompoundBody] || StatementKinds.writesUnseen(parsed) =>
+          reads(sql)
+        // A partition's value is no expression.
+        case _ if readings.typedLiteral.findFirstIn(sql).nonEmpty => true
+        case _ =>
+          Try(session.sessionState.executePlan(parsed, CommandExecutionMode.SKIP).analyzed).toOption
+            .exists(new ClockUses(_, readings).areMoreThanStamps)
+      }
+    }
 
   /** The parts of a statement that Spark makes constants of while it analyses it. */
   private def earlyParts(sql: String): Iterator[String] =

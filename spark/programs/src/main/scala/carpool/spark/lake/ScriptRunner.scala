@@ -8,6 +8,7 @@ import carpool.metadata.common.UserError
 import carpool.metadata.jobs.ScriptProgress
 import carpool.metadata.jobs.WriteLog.Write
 import carpool.spark.commit.WriteRecorder
+import carpool.spark.clock.ClockGap
 import org.apache.commons.lang3.exception.ExceptionUtils
 import org.apache.spark.sql.classic.SparkSession
 
@@ -18,8 +19,7 @@ import org.apache.spark.sql.classic.SparkSession
  *
  * @param tell adds a note to the job's report
  * @param firstAttempt in a retry, the time with which the script starts from its first statement
- * @param followsARetriedProgram whether it needs a program that has read the real clock since then. It
- *   then reads that clock too, or the program's stamps would be in its future.
+ * @param gap if it needs a program that has read the real clock in a retry
  * @param began when the run's first attempt came to the script
  */
 final class ScriptRunner(
@@ -29,7 +29,7 @@ final class ScriptRunner(
     print: String => Unit,
     tell: String => Unit,
     firstAttempt: Option[Instant] = None,
-    followsARetriedProgram: Boolean = false,
+    gap: Option[ClockGap] = None,
     began: Option[Instant] = None
 ) {
   import ScriptRunner._
@@ -46,21 +46,18 @@ final class ScriptRunner(
     val found = recorder.state
     hasUsersCode = script.callsJava || found.script != null
     val fromTheStart = ScriptClock.fromTheStart(
-      firstAttempt.filterNot(_ => followsARetriedProgram),
+      firstAttempt,
       began.filter(_ => firstAttempt.nonEmpty || found.script != null)
     )
     def sessionWith(spark: SparkSession, clock: ScriptClock) =
-      new ScriptSession(
-        script,
-        spark,
-        print,
-        clock,
-        firstAttempt.filter(_ => followsARetriedProgram)
-      )
+      new ScriptSession(script, spark, print, clock, gap)
     Option(found.script).filterNot(_ => found.writes.isEmpty) match {
       case None => runFrom(0, sessionWith(session, fromTheStart))
       case Some(progress) =>
-        val clock = ScriptClock.recordedIn(Memo.decode(progress.memos)).getOrElse(fromTheStart)
+        val clock = ScriptClock
+          .recordedIn(Memo.decode(progress.memos))
+          .filterNot(recorded => isBehind(recorded) && !isBehind(fromTheStart)) // By --clock real.
+          .getOrElse(fromTheStart)
         val first = sessionWith(session, clock)
         val toResuming = objectionTo(progress, first)
         // This comes after the session is rebuilt, whose settings may be needed to reach the files.
@@ -82,6 +79,9 @@ final class ScriptRunner(
         }
     }
   }
+
+  private def isBehind(clock: ScriptClock) =
+    gap.exists(it => clock.standsAt.exists(_.isBefore(it.since)))
 
   private def resume(progress: ScriptProgress, session: ScriptSession): Unit = {
     val earlier = Memo.decode(progress.memos)

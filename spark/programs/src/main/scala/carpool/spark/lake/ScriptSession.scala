@@ -1,9 +1,9 @@
 package carpool.spark.lake
 
-import java.time.Instant
 import java.util.{Base64, Locale}
 
 import carpool.metadata.common.UserError
+import carpool.spark.clock.ClockGap
 import carpool.spark.program.protocol.SparkClock
 import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.catalyst.analysis.{
@@ -30,7 +30,7 @@ private final class ScriptSession(
     val session: SparkSession,
     print: String => Unit,
     val clock: ScriptClock,
-    mustKeepDateOf: Option[Instant]
+    gap: Option[ClockGap]
 ) {
   import ScriptSession._
 
@@ -104,7 +104,11 @@ private final class ScriptSession(
   private def requireSoundClock(index: Int): Unit = {
     val sql = script.sql(index)
     clock.mustKeepDateOf.foreach(RunDate.requireSameFor(session, sql, _, clock.timeOf(0)))
-    mustKeepDateOf.foreach(RunDate.requireSameFor(session, sql, _, clock.timeOf(index)))
+    gap.foreach {
+      _.check(clock.timeOf(index), Some(RunDate.zoneOf(session)))(
+        RunDate.computesWith(session, sql, _)
+      )
+    }
     clock.standsAt.foreach(TimeTravel.requireBefore(session, sql, _))
   }
 

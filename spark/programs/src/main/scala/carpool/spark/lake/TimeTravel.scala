@@ -3,6 +3,7 @@ package carpool.spark.lake
 import java.time.Instant
 
 import carpool.metadata.common.UserError
+import carpool.spark.clock.ClockUses
 import org.apache.spark.sql.catalyst.analysis.RelationTimeTravel
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.classic.SparkSession
@@ -30,7 +31,7 @@ private object TimeTravel {
           case _ => false
         }
     if (
-      Seq(AsOf, ClockUses.InText)
+      Seq(AsOf, ClockUses.DateOrTime.inText)
         .forall(_.findFirstIn(sql).nonEmpty) && session.withActive(mayMissSnapshots)
     )
       throw new UserError(

@@ -53,6 +53,9 @@ final class WriteRecorder(
     requireFresh()
   }
 
+  /** Call it in a retry, before the program reads the clock. */
+  def recordClock(use: ProgramState.ClockUse): Unit = update(_.withClock(use))
+
   /** As it is in the journal now. */
   def state: ProgramState = synchronized(journal(identity))
 

@@ -13,9 +13,11 @@ import carpool.link.RefusedException
 import carpool.metadata.common.{UnavailableException, UserError}
 import carpool.metadata.jobs.ApplicationSpec.Form
 import carpool.metadata.jobs.{ApplicationSpec, Job, Redactor}
-import carpool.metadata.journal.RetriedScript
+import carpool.metadata.jobs.ProgramState.ClockUse
+import carpool.metadata.journal.RetryClock
 import carpool.node.process.ExitStatus
 import carpool.spark.commit.{HadoopWrites, WriteRecorder}
+import carpool.spark.clock.{ClockGap, ProgramClock, ProgramCode}
 import carpool.spark.common.{Settings, ZstdLibrary}
 import carpool.spark.lake.{Metastore, MetastoreCalls, Script, ScriptRunner, ScriptSandbox}
 import carpool.spark.program.client.reads.{InputFiles, ListedColumns, PartialReads}
@@ -122,7 +124,7 @@ object ApplicationMain {
     application.catalogChoice.checkSubmitted(new SparkConf)
     patches
     if (hasNewClasses) DeltaOptimizedWrites.leaveOutShuffle(workspace.classLoader)
-    if (hasNewClasses && application.spec.form == Form.SQL)
+    if (hasNewClasses && application.spec.form != Form.CONNECT)
       SparkClock.installInDelta(workspace.classLoader)
     watchWrites(application)
   }
@@ -151,6 +153,7 @@ object ApplicationMain {
     val arguments = spec.arguments.asScala.toSeq
     // A jar may end with System.exit.
     val atExit = sys.addShutdownHook(haltIfDamaged(application))
+    if (spec.form == Form.PYTHON || spec.form == Form.JAR) setClock(application)
     val (status, isClean) = spec.form match {
       case Form.PYTHON =>
         new PythonProgram(workspace, spec.environment.asScala.toMap)
@@ -168,12 +171,28 @@ object ApplicationMain {
     status -> isClean
   }
 
+  private def setClock(application: Application): Unit = for (recorder <- WriteRecorder.current) {
+    import application.{job, spec, workspace}
+    val files = job.files.asScala.toSeq.map(file => workspace.folder.resolve(file.name))
+    val clock = RetryClock.of(application.pool.journal, job.name)
+    ProgramClock.set(
+      clock,
+      job,
+      ProgramCode.of(spec, files),
+      recorder.recordClock,
+      application.tell
+    )
+  }
+
   private def runScript(application: Application): Boolean = {
     import application.{job, launch, spec, tell}
     SparkClock.install()
     val session = SparkSession.builder().getOrCreate()
     val basis = Metastore.current.fold("")(_.address) + launch.neededOutputs
-    val retry = RetriedScript.of(application.pool.journal, job.name).toScala
+    val clock = RetryClock.of(application.pool.journal, job.name)
+    val start = clock.start.toScala
+    for (time <- start)
+      WriteRecorder.current.get.recordClock(ClockUse.at(time.plus(RetryClock.SPAN), false))
     ScriptSandbox.around(job, Metastore.isInUse) { sandbox =>
       val script = new Script(session, spec.main, spec.sql, basis, Redactor.of(job), sandbox)
       val runner =
@@ -183,9 +202,9 @@ object ApplicationMain {
           WriteRecorder.current.get,
           System.out.println,
           tell,
-          retry.map(_.start),
-          retry.exists(_.followsARetriedProgram),
-          RetriedScript.beginningOf(application.pool.journal, job.name).toScala
+          start,
+          ClockGap.of(clock),
+          clock.beginning.toScala
         )
       runner.run(session)
       !runner.mayHaveRunUsersCode && !JavaCalls.wereMade

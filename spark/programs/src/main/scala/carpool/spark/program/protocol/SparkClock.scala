@@ -14,7 +14,7 @@ import org.apache.spark.sql.catalyst.util.DateTimeUtils
 import org.apache.spark.sql.types.{StringType, TimestampType}
 
 /**
- * The time that SQL sees in this process. It is the real one, unless a script has set another. Spark
+ * The time that SQL sees in this process. It is the real one, unless a script or a retry has set another. Spark
  * reads it while it parses, analyses and optimises, also in stored views and in columns' defaults, so
  * no change to a statement's text or plan would reach every use.
  */
@@ -22,6 +22,7 @@ object SparkClock {
   private val Self = getClass.getName.stripSuffix("$")
 
   @volatile private var fixed = Option.empty[Instant]
+  private var creepsUntil = Option.empty[Instant]
 
   /** Until this is called, [[at]] has no effect on Spark. */
   def install(): Unit = patched
@@ -40,8 +41,17 @@ object SparkClock {
     finally fixed = None
   }
 
+  /** From now on each reading gives a microsecond more than the last, until it has come to `end`. */
+  def creep(start: Instant, end: Instant): Unit = {
+    install()
+    synchronized { fixed = Some(start); creepsUntil = Some(end) }
+  }
+
   /** For the patched methods. */
-  def in(zone: ZoneId): Clock = fixed.fold(Clock.system(zone))(Clock.fixed(_, zone))
+  def in(zone: ZoneId): Clock = synchronized {
+    fixed = fixed.map(time => if (creepsUntil.exists(time.isBefore)) time.plusNanos(1000) else time)
+    fixed.fold(Clock.system(zone))(Clock.fixed(_, zone))
+  }
 
   /** For the patched optimiser. A task would give the real date to a text such as `08:30`. */
   def withDates(plan: LogicalPlan): LogicalPlan = fixed.fold(plan) { time =>

@@ -1,7 +1,8 @@
-package carpool.spark.lake
+package carpool.spark.clock
 
 import scala.collection.mutable
 import scala.util.Try
+import scala.util.matching.Regex
 
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.plans.logical._
@@ -9,7 +10,7 @@ import org.apache.spark.sql.classic.SparkSession
 import org.apache.spark.sql.types.{DateType, StringType, TimestampNTZType, TimestampType}
 
 /** Follows the present time through an analysed statement. A stamp is a column that is only that time. */
-private final class ClockUses(statement: LogicalPlan) {
+final class ClockUses(statement: LogicalPlan, readings: ClockUses.Readings) {
   import ClockUses._
 
   private val operators = operatorsIn(statement)
@@ -49,25 +50,36 @@ private final class ClockUses(statement: LogicalPlan) {
   }
 
   private def readsClock(expression: Expression): Boolean = expression match {
-    case _: CurrentDate => true
+    case _: CurrentDate => readings.hasDates
     case subquery: SubqueryExpression => subquery.plan.output.exists(isStamp)
     // Spark has made a constant of a column's default.
-    case date @ Literal(_: Int, DateType) if textOf(date).exists(InText.findFirstIn(_).nonEmpty) =>
+    case date @ Literal(_: Int, DateType)
+        if textOf(date).exists(readings.inText.findFirstIn(_).nonEmpty) =>
       true
     // A view's text is parsed again for each use.
-    case literal: Literal => textOf(literal).exists(TypedLiteral.matches)
-    case _ => isStamp(expression) || parsesANamedTime(expression)
+    case literal: Literal => textOf(literal).exists(readings.typedLiteral.matches)
+    case _ => isStamp(expression) || parsesANamedTime(expression, readings)
   }
 }
 
-private object ClockUses {
-  val NamedTime = """\s*(?i:now|today|yesterday|tomorrow)\s*"""
-  val TypedLiteral = raw"""(?i)\b(date|timestamp\w*)\s*['"]$NamedTime['"]""".r
+object ClockUses {
 
-  /** Matches the words with which SQL may read the clock. */
-  val InText =
-    ("""(?i)\b(current_date|curdate|current_timestamp|localtimestamp|now\s*\(|unix_timestamp\s*\(\s*\))""" +
-      s"|['\"]$NamedTime['\"]").r
+  /** The ways of reading the clock that count, as patterns. */
+  final class Readings private[ClockUses] (val hasDates: Boolean) {
+    private val days = if (hasDates) "|today|yesterday|tomorrow" else ""
+    private val dates = if (hasDates) "current_date|curdate|" else ""
+
+    val namedTime: String = raw"""\s*(?i:now$days)\s*"""
+    val typedLiteral: Regex = raw"""(?i)\b(date|timestamp\w*)\s*['"]$namedTime['"]""".r
+
+    /** Matches the words with which SQL may read the clock. */
+    val inText: Regex =
+      (raw"""(?i)\b(${dates}current_timestamp|localtimestamp|now\s*\(|unix_timestamp\s*\(\s*\))""" +
+        s"|['\"]$namedTime['\"]").r
+  }
+
+  val DateOrTime = new Readings(hasDates = true)
+  val TimeOfDay = new Readings(hasDates = false)
 
   def operatorsIn(plan: LogicalPlan): Seq[LogicalPlan] =
     (plan.children ++ plan.innerChildren)
@@ -86,9 +98,9 @@ private object ClockUses {
     stop <- literal.origin.stopIndex
   } yield sql.slice(start, stop + 1)
 
-  private def parsesANamedTime(call: Expression): Boolean =
+  private def parsesANamedTime(call: Expression, readings: Readings): Boolean =
     call.children.exists {
-      case Literal(text, _: StringType) => s"$text".matches(NamedTime)
+      case Literal(text, _: StringType) => s"$text".matches(readings.namedTime)
       case _ => false
     } && Seq(DateType, TimestampType, TimestampNTZType).contains(call.dataType)
 }
