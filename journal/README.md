@@ -84,6 +84,7 @@ mostly taken once, on a busy machine; [BENCHMARKS.md](../BENCHMARKS.md) has the 
 - [The whole night, as the faster operators landed](night-figures.md)
 - [Benchmarks of versions 0.1.0 to 0.3.0](earlier-benchmarks.md)
 - [A retry says that it is one](run-ids.md)
+- [A retry's options name their job](retry-options.md)
 - [One clock for a retry](retry-clock.md)
 - [A night reads the tables as they were at its submission](snapshots.md)
 - [A night does not succeed while one of its outputs is lost](lost-outputs.md)

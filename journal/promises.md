@@ -132,7 +132,7 @@ A node's disk budget covers its executor's spills, which are measured twice a se
 
 Map outputs and verified units stay on the nodes' disks under the stage's fingerprint, and a driver asks for them before it maps.
 The fingerprint covers the plan, the chunks, the settings and the version ([journal/fingerprints.md](fingerprints.md)), so
-a change to any of those gives another name. Users' code may read anything, be it a program's function, a streaming job's script or a `TRANSFORM`. So its stages keep their names only for a restart, an identical rerun after a fault, or [a retry with the same `--run-id`](../docs/nights.md#running-a-night-again). So do a program's stages that parse timestamps without a format.
+a change to any of those gives another name. Users' code may read anything, be it a program's function, a streaming job's script or a `TRANSFORM`. So its stages keep their names only for a restart, an identical rerun after a fault, or [a retry with the same `--run-id`](../docs/retries.md). So do a program's stages that parse timestamps without a format.
 Carpool cannot see a file or a database that a mapper or a function reads by itself: if you have changed one since the failure, give `--again`. A chunk that fewer than r nodes had finished is mapped on the others too, so that it can be coded. These files are not synced: after a power loss, those that fail their digest are made again.
 
 **Stage files are a cache** ([journal/stage-cache.md](stage-cache.md)). Those of a job that failed or was cancelled, and of a program's earlier steps, are kept for a day after their last use

@@ -131,7 +131,7 @@ A program that moves takes its pod's driver along, so it first waits until no ot
 - **A notebook's server** is always started again, since that repeats no statement. If it fails, as when one query exhausts its memory, `carpool connect` says why
   and starts another at the same address. Every notebook then needs a new session.
 
-[A retry with the same `--run-id`](../docs/nights.md#running-a-night-again) keeps the programs that have completed, even if they are restartable, and from whatever folder it is given.
+[A retry with the same `--run-id`](../docs/retries.md) keeps the programs that have completed, even if they are restartable, and from whatever folder it is given.
 It cannot keep one that you have changed, one whose needed outputs have changed, or one whose output a later run has replaced. Nor can it if others have replaced the rows that the program saved to a table, and a job that needs it has yet to run.
 Such a program runs anew if it is restartable or Carpool saw no write of it. Otherwise it is refused.
 

@@ -47,18 +47,4 @@ For the same reason a script's write to a directory is no longer a part of its o
 `ScriptResumeTest` stops a script after each of its statements, in one process. `ResumedScriptTest` has a real metastore hold back its answer to a change that it has made, or holds a
 task, and then kills the process, the driver or the node. It compares the result with stock Spark's.
 
-## Which statements and scripts resume
-
-The statement that was interrupted is run again if it had not begun to change the lake, as when its tasks were still running. Otherwise it is run again only if it is:
-
-- a deterministic `INSERT OVERWRITE` of a Hive or file table, or of a directory, that does not read its own target;
-- a `CREATE`, `ADD` or `DROP` with `IF EXISTS` or `IF NOT EXISTS`, but not `CREATE TABLE ... AS SELECT`, and a `DROP` of data only with a metastore service;
-- `CREATE OR REPLACE VIEW`, `ANALYZE` or `MSCK REPAIR`.
-
-A script cannot be resumed, and says why, once it has:
-
-- run `CACHE TABLE` or `EXECUTE IMMEDIATE`, or changed one of the pool's own tables;
-- dropped a table that one of its temporary views was made from, or changed that view's columns;
-- printed more than about 24 kB of compressed rows before a write.
-
-Nor can it after a later run of the same job, or when an output that it needs has changed. A `--restartable` script starts from its first statement in all these cases.
+[The guide](../docs/retries.md#sql-scripts) lists which statements and scripts resume.

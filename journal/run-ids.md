@@ -20,7 +20,7 @@ was kept if everything that it was seen to read was unchanged. Each hole in that
 | Require an id | Breaks every existing command, including those of plain SQL, which never needed one. |
 | **Take an id, and without one refuse what is in doubt** | Chosen. Schedulers already have such an id. |
 
-[The guide](../docs/nights.md#running-a-night-again) has the rules, and `RetryRules` the code.
+[The guide](../docs/retries.md) has the rules, and `RetryTable` the code. [A later page](retry-options.md) is about the options.
 
 **Decisions within it.**
 

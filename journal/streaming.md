@@ -75,4 +75,4 @@ cancelled or its executor ends. A daemon that has left the script's session may 
 - A script that neither reads nor writes for 10 minutes fails. A line on stderr, such as `reporter:status:still busy`, restarts that clock.
 
 Carpool cannot see all that a script reads, so the same command runs the job anew. It reuses finished work only after a fault, or as
-[a retry with the same `--run-id`](../docs/nights.md#running-a-night-again), and only if its commands, variables, shipped files and tables are unchanged. A job never takes the map outputs of one with another name.
+[a retry with the same `--run-id`](../docs/retries.md), and only if its commands, variables, shipped files and tables are unchanged. A job never takes the map outputs of one with another name.

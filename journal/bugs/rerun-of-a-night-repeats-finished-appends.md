@@ -4,7 +4,7 @@
 
 **Cause.** `Resubmission` forgot a run as soon as it completed.
 
-**Fix.** A program's record keeps its `Origin` until a client is about to exit with 0 for the whole night (`Journal.noteSuccess`). Until then an unchanged program with the same arguments, night name and parameters stays complete when it is submitted again within 20 hours. Where the submission may be either a retry or new work, the program is refused. [The guide](../../docs/python.md#running-a-night-again) lists those cases.
+**Fix.** A program's record keeps its `Origin` until a client is about to exit with 0 for the whole night (`Journal.noteSuccess`). Until then an unchanged program with the same arguments, night name and parameters stays complete when it is submitted again within 20 hours. Where the submission may be either a retry or new work, the program is refused. [The guide](../../docs/retries.md) lists those cases.
 
 **Test.** `ResubmissionTest.aRetryOfANightKeepsItsCompleteProgramUntilAClientHasSeenItSucceed` and `aCompleteProgramThatCannotBeKeptIsRefusedUntilItsUserSaysOtherwise`.
 

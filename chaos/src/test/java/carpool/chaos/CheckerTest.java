@@ -36,6 +36,7 @@ import carpool.chaos.workload.Query;
 import carpool.link.Digest;
 import carpool.metadata.jobs.JobRecord;
 import carpool.metadata.jobs.ProgramState;
+import carpool.metadata.jobs.RunIdentity;
 import carpool.metadata.jobs.WriteLog;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -131,17 +132,20 @@ class CheckerTest {
   @Test
   void aFailedProgramMustBlameAFaultAndGiveAdviceThatLeavesItsRowsOnce() {
     String reason = "its driver or its node was lost, and it was not started again.";
+    var run = RunIdentity.ofNights("night", "night");
     ProgramState silent = ProgramState.NONE.withBegun(true).withInterrupted(true);
     ProgramState wrote = silent.withWrites(log -> log.begin(new WriteLog.Write("save", "/saved")));
     for (ProgramState state : List.of(silent, wrote)) {
-      String said = state.explain(reason);
+      String said = state.explain(reason, "job", run);
       assertThat(Program.isExplicitFailure(said, state)).isTrue();
       assertThat(Program.isExplicitFailure(reason, state)).isFalse();
-      assertThat(Program.isExplicitFailure(state.explain("it threw"), state)).isFalse();
+      assertThat(Program.isExplicitFailure(state.explain("it threw", "job", run), state)).isFalse();
       assertThat(Program.isExplicitFailure(said, state.withInterrupted(false))).isFalse();
       assertThat(Program.isExplicitFailure(said, state.withBegun(false))).isFalse();
     }
-    assertThat(Program.isExplicitFailure(wrote.explain(reason).replace("/saved", ""), wrote))
+    assertThat(
+            Program.isExplicitFailure(
+                wrote.explain(reason, "job", run).replace("/saved", ""), wrote))
         .isFalse();
 
     assertThat(brokenBy(new Recovered("job", 0, 500))).contains("not repeated");

@@ -61,12 +61,15 @@ class RetriesTest {
     assertThat(rowsOf("invoices")).isEqualTo(2);
 
     load("scans", "a\nb\nc\n");
-    pool.carpool("run", "--run-id", id, night).failsSaying("another result", "--keep billing");
+    pool.carpool("run", "--run-id", id, night).failsSaying("another result", "--done billing");
     pool.carpool("run", "--run-id", id, "--keep", "billing", night).succeeds();
     assertThat(rowsOf("invoices")).isEqualTo(2);
 
-    pool.carpool("run", "--run-id", id, "--forget-writes", night).succeeds();
-    assertThat(rowsOf("invoices")).isEqualTo(5);
+    for (int sent = 0; sent < 2; sent++) {
+      pool.carpool("run", "--run-id", id, "--redo", "billing", night).succeeds();
+      assertThat(rowsOf("invoices")).isEqualTo(5);
+    }
+    pool.carpool("run", "--redo", "picked", night).failsSaying("no program or script");
   }
 
   @Test
@@ -171,20 +174,29 @@ class RetriesTest {
   }
 
   @Test
-  void aRefusedRetryOfAnEarlierRunSaysWhyAndLeavesTheLaterRun() {
+  void aLateRetryRepeatsNoWriteAndLeavesTheLaterRunIfItIsRefused() {
     String jobs =
         """
         jobs.charge = { file = "append.py", args = ["grams", "charges"] }
+        jobs.copy = { file = "append.py", args = ["cities", "copies"], needs = { first = "charge" } }
         jobs.one.sql = "SELECT 1 AS n"
         """;
     Path night = pool.folder().write("charges.toml", jobs);
-    List.of("monday", "tuesday")
-        .forEach(id -> pool.carpool("run", "--run-id", id, night).succeeds());
+    Path edited = pool.folder().write("edited.toml", jobs.replace("charges", "edited"));
+    pool.carpool("run", "--run-id", "monday", night).failsSaying("cities");
+    load("cities", "oslo\n");
+    pool.carpool("run", "--run-id", "tuesday", night).succeeds();
 
-    pool.carpool("run", "--run-id", "monday", night).failsSaying("a later run", "--forget-writes");
-    pool.folder().write("charges.toml", jobs.replace("charges", "edited"));
-    pool.carpool("run", "--run-id", "tuesday", "--keep", "charge", night).succeeds();
-    assertThat(rowsOf("charges")).isEqualTo(4);
+    pool.carpool("run", "--run-id", "monday", edited).failsSaying("a later run", "--redo charge");
+    pool.carpool("run", "--run-id", "tuesday", "--keep", "charge", edited).succeeds();
+    pool.get("charge");
+
+    for (String day : List.of("monday", "tuesday")) {
+      pool.carpool("run", "--run-id", day, night).succeeds();
+      assertThat(List.of(rowsOf("charges"), rowsOf("copies"))).containsExactly(4L, 2L);
+    }
+    pool.carpool("show", "charge").failsSaying("a later run has replaced its output");
+    pool.carpool("report").succeeds();
   }
 
   @Test

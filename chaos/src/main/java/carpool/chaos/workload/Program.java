@@ -314,7 +314,7 @@ public final class Program implements Resumable {
 
   /** The pool must blame a fault, list every write, and say how to go on. */
   public static boolean isExplicitFailure(String said, ProgramState state) {
-    String advice = state.writes().isEmpty() ? "run it again" : "run it with --forget-writes";
+    String advice = state.writes().isEmpty() ? "run it again" : "run it with --redo";
     return state.begun()
         && state.interrupted()
         && said.contains("was not started again")

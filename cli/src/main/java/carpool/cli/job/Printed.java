@@ -24,8 +24,14 @@ public final class Printed {
 
   /** The same, without the first bytes, which have been shown already. */
   public static void showFrom(long shownBytes, Pool pool, Job job) throws IOException {
+    Optional<JobRecord> record = pool.journal().job(job.name());
+    if (record.filter(it -> it.program().restoredFrom() != null).isPresent()) {
+      System.err.printf(
+          "%s had completed in an earlier attempt. A later run has replaced what it printed.%n",
+          job.name());
+    }
     Optional<StoredFile> printed =
-        pool.journal().job(job.name()).map(JobRecord::output).stream()
+        record.map(JobRecord::output).stream()
             .flatMap(output -> output.files().stream())
             .filter(file -> file.name().equals(ApplicationSpec.PRINTED))
             .findAny();

@@ -116,7 +116,7 @@ public final class Statements {
     return new UserError(
         error
             .replaceFirst("\nWith --run-id .*$", "")
-            .replaceFirst(" Add --skip .*", "")
+            .replaceFirst(" Add --done .*", "")
             .lines()
             .filter(line -> !NOISE.matcher(line).matches())
             .collect(Collectors.joining("\n")));

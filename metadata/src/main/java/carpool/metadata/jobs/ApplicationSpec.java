@@ -8,6 +8,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 
 /**
  * A job that is a Spark program of its own. Its code is among the job's files, and the job's
@@ -85,6 +86,16 @@ public record ApplicationSpec(
     return one.isProgram()
         && other.isProgram()
         && withoutLocation(one).equals(withoutLocation(other));
+  }
+
+  /** Equal for jobs that are the {@link #isSameProgram same program}. */
+  public static String programDigest(Job program) {
+    Job job = withoutLocation(program);
+    List<String> files =
+        job.files().stream().map(it -> it.name() + " " + it.digest().hex()).toList();
+    var parts =
+        List.of(job.text(), new TreeMap<>(job.settings()), files, new TreeMap<>(job.needs()));
+    return Digest.of(Json.toBytes(parts)).hex();
   }
 
   private static Job withoutLocation(Job job) {

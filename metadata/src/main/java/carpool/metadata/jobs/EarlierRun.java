@@ -1,5 +1,6 @@
 package carpool.metadata.jobs;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -14,6 +15,7 @@ import java.util.stream.Collectors;
  * @param retryId the run id that retries its night, or null if none is known or needed
  * @param tables names the state of the tables that it changed, if a retry found them as it had left
  *     them. Otherwise it is null.
+ * @param receipt null unless it completed, and if a release up to 0.5.0 remembered the run
  */
 public record EarlierRun(
     RunIdentity identity,
@@ -23,7 +25,8 @@ public record EarlierRun(
     boolean restartable,
     boolean settled,
     String retryId,
-    String tables) {
+    String tables,
+    @JsonInclude(JsonInclude.Include.NON_NULL) RunReceipt receipt) {
 
   /** The runs under one job name that have written or completed, oldest first. */
   public record Log(List<EarlierRun> runs) {
@@ -55,7 +58,8 @@ public record EarlierRun(
         program.program().restartable(),
         completed && retryId == null,
         retryId,
-        null);
+        null,
+        completed ? RunReceipt.of(program) : null);
   }
 
   public boolean hasRunId(String id) {
@@ -63,11 +67,12 @@ public record EarlierRun(
   }
 
   public EarlierRun asSettled() {
-    return new EarlierRun(identity, arguments, writes, completed, restartable, true, null, tables);
+    return new EarlierRun(
+        identity, arguments, writes, completed, restartable, true, null, tables, receipt);
   }
 
   public EarlierRun withTables(String state) {
     return new EarlierRun(
-        identity, arguments, writes, completed, restartable, settled, retryId, state);
+        identity, arguments, writes, completed, restartable, settled, retryId, state, receipt);
   }
 }

@@ -249,6 +249,11 @@ public record JobRecord(
    */
   public Output completeOutput() {
     Preparation.requireNone(job);
+    if (state == State.COMPLETE && program.restoredFrom() != null) {
+      throw new UserError(
+          "%s is complete, but a later run has replaced its output. To make it again, which repeats its writes, retry with %s."
+              .formatted(job.name(), identity.redoOption(job.name())));
+    }
     return switch (state) {
       case COMPLETE -> output;
       case FAILED ->

@@ -31,6 +31,7 @@ import java.util.stream.Stream;
  * @param script null unless it is an SQL script that a later try may resume
  * @param failedTries the latest {@link JobRecord#failedTries} of earlier runs under the job's name
  * @param clock null unless it runs in a retry
+ * @param restoredFrom null unless a late retry has kept this run, whose output is then gone
  */
 public record ProgramState(
     boolean restartable,
@@ -47,7 +48,8 @@ public record ProgramState(
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> tries,
     @JsonInclude(JsonInclude.Include.NON_NULL) ScriptProgress script,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> failedTries,
-    @JsonInclude(JsonInclude.Include.NON_NULL) ClockUse clock) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) ClockUse clock,
+    @JsonInclude(JsonInclude.Include.NON_NULL) RunReceipt restoredFrom) {
   public static final ProgramState NONE =
       new ProgramState(
           false,
@@ -64,6 +66,7 @@ public record ProgramState(
           List.of(),
           null,
           List.of(),
+          null,
           null);
 
   /** For a program that an older release began. That release did not record writes. */
@@ -105,7 +108,7 @@ public record ProgramState(
     NONE,
     OR_RUN_ANEW,
     OR_REFUSE,
-    /** The user has given {@code --keep}. */
+    /** The user has given {@code --done}. */
     ANYWAY
   }
 
@@ -134,21 +137,21 @@ public record ProgramState(
    *
    * @param run the run that a retry must name
    */
-  public String explain(String reason, RunIdentity run) {
+  public String explain(String reason, String job, RunIdentity run) {
     if (script != null && !writes.isEmpty() && pendingKeep == PendingKeep.NONE) {
       return """
           %s
           The script had written:
           %s
-          With --run-id %s it goes on at statement %d, if that is safe. With --forget-writes it \
-          starts from its first statement."""
-          .formatted(reason, writes.describe(), run.idForShell(), script.confirmed() + 1);
+          With --run-id %s it goes on at statement %d, if that is safe. With %s it starts from its \
+          first statement."""
+          .formatted(
+              reason,
+              writes.describe(),
+              run.idForShell(),
+              script.confirmed() + 1,
+              run.redoOption(job));
     }
-    return explain(reason);
-  }
-
-  /** The same for a program that cannot be resumed. */
-  public String explain(String reason) {
     if (pendingKeep != PendingKeep.NONE) {
       return reason + "\nIt had completed in an earlier attempt, which a retry can still keep.";
     }
@@ -167,8 +170,8 @@ public record ProgramState(
         The program had written:
         %s
         If it is safe to repeat that, run it with --restartable. If you have undone or checked it \
-        yourself, run it with --forget-writes."""
-        .formatted(reason, writes.describe());
+        yourself, run it with %s. --forget-writes does that for every job with this error."""
+        .formatted(reason, writes.describe(), run.redoOption(job));
   }
 
   /** From now on no earlier try may write. */
@@ -213,6 +216,7 @@ public record ProgramState(
         inheritedWrites.isEmpty() ? List.of() : tries,
         null,
         failedTries,
+        null,
         null);
   }
 
@@ -239,6 +243,10 @@ public record ProgramState(
 
   public ProgramState withClock(ClockUse use) {
     return edited(draft -> draft.clock = use);
+  }
+
+  public ProgramState withRestoredFrom(RunReceipt receipt) {
+    return edited(draft -> draft.restoredFrom = receipt);
   }
 
   public boolean readsRealClock() {
@@ -279,7 +287,8 @@ public record ProgramState(
         draft.tries,
         draft.script,
         draft.failedTries,
-        draft.clock);
+        draft.clock,
+        draft.restoredFrom);
   }
 
   private final class Draft {
@@ -296,5 +305,6 @@ public record ProgramState(
     ScriptProgress script = script();
     List<String> failedTries = failedTries();
     ClockUse clock = clock();
+    RunReceipt restoredFrom = restoredFrom();
   }
 }

@@ -18,7 +18,8 @@ import java.util.stream.Stream;
  *     it needs, as they were when it was given to a pod. Empty if release 0.3.0 or an earlier one
  *     ran it.
  * @param generation {@link #GENERATION} as it was when the run began, or 0 before release 0.5.0
- * @param acceptedOutputs other versions with which {@code --keep} let the run stand, or null
+ * @param acceptedOutputs other versions with which {@code --done} let the run stand, or null
+ * @param verdicts those that have been used, and so count no more
  */
 public record RunIdentity(
     List<String> runIds,
@@ -27,7 +28,8 @@ public record RunIdentity(
     String submitter,
     Map<String, String> neededOutputs,
     int generation,
-    @JsonInclude(JsonInclude.Include.NON_NULL) Map<String, String> acceptedOutputs) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) Map<String, String> acceptedOutputs,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Verdict> verdicts) {
   /** Raise it in a release whose jobs may give the same rows in other bytes. */
   private static final int GENERATION = 1;
 
@@ -38,6 +40,7 @@ public record RunIdentity(
     runIds = List.copyOf(runIds);
     nights = List.copyOf(nights);
     neededOutputs = Map.copyOf(neededOutputs);
+    verdicts = verdicts == null ? List.of() : List.copyOf(verdicts);
   }
 
   /** For a run that this night starts. */
@@ -49,17 +52,18 @@ public record RunIdentity(
         night.submitter(),
         Map.of(),
         GENERATION,
-        null);
+        null,
+        List.of());
   }
 
   /** For a record that has no identity. Its nights had no run ids, so their own ids serve. */
   public static RunIdentity ofNights(String firstNight, String lastNight) {
     List<String> ids = Stream.of(firstNight, lastNight).distinct().toList();
-    return new RunIdentity(ids, ids, "", null, Map.of(), GENERATION, null);
+    return new RunIdentity(ids, ids, "", null, Map.of(), GENERATION, null, List.of());
   }
 
   RunIdentity ofAnEarlierRelease() {
-    return new RunIdentity(runIds, nights, parameters, submitter, neededOutputs, 0, null);
+    return new RunIdentity(runIds, nights, parameters, submitter, neededOutputs, 0, null, verdicts);
   }
 
   /** The id of the night that began the run, if this night is a retry of it, or else its own. */
@@ -76,7 +80,8 @@ public record RunIdentity(
         submitter,
         neededOutputs,
         generation,
-        acceptedOutputs);
+        acceptedOutputs,
+        verdicts);
   }
 
   public RunIdentity sharedWith(Night night) {
@@ -87,21 +92,42 @@ public record RunIdentity(
         submitter,
         neededOutputs,
         generation,
-        acceptedOutputs);
+        acceptedOutputs,
+        verdicts);
   }
 
   /** For a new run under the same ids. */
   public RunIdentity withRequest(String parameters, String submitter) {
-    return new RunIdentity(runIds, nights, parameters, submitter, neededOutputs, GENERATION, null);
+    return new RunIdentity(
+        runIds, nights, parameters, submitter, neededOutputs, GENERATION, null, verdicts);
   }
 
   public RunIdentity withNeededOutputs(Map<String, String> versions) {
-    return new RunIdentity(runIds, nights, parameters, submitter, versions, generation, null);
+    return new RunIdentity(
+        runIds, nights, parameters, submitter, versions, generation, null, verdicts);
   }
 
   public RunIdentity withAcceptedOutputs(Map<String, String> versions) {
     return new RunIdentity(
-        runIds, nights, parameters, submitter, neededOutputs, generation, versions);
+        runIds, nights, parameters, submitter, neededOutputs, generation, versions, verdicts);
+  }
+
+  public RunIdentity with(Verdict used) {
+    List<Verdict> all = Stream.concat(verdicts.stream(), Stream.of(used)).distinct().toList();
+    return new RunIdentity(
+        runIds, nights, parameters, submitter, neededOutputs, generation, acceptedOutputs, all);
+  }
+
+  /** The first verdict of that kind, from that one on, which has not been used. */
+  public Verdict unused(Verdict verdict) {
+    return verdicts.contains(verdict)
+        ? unused(new Verdict(verdict.statement(), verdict.done(), verdict.ordinal() + 1))
+        : verdict;
+  }
+
+  /** The option that has the job run again from its beginning. */
+  public String redoOption(String job) {
+    return unused(new Verdict(Verdict.WHOLE_JOB, false)).asOption(job);
   }
 
   /** If so, an output that it needed may now differ only because of the upgrade. */

@@ -33,20 +33,6 @@ public record ScriptProgress(
     this(confirmed, digest, digestWithNext, laterWrites, memos, obstacle, 0);
   }
 
-  /**
-   * What a user says about the statement that was interrupted, having looked at its target.
-   *
-   * @param statement its number, from 1, so that the verdict cannot be applied to another one
-   * @param skip whether it took effect. Otherwise it is to be repeated.
-   * @param interruption for a repeat, which of the statement's interruptions it is about, from 1. A
-   *     scheduler may send the same command again after another, which nobody has looked at.
-   */
-  public record Verdict(int statement, boolean skip, int interruption) {
-    public Verdict(int statement, boolean skip) {
-      this(statement, skip, 1);
-    }
-  }
-
   public ScriptProgress plusWrites(int count) {
     return new ScriptProgress(
         confirmed, digest, digestWithNext, laterWrites + count, memos, obstacle, repeats);
@@ -68,16 +54,16 @@ public record ScriptProgress(
   }
 
   public boolean isOutdated(Verdict verdict) {
-    return !verdict.skip() && verdict.interruption() != repeats + 1;
+    return !verdict.done() && verdict.ordinal() <= repeats;
   }
 
-  /** How {@code --repeat} names the latest interruption: 7, and after that 7.2, 7.3 and so on. */
-  public String latestInterruption() {
-    return (confirmed + 1) + (repeats == 0 ? "" : "." + (repeats + 1));
+  /** The verdict that has the interrupted statement repeated now. */
+  public Verdict nextRedo() {
+    return new Verdict(confirmed + 1, false, repeats + 1);
   }
 
   public ScriptProgress after(Verdict verdict) {
-    return verdict.skip()
+    return verdict.done()
         ? new ScriptProgress(confirmed + 1, digestWithNext, "", 0, memos, obstacle)
         : new ScriptProgress(confirmed, digest, digestWithNext, 0, memos, obstacle, repeats + 1);
   }

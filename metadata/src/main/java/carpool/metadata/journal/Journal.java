@@ -263,7 +263,7 @@ public final class Journal {
 
   JobRecord ended(JobRecord record, JobRecord.State state, String reason) {
     double seconds = clock.secondsSinceSubmission(night(record.night()).orElseThrow());
-    String error = record.program().explain(reason, record.identity());
+    String error = record.program().explain(reason, record.job().name(), record.identity());
     return Recomputation.applyToRun(
         record, run -> run.withState(state).withError(error).withProgress("").withSeconds(seconds));
   }

@@ -188,6 +188,10 @@ final class NightSubmitter {
           isCompleteProgram || isRetry && earlier.job().isProgram()
               ? laterWrites(earlier, runs, before, names, restarts)
               : List.of();
+      if (isRetry && earlier.program().restoredFrom() != null) {
+        replaced = LateRetry.mayHaveLost(documents, earlier, night.jobs());
+        later = List.of(LateRetry.LATER_RUN);
+      }
       WriteLog writes = earlier.program().writes();
       if (isRetry && isCompleteProgram && later.isEmpty() && !writes.truncated()) {
         runs.add(runs.remove(runs.size() - 1).withTables(SavedTables.stateOf(documents, writes)));
@@ -197,7 +201,8 @@ final class NightSubmitter {
 
     var forgotten = new ForgottenRuns(journal.history(), documents);
     Set<String> ranLongAgo = night.runId() == null ? Set.of() : forgotten.programsOf(night.runId());
-    RetryRules.Outcome outcome = RetryRules.apply(night, restarts, jobs, ranLongAgo);
+    RetryRules.Outcome outcome =
+        new LateRetry(documents, new Submitted(night, restarts, jobs, ranLongAgo)).decide();
     Map<String, JobRecord> records = new HashMap<>(outcome.records());
     restoreClocks(night, jobs, records);
     jobs.forEach(job -> allowRealClock(job, restarts, records));
@@ -326,7 +331,7 @@ final class NightSubmitter {
     List<String> changed =
         program.hasCompleted()
             ? SavedTables.changedByOthers(
-                documents, program, dependents.get(true), restarts.forgetWrites())
+                documents, program, dependents.get(true), restarts::givesUpWritesOf)
             : areAsARetryFoundThem(program, runs) ? List.of() : List.of("its tables");
     return Stream.concat(
             changed.stream().map(table -> "later changes to " + table),

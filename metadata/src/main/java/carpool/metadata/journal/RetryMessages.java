@@ -6,8 +6,10 @@ import carpool.metadata.jobs.ApplicationSpec;
 import carpool.metadata.jobs.EarlierRun;
 import carpool.metadata.jobs.JobRecord;
 import carpool.metadata.jobs.Night;
+import carpool.metadata.jobs.ProgramState;
 import carpool.metadata.jobs.RunIdentity;
 import carpool.metadata.jobs.ScriptProgress;
+import carpool.metadata.jobs.Verdict;
 import carpool.metadata.jobs.WriteLog;
 import java.util.List;
 import java.util.Map;
@@ -15,14 +17,6 @@ import java.util.Objects;
 
 /** What a user is told when {@link RetryRules} refuse a program. Each message says how to go on. */
 final class RetryMessages {
-  static final String WROTE_AND_FAILED =
-      "it was not started, because an earlier attempt wrote and did not complete.";
-
-  private static final String HOW_TO_REPEAT =
-      "To run it again, which repeats its writes, give --forget-writes. That applies to a complete"
-          + " program only if no other program of the night has stopped halfway. If this is new"
-          + " work, give another --run-id.";
-
   private RetryMessages() {}
 
   /** The rest of the command is not echoed, since its arguments may hold passwords. */
@@ -52,54 +46,71 @@ final class RetryMessages {
             + "  carpool run --run-id %s ...".formatted(night.id()));
   }
 
-  static UserError changedAfterWriting(
-      SubmittedJob job, EarlierRun run, Night night, List<String> alike) {
+  static String notStarted(SubmittedJob job, EarlierRun run) {
+    if (run.completed()) {
+      return superseded(job.name(), run);
+    }
+    return ProgramState.NONE
+        .withWrites(none -> run.writes())
+        .withScript(job.progressOf(run))
+        .explain(
+            "it was not started, because an earlier attempt wrote and did not complete.",
+            job.name(),
+            Objects.requireNonNullElse(run.identity(), job.earlier().identity()));
+  }
+
+  static String changed(SubmittedJob job, EarlierRun run, Night night) {
     String cause =
         night.again()
             ? "--again would run it again"
             : "its code, arguments, settings or files have changed since";
-    String remedy = night.again() ? "leave out --again" : "give --keep " + job.name();
+    String remedy = night.again() ? "leave out --again" : "give --done " + job.name();
     String risk =
         job.laterWrites().isEmpty()
             ? riskOutsideThePool(run.writes())
             : "Another run could undo %s. ".formatted(String.join(" and ", job.laterWrites()));
-    return new UserError(
-        "nothing was submitted, because %s has completed under this run id, and %s. %s%sTo keep that run, %s. %s"
-                .formatted(job.name(), cause, risk, describe(run.writes()), remedy, HOW_TO_REPEAT)
-            + (alike.isEmpty()
-                ? ""
-                : "\nThat option would also repeat the writes of %s."
-                    .formatted(String.join(", ", alike))));
+    return "%s has completed under this run id, and %s. %s%sTo keep that run, %s. %s"
+        .formatted(
+            job.name(),
+            cause,
+            risk,
+            describe(run.writes()),
+            remedy,
+            howToRepeat(job.name(), run.identity()));
   }
 
-  static UserError ranLongAgo(List<String> programs) {
-    return new UserError(
-        "nothing was submitted, because this run id is so old that Carpool no longer knows what %s wrote under it. To repeat those writes, give --forget-writes or a new --run-id."
-            .formatted(String.join(", ", programs)));
+  private static String howToRepeat(String job, RunIdentity run) {
+    return "To run it again, which repeats its writes, give %s, which takes the place of --forget-writes. If this is new work, give another --run-id."
+        .formatted(run.redoOption(job));
   }
 
-  static String mayBeResumed(List<String> others) {
-    return "it was not started, because --forget-writes may have been meant only for %s, and would repeat this script's finished statements. Retry without that option to resume the script, or with it once more to start from its first statement."
-        .formatted(String.join(", ", others));
+  static String ranLongAgo(String program) {
+    return "this run id is so old that Carpool no longer knows what %1$s wrote under it. To repeat those writes, give --redo %1$s or a new --run-id."
+        .formatted(program);
   }
 
-  static String replacedAfterWriting(WriteLog writes) {
+  static String mayBeResumed(String script, EarlierRun run, List<String> others) {
+    return "it was not started, because --forget-writes may have been meant only for %s, and would repeat this script's finished statements. Retry without that option to resume the script, or with %s to start from its first statement."
+        .formatted(String.join(", ", others), run.identity().redoOption(script));
+  }
+
+  private static String superseded(String job, EarlierRun run) {
     return "it was not started, because it has completed under this run id, and a later run has taken its place. "
-        + describe(writes)
-        + (writes.isEmpty()
-            ? "If it is safe to repeat, run it with --restartable."
-            : HOW_TO_REPEAT);
+        + describe(run.writes())
+        + (run.writes().isEmpty() ? "If it is always safe to repeat, give --restartable. " : "")
+        + "If what it wrote is still there for the jobs that need it, give --done %s. "
+            .formatted(job)
+        + howToRepeat(job, run.identity());
+  }
+
+  static UserError stillNeeded(String job, String dependent) {
+    return new UserError(
+        "nothing was submitted, because %s would run again while %s, which needs it, is unfinished. Wait for that job, or cancel it."
+            .formatted(job, dependent));
   }
 
   static String needsARefusedJob(String needed) {
     return "it was not started, because it needs %s, which cannot start.".formatted(needed);
-  }
-
-  static UserError startsNothing(List<JobRecord> refused) {
-    return new UserError(
-        refused.stream()
-            .map(it -> "\n%s: %s".formatted(it.job().name(), it.error()))
-            .reduce("nothing was submitted, because no job could start.", String::concat));
   }
 
   static String inputChangedAfterWriting(JobRecord program) {
@@ -108,13 +119,13 @@ final class RetryMessages {
         program.identity().ranInAnEarlierRelease()
             ? "may have another result since the upgrade"
             : "now has another result";
-    return "it was not started, because it has completed under this run id, and a job that it needs %s. %s%sTo finish the night with what it did, give --keep %s. %s"
+    return "it was not started, because it has completed under this run id, and a job that it needs %s. %s%sTo finish the night with what it did, give --done %s. %s"
         .formatted(
             result,
             riskOutsideThePool(writes),
             describe(writes),
             program.job().name(),
-            HOW_TO_REPEAT);
+            howToRepeat(program.job().name(), program.identity()));
   }
 
   private static String riskOutsideThePool(WriteLog writes) {
@@ -123,35 +134,42 @@ final class RetryMessages {
         : "Another run could undo later changes to what it wrote outside the pool's tables. ";
   }
 
-  static UserError savedRowsWereReplaced(String name, List<String> tables, EarlierRun run) {
+  static String rowsWereReplaced(SubmittedJob job, EarlierRun run) {
+    String name = job.name();
+    return "another job needs %s, and the rows that it saved to %s may since have been replaced or dropped. %sTo go on with the tables as they are, give --done %s. %s"
+        .formatted(
+            name,
+            String.join(", ", job.replacedTables()),
+            describe(run.writes()),
+            name,
+            howToRepeat(name, run.identity()));
+  }
+
+  static UserError cannotKeep(SubmittedJob job, Night night) {
     return new UserError(
-        "nothing was submitted, because another job needs %s, and the rows that it saved to %s have since been replaced or dropped. %sTo go on with the tables as they are, give --keep %s. %s"
+        job.hasCompleted() && !job.earlier().mayServe(night)
+            ? "nothing was submitted, because the last run of %s had another run id. To retry that run, give --run-id %s. For new work, leave out --done."
+                .formatted(job.name(), job.earlier().identity().idForShell())
+            : "nothing was submitted, because the last run of %1$s did not complete, or had other code or arguments. Leave out --done %1$s."
+                .formatted(job.name()));
+  }
+
+  static UserError notInterrupted(String name, Verdict verdict) {
+    return new UserError(
+        "nothing was submitted, because %s is not an SQL script that stopped within statement %d under this --run-id. Leave out %s."
+            .formatted(name, verdict.statement(), verdict.asOption(name)));
+  }
+
+  static UserError interruptedAgain(JobRecord script, Verdict verdict) {
+    String name = script.job().name();
+    ScriptProgress progress = script.program().script();
+    RunIdentity run = script.identity();
+    return new UserError(
+        "nothing was submitted, because %s has been used, and the statement was interrupted again. Look at its target, and give %s or %s."
             .formatted(
-                name, String.join(", ", tables), describe(run.writes()), name, HOW_TO_REPEAT));
-  }
-
-  static UserError cannotKeep(String name) {
-    return new UserError(
-        "nothing was submitted, because the last run of %s did not complete, or had other code or arguments. Leave out --keep."
-            .formatted(name));
-  }
-
-  static UserError cannotKeepAnotherRun(JobRecord program) {
-    return new UserError(
-        "nothing was submitted, because the last run of %s had another run id. To retry that run, give --run-id %s. For new work, leave out --keep."
-            .formatted(program.job().name(), program.identity().idForShell()));
-  }
-
-  static UserError notInterrupted(String name, int statement) {
-    return new UserError(
-        "nothing was submitted, because %s is not an SQL script that stopped within statement %d under this --run-id. Leave out its --repeat or --skip."
-            .formatted(name, statement));
-  }
-
-  static UserError interruptedAgain(String name, ScriptProgress progress) {
-    return new UserError(
-        "nothing was submitted, because this --repeat is not about the latest interruption of statement %2$d of %1$s. Look at its target again, and give --skip %1$s=%2$d or --repeat %1$s=%3$s."
-            .formatted(name, progress.confirmed() + 1, progress.latestInterruption()));
+                verdict.asOption(name),
+                run.unused(new Verdict(verdict.statement(), true)).asOption(name),
+                run.unused(progress.nextRedo()).asOption(name)));
   }
 
   static UserError wouldStop(String name, String refusal) {
@@ -181,7 +199,8 @@ final class RetryMessages {
     String remedy =
         dependent.isRunningProgram()
             ? "That program is still running: wait for it, or cancel it."
-            : "To run both again, which repeats their writes, give a new --run-id and no --keep.";
+            : "To run both again, which repeats their writes, add %s."
+                .formatted(dependent.identity().redoOption(dependent.job().name()));
     return new UserError(
         "nothing was submitted, because %s would run again, and may undo the writes of %s, which needs it and would not run again. %s"
             .formatted(name, dependent.job().name(), remedy));

@@ -13,6 +13,7 @@ import carpool.metadata.jobs.ProgramReads;
 import carpool.metadata.jobs.WriteLog;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -44,13 +45,16 @@ final class SavedTables {
    * The tables that the program changed, and that cannot be shown to be as it left them.
    *
    * @param dependents the jobs whose later changes to those tables do not count
-   * @param failedToo whether that includes the rows that they added without completing
+   * @param isGivenUp by name, whether that includes the rows that one added without completing
    */
   static List<String> changedByOthers(
-      Documents documents, JobRecord program, List<JobRecord> dependents, boolean failedToo) {
+      Documents documents,
+      JobRecord program,
+      List<JobRecord> dependents,
+      Predicate<String> isGivenUp) {
     List<String> prefixes =
         Stream.concat(Stream.of(program), dependents.stream())
-            .filter(it -> failedToo || it.hasCompleted())
+            .filter(it -> it.hasCompleted() || isGivenUp.test(it.job().name()))
             .flatMap(SavedTables::segmentPrefixesOf)
             .toList();
     ProgramReads reads =
@@ -116,6 +120,10 @@ final class SavedTables {
     return program.hasCompleted()
         ? Stream.of(segmentPrefixOf(program))
         : program.program().tries().stream().map(id -> id + "-");
+  }
+
+  static boolean exists(Documents documents, String table) {
+    return !segmentsOf(documents, table).isEmpty();
   }
 
   private static List<Segment> segmentsOf(Documents documents, String table) {

@@ -5,6 +5,8 @@ import carpool.metadata.jobs.EarlierRun;
 import carpool.metadata.jobs.Job;
 import carpool.metadata.jobs.JobRecord;
 import carpool.metadata.jobs.Night;
+import carpool.metadata.jobs.ScriptProgress;
+import carpool.metadata.jobs.Verdict;
 import java.util.List;
 import java.util.Optional;
 
@@ -22,7 +24,7 @@ import java.util.Optional;
  * @param laterWrites if the earlier record's run has completed once, a phrase for each write of
  *     others that another run could undo
  */
-public record SubmittedJob(
+record SubmittedJob(
     JobRecord earlier,
     JobRecord next,
     boolean joins,
@@ -31,17 +33,22 @@ public record SubmittedJob(
     List<String> replacedTables,
     List<String> laterWrites) {
 
-  public Job job() {
+  Job job() {
     return next.job();
   }
 
-  public String name() {
+  String name() {
     return job().name();
   }
 
   /** A notebook server repeats no statement when it starts, so the rules for programs skip it. */
   boolean isBatchProgram() {
     return job().isProgram() && !ApplicationSpec.isServer(job());
+  }
+
+  /** Whether it is a program, and the earlier record holds a complete run. */
+  boolean hasCompleted() {
+    return isBatchProgram() && earlier != null && earlier.hasCompleted();
   }
 
   /** Ask this only of a program. */
@@ -61,6 +68,32 @@ public record SubmittedJob(
                     ? run.hasRunId(night.runId())
                     : !run.settled() && hasArgumentsOf(run))
         .reduce((older, newer) -> newer);
+  }
+
+  /** Whether the run that the submission continues has already had this verdict. */
+  boolean hasUsed(Verdict verdict, Night night) {
+    return (isRetry || joins) && earlier.identity().verdicts().contains(verdict)
+        || repeatedRun(night)
+            .map(EarlierRun::identity)
+            .filter(run -> run.verdicts().contains(verdict))
+            .isPresent();
+  }
+
+  /** Null if a later run has come between, since that may have changed the script's tables. */
+  ScriptProgress progressOf(EarlierRun run) {
+    return isScript() && earlier.identity().equals(run.identity())
+        ? earlier.program().script()
+        : null;
+  }
+
+  boolean isStillRunning(EarlierRun run) {
+    return earlier.isRunningProgram() && earlier.identity().equals(run.identity());
+  }
+
+  /** Whether the earlier record has the same program, submitted with the same parameters. */
+  boolean isSameCommand(String parameters) {
+    return ApplicationSpec.isSameProgram(earlier.job(), job())
+        && earlier.identity().mayHaveParameters(parameters);
   }
 
   /** A run that has neither completed nor written has nothing to lose, and does not count. */

@@ -34,7 +34,7 @@ import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** The rules for running a night again, as docs/nights.md states them. */
+/** The rules for running a night again, as docs/retries.md states them. */
 class RunIdTest extends OneKeeper {
   private final Job billing = program("billing");
   private final Job query = Samples.job("query", 10);
@@ -67,8 +67,8 @@ class RunIdTest extends OneKeeper {
     nights.run("monday").submit(billing);
     nights.complete(billing);
     assertThatThrownBy(() -> nights.run("monday").submit(edited(billing)))
-        .hasMessageContainingAll("have changed", "--keep billing", "--forget-writes");
-    assertThat(nights.run("monday").keep("billing").submit(edited(billing)))
+        .hasMessageContainingAll("have changed", "--done billing", "--forget-writes");
+    assertThat(nights.run("monday").done("billing").submit(edited(billing)))
         .containsExactly(COMPLETE);
     assertThat(nights.run("monday").forgetWrites().submit(edited(billing))).containsExactly(QUEUED);
     nights.writeAndComplete(billing);
@@ -90,8 +90,7 @@ class RunIdTest extends OneKeeper {
     }
 
     for (String id : List.of("hour 0", "hour 0", "hour 38")) {
-      assertThat(nights.run(id).submit(billing, query)).containsExactly(FAILED, QUEUED);
-      assertThat(nights.record(billing).error()).contains("has completed under this run id");
+      assertThat(nights.run(id).submit(billing, query)).containsExactly(COMPLETE, QUEUED);
       nights.complete(query);
     }
     assertThat(nights.run("hour 39").submit(billing)).containsExactly(COMPLETE);
@@ -123,7 +122,7 @@ class RunIdTest extends OneKeeper {
     nights.writeAndComplete(billing);
 
     assertThatThrownBy(() -> nights.run("monday").restartable("billing").submit(billing))
-        .hasMessageContainingAll("what billing wrote", "--forget-writes");
+        .hasMessageContainingAll("what billing wrote", "--redo billing");
     assertThat(nights.run("monday").submit(program("other"))).containsExactly(QUEUED);
     assertThat(nights.run("monday").forgetWrites().submit(billing)).containsExactly(QUEUED);
     nights.writeAndComplete(billing);
@@ -172,11 +171,11 @@ class RunIdTest extends OneKeeper {
     nights.run("monday").restartable("report").submit(query, writer, reader);
     nights.complete(query, "other rows");
     assertThat(nights.resolve(writer)).isEqualTo(FAILED);
-    assertThat(nights.record(writer).error()).contains("--keep billing", "--forget-writes");
+    assertThat(nights.record(writer).error()).contains("--done billing", "--forget-writes");
     assertThat(nights.resolve(reader)).isEqualTo(QUEUED);
     assertThat(nights.record(reader).hasCompleted()).isFalse();
 
-    assertThat(nights.run("monday").keep("billing").submit(query, writer, reader))
+    assertThat(nights.run("monday").done("billing").submit(query, writer, reader))
         .containsOnly(QUEUED);
     nights.complete(query, "other rows");
     assertThat(nights.resolve(writer)).isEqualTo(COMPLETE);
@@ -194,10 +193,10 @@ class RunIdTest extends OneKeeper {
     pool.catalog().commit(Samples.table("ledger", 1));
 
     assertThatThrownBy(() -> nights.run("monday").submit(billing, after))
-        .hasMessageContainingAll("saved to ledger", "--keep billing");
+        .hasMessageContainingAll("saved to ledger", "--done billing");
     assertThat(nights.run("monday").submit(billing)).containsExactly(COMPLETE);
     assertThatThrownBy(() -> nights.run("monday").restartable("billing").submit(billing, after))
-        .hasMessageContainingAll("saved to ledger", "--keep billing");
+        .hasMessageContainingAll("saved to ledger", "--done billing");
     assertThat(nights.run("monday").forgetWrites().submit(billing, after)).containsOnly(QUEUED);
   }
 
@@ -236,7 +235,7 @@ class RunIdTest extends OneKeeper {
     nights.run("monday").restartable("billing").submit(query, writer);
     nights.complete(query, "third rows");
     assertThat(nights.resolve(writer)).isEqualTo(FAILED);
-    assertThat(nights.record(writer).error()).contains("--keep billing");
+    assertThat(nights.record(writer).error()).contains("--done billing");
   }
 
   @Test
@@ -262,7 +261,7 @@ class RunIdTest extends OneKeeper {
     nights.run("monday").restartable("billing").submit(query, writer);
     nights.complete(query, "other rows");
     assertThat(nights.resolve(writer)).isEqualTo(FAILED);
-    assertThat(nights.record(writer).error()).contains("outside the pool's", "--keep billing");
+    assertThat(nights.record(writer).error()).contains("outside the pool's", "--done billing");
 
     nights.run("monday").restartable("billing").forgetWrites().submit(query, writer);
     nights.complete(query, "other rows");
@@ -285,10 +284,10 @@ class RunIdTest extends OneKeeper {
     }
 
     JobRecord tuesday = nights.record(billing);
-    assertThatThrownBy(() -> nights.run("monday").restartable("billing").submit(billing))
+    assertThatThrownBy(() -> nights.run("monday").restartable("billing").submit(edited(billing)))
         .hasMessageContaining("a later run has taken");
     assertThat(nights.record(billing)).isEqualTo(tuesday);
-    assertThat(nights.run("monday").forgetWrites().submit(billing)).containsExactly(QUEUED);
+    assertThat(nights.run("monday").forgetWrites().submit(edited(billing))).containsExactly(QUEUED);
   }
 
   @Test
@@ -312,7 +311,7 @@ class RunIdTest extends OneKeeper {
     nights.fail(billing);
     JobRecord tuesday = nights.record(billing);
 
-    assertThat(nights.run("monday").submit(billing, query)).containsExactly(FAILED, QUEUED);
+    assertThat(nights.run("monday").submit(edited(billing), query)).containsExactly(FAILED, QUEUED);
     assertThat(nights.record(billing).program().withRefused(false)).isEqualTo(tuesday.program());
     nights.complete(query);
     assertThat(nights.run("tuesday").submit(billing)).containsExactly(FAILED);
@@ -329,7 +328,7 @@ class RunIdTest extends OneKeeper {
     catalog.expireSegments("ledger", catalog.table("ledger").orElseThrow().segmentIds());
 
     assertThatThrownBy(() -> nights.run("monday").submit(billing, after))
-        .hasMessageContainingAll("saved to ledger", "--keep billing");
+        .hasMessageContainingAll("saved to ledger", "--done billing");
   }
 
   @Test
@@ -384,14 +383,15 @@ class RunIdTest extends OneKeeper {
                 nights
                     .run("monday")
                     .restartable("billing")
-                    .keep("after")
+                    .done("after")
                     .submit(edited(billing), after))
         .hasMessageContaining("may undo the writes of after");
 
     nights.run("tuesday").restartable("billing").submit(billing, after);
     nights.writeAndComplete(billing);
     nights.writeAndComplete(after);
-    assertThatThrownBy(() -> nights.run("monday").restartable("billing").submit(billing, after))
+    assertThatThrownBy(
+            () -> nights.run("monday").restartable("billing").submit(edited(billing), after))
         .hasMessageContaining("a later run has taken");
   }
 
@@ -405,7 +405,7 @@ class RunIdTest extends OneKeeper {
     nights.writeAndComplete(billing);
     nights.writeAndComplete(after);
 
-    assertThat(nights.run("monday").submit(billing, after, query))
+    assertThat(nights.run("monday").submit(edited(billing), after, query))
         .containsExactly(FAILED, FAILED, QUEUED);
     nights.complete(query);
     assertThat(nights.run("tuesday").submit(billing, after)).containsOnly(COMPLETE);
@@ -590,8 +590,8 @@ class RunIdTest extends OneKeeper {
 
     var retry = nights.run("monday").restartable("billing").forgetWrites();
     assertThatThrownBy(() -> retry.submit(edited(billing), after))
-        .hasMessageContainingAll("later changes to ledger", "--keep billing");
-    assertThat(retry.keep("billing").submit(edited(billing), after))
+        .hasMessageContainingAll("later changes to ledger", "--done billing");
+    assertThat(retry.done("billing").submit(edited(billing), after))
         .containsExactly(COMPLETE, QUEUED);
     assertThat(nights.record(billing).job()).isEqualTo(billing);
   }
@@ -615,7 +615,7 @@ class RunIdTest extends OneKeeper {
     nights.complete(query, "rows");
     nights.writeAndComplete(sender);
 
-    for (var retry : List.of(nights.run("monday").keep("billing"), nights.run("monday"))) {
+    for (var retry : List.of(nights.run("monday").done("billing"), nights.run("monday"))) {
       retry.submit(query, sender);
       nights.complete(query, "corrected rows");
       assertThat(nights.resolve(sender)).isEqualTo(COMPLETE);
@@ -726,7 +726,7 @@ class RunIdTest extends OneKeeper {
     var retry = nights.run("monday").restartable("pay", "billing");
 
     assertThatThrownBy(() -> retry.submit(query, edited(pay), billing))
-        .hasMessageContaining("--keep pay");
+        .hasMessageContaining("--done pay");
     retry.submit(query, pay, billing);
     nights.complete(query, "late rows");
     assertThat(nights.resolve(pay)).isEqualTo(FAILED);
@@ -781,9 +781,10 @@ class RunIdTest extends OneKeeper {
     nights.fail(billing);
 
     for (int retry = 0; retry < 3; retry++) {
-      assertThat(nights.run("monday").submit(billing)).containsExactly(FAILED);
+      assertThat(nights.run("monday").submit(edited(billing))).containsExactly(FAILED);
     }
-    assertThat(nights.run("monday").restartable("billing").submit(billing)).containsExactly(QUEUED);
+    assertThat(nights.run("monday").restartable("billing").submit(edited(billing)))
+        .containsExactly(QUEUED);
   }
 
   @Test
@@ -825,7 +826,7 @@ class RunIdTest extends OneKeeper {
     nights.writeAndComplete(billing);
 
     assertThatThrownBy(() -> nights.run("monday").submit(edited(report), billing))
-        .hasMessageEndingWith("would also repeat the writes of billing.");
+        .hasMessageContainingAll("--redo report", "a later run has taken", "--redo billing");
   }
 
   @Test
@@ -833,7 +834,7 @@ class RunIdTest extends OneKeeper {
     nights.run("monday").submit(billing);
     nights.writeAndComplete(billing);
 
-    assertThatThrownBy(() -> nights.run("tuesday").keep("billing").submit(billing))
+    assertThatThrownBy(() -> nights.run("tuesday").done("billing").submit(billing))
         .hasMessageContaining("--run-id monday");
     assertThat(nights.run("tuesday").submit(billing)).containsExactly(QUEUED);
   }

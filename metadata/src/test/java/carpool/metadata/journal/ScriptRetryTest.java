@@ -1,7 +1,9 @@
 package carpool.metadata.journal;
 
+import static carpool.metadata.jobs.JobRecord.State.COMPLETE;
 import static carpool.metadata.jobs.JobRecord.State.FAILED;
 import static carpool.metadata.jobs.JobRecord.State.QUEUED;
+import static carpool.metadata.jobs.JobRecord.State.RUNNING;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -10,6 +12,7 @@ import carpool.metadata.jobs.ApplicationSpec;
 import carpool.metadata.jobs.Decisions;
 import carpool.metadata.jobs.Job;
 import carpool.metadata.jobs.ScriptProgress;
+import carpool.metadata.jobs.Verdict;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -71,7 +74,7 @@ class ScriptRetryTest extends OneKeeper {
     assertThat(progress()).isEqualTo(PROGRESS);
     nights.fail(daily);
 
-    nights.run("monday").forgetWrites().verdict("daily", 3, true).submit(daily, billing);
+    nights.run("monday").forgetWrites().done("daily:3").submit(daily, billing);
     assertThat(progress().confirmed()).isEqualTo(3);
     for (var expected : List.of(FAILED, QUEUED)) {
       nights.write(billing);
@@ -99,25 +102,44 @@ class ScriptRetryTest extends OneKeeper {
 
   @Test
   void aVerdictAppliesOnlyToTheInterruptedStatement() {
-    assertThatThrownBy(() -> nights.run("monday").verdict("daily", 2, true).submit(daily))
+    assertThatThrownBy(() -> nights.run("monday").done("daily:2").submit(daily))
         .hasMessageContaining("stopped within statement 2");
-    assertThatThrownBy(() -> nights.run("tuesday").verdict("daily", 3, true).submit(daily))
+    assertThatThrownBy(() -> nights.run("tuesday").done("daily:3").submit(daily))
         .hasMessageContaining("under this --run-id");
 
-    nights.run("monday").verdict("daily", 3, true).submit(daily);
+    nights.run("monday").done("daily:3").submit(daily);
     assertThat(progress()).isEqualTo(new ScriptProgress(3, "three", "", 0, "", null));
   }
 
   @Test
   void aRepeatDoesNotApplyToALaterInterruption() {
-    nights.run("monday").verdict("daily", 3, false).submit(daily);
+    nights.run("monday").redo("daily:3").submit(daily);
     nights.write(daily);
     nights.update(daily, now -> now.withProgram(now.program().mapScript(it -> it.plusWrites(1))));
     nights.failThroughAFault(daily);
 
-    assertThatThrownBy(() -> nights.run("monday").verdict("daily", 3, false).submit(daily))
-        .hasMessageContaining("--repeat daily=3.2");
-    assertThat(progress().isOutdated(new ScriptProgress.Verdict(3, false, 2))).isFalse();
+    assertThatThrownBy(() -> nights.run("monday").redo("daily:3").submit(daily))
+        .hasMessageContaining("--redo daily:3.2");
+    assertThat(progress().isOutdated(new Verdict(3, false, 2))).isFalse();
+  }
+
+  @Test
+  void aSchedulerMayRepeatACommandWhoseVerdictHasBeenUsed() {
+    var command = nights.run("monday").done("daily:3");
+    command.submit(daily);
+    nights.write(daily);
+    assertThat(command.submit(daily)).containsExactly(RUNNING);
+    nights.fail(daily);
+    assertThat(command.submit(daily)).containsExactly(QUEUED);
+    assertThat(progress().confirmed()).isEqualTo(3);
+
+    nights.update(daily, now -> now.withProgram(now.program().withScript(PROGRESS)));
+    nights.fail(daily);
+    assertThatThrownBy(() -> command.submit(daily)).hasMessageContaining("--done daily:3.2");
+
+    nights.run("monday").done("daily:3.2").submit(daily);
+    nights.complete(daily);
+    assertThat(command.submit(daily)).containsExactly(COMPLETE);
   }
 
   @Test

@@ -16,8 +16,9 @@ import carpool.metadata.jobs.Night;
 import carpool.metadata.jobs.Output;
 import carpool.metadata.jobs.ProgramReads;
 import carpool.metadata.jobs.RestartOptions;
-import carpool.metadata.jobs.ScriptProgress;
+import carpool.metadata.jobs.Verdict;
 import carpool.metadata.jobs.WriteLog.Write;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -68,8 +69,7 @@ public final class SimulatedNights {
     private boolean realClock;
     private String parameters = "";
     private Set<String> restartable = Set.of();
-    private Set<String> keep = Set.of();
-    private Map<String, ScriptProgress.Verdict> verdicts = Map.of();
+    private final Map<String, Verdict> verdicts = new HashMap<>();
 
     private Command(String runId) {
       this.runId = runId;
@@ -115,13 +115,18 @@ public final class SimulatedNights {
       return this;
     }
 
-    Command keep(String... jobs) {
-      keep = Set.of(jobs);
-      return this;
+    public Command redo(String... values) {
+      return withVerdicts(false, values);
     }
 
-    Command verdict(String job, int statement, boolean skip) {
-      verdicts = Map.of(job, new ScriptProgress.Verdict(statement, skip));
+    Command done(String... values) {
+      return withVerdicts(true, values);
+    }
+
+    private Command withVerdicts(boolean done, String... values) {
+      Stream.of(values)
+          .map(value -> Verdict.parse(value, done))
+          .forEach(entry -> verdicts.put(entry.getKey(), entry.getValue()));
       return this;
     }
 
@@ -130,8 +135,7 @@ public final class SimulatedNights {
       String id = UUID.randomUUID().toString();
       var night =
           new Night(id, List.of(jobs), 0, true, again, 0, "", 0, Map.of(), detached, runId, user);
-      var options =
-          new RestartOptions(restartable, forgetWrites, parameters, keep, verdicts, realClock);
+      var options = new RestartOptions(restartable, forgetWrites, parameters, verdicts, realClock);
       return journal.submit(journal.withOriginalFolders(night), null, replace, options)
           ? Stream.of(jobs).map(job -> record(job).state()).toList()
           : List.of();

@@ -5,7 +5,6 @@ import static carpool.metadata.jobs.JobRecord.State.COMPLETE;
 import static carpool.metadata.jobs.JobRecord.State.QUEUED;
 import static carpool.metadata.journal.SimulatedNights.program;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import carpool.metadata.OneKeeper;
 import carpool.metadata.jobs.Job;
@@ -59,7 +58,9 @@ class SparkSubmissionsTest extends OneKeeper {
     }
     assertThat(pool.journal().jobs()).hasSize(ProgramNames.MAX_KEPT_FOR_RETRIES);
 
-    assertThatThrownBy(() -> submit("ann", "night-0", "day 0")).hasMessageContaining("main@1");
+    Job retry = submit("ann", "night-0", "day 0");
+    assertThat(retry.name()).isEqualTo("main@1");
+    assertThat(nights.record(retry).state()).isEqualTo(COMPLETE);
   }
 
   @Test

@@ -78,7 +78,7 @@ class InterruptedWriteTest extends InterruptedWrites {
     String insert = "INSERT INTO fees PARTITION (Depot = 'oslo') SELECT id FROM range(0, 4, 1, 2)";
     Path script = interrupted("fees", "STORED AS PARQUET", insert);
 
-    run(script, "--repeat", "fees=3").failsSaying("still has files", "--repeat fees=3.2");
+    run(script, "--repeat", "fees=3").failsSaying("still has files", "--redo fees:3.2");
 
     run(pool.job("undo", "ALTER TABLE fees DROP PARTITION (Depot = 'oslo')")).succeeds();
     assertThat(run(script, "--repeat", "fees=3.2").succeeds().out()).isEqualTo("4\toslo\n");

@@ -58,23 +58,23 @@ class ResumedScriptTest {
           List.of(
               new Point(4, "create %s.orders"),
               new Point(10, "append %s"),
-              new Point(13, "create %s.copied", "--repeat", "DROP TABLE %s.copied"),
+              new Point(13, "create %s.copied", "--redo", "DROP TABLE %s.copied"),
               new Point(19, "unpartition %s.orders")),
           List.of(
               new Point(5, "add d0 to %s.orders"),
-              new Point(11, "create %s.notes", "--skip", null),
+              new Point(11, "create %s.notes", "--done", null),
               new Point(12, "add large to %s.notes"),
               new Point(20, "drop %s.counted")),
           List.of(
               new Point(7, "total %s"),
-              new Point(17, "alter %s.counted", "--skip", null),
-              new Point(18, "add 2 to %s.bumped", "--skip", null),
+              new Point(17, "alter %s.counted", "--done", null),
+              new Point(18, "add 2 to %s.bumped", "--done", null),
               new Point(21, "create %s.summary")),
           List.of(
               new Point(1, "create %s"),
-              new Point(14, "create %s.counter", "--repeat", "DROP TABLE %s.counter"),
-              new Point(15, "create %s.bumped", "--skip", null),
-              new Point(16, "add 1 to %s.bumped", "--skip", null)));
+              new Point(14, "create %s.counter", "--redo", "DROP TABLE %s.counter"),
+              new Point(15, "create %s.bumped", "--done", null),
+              new Point(16, "add 1 to %s.bumped", "--done", null)));
 
   private final TestPool pool = new TestPool("resumed-script");
   private final FileTree holds = pool.folder().resolve("metastore");
@@ -200,7 +200,7 @@ class ResumedScriptTest {
     /** Gives all that the script has printed. */
     String finish() {
       if (point.verdict() != null) {
-        String choice = name + "=" + point.statement();
+        String choice = name + ":" + point.statement();
         for (Outcome refused : List.of(first.join(), run())) {
           refused.failsSaying(
               "cannot be resumed", "statement %d of 22".formatted(point.statement()), choice);

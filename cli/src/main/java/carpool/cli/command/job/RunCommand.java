@@ -6,14 +6,14 @@ import carpool.cli.night.NightFile;
 import carpool.cli.night.NightOrder;
 import carpool.cli.night.Programs;
 import carpool.metadata.common.UserError;
+import carpool.metadata.jobs.Verdict;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.LocalDate;
+import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -69,48 +69,48 @@ public final class RunCommand extends PoolCommand {
               + " it cannot keep an earlier run, unless that could undo the later writes of others.")
   private boolean restartable;
 
-  /**
-   * Lets a program run that would be refused because an earlier run has written. It is off because
-   * those writes would be repeated. Turn it on for one run, after you have undone them or decided
-   * that they may happen again. There is no gain to measure. See journal/restarting-programs.md.
-   */
+  @Option(
+      names = "--redo",
+      split = ",",
+      paramLabel = "JOB[:N]",
+      description =
+          "Run this program again from its beginning, or this script from its interrupted"
+              + " statement N, because you have undone those writes or they may be repeated. It"
+              + " counts once in a run, and restarts no running job.")
+  private List<String> redo = List.of();
+
+  @Option(
+      names = "--done",
+      split = ",",
+      paramLabel = "JOB[:N]",
+      description =
+          "Keep this complete program although it or its input has changed, or resume this script"
+              + " after its interrupted statement N, which you have found to have taken effect.")
+  private List<String> done = List.of();
+
   @Option(
       names = "--forget-writes",
-      description =
-          "Start programs although that would repeat an earlier run's writes, because you have"
-              + " dealt with those. This run is not restartable unless you say so too.")
+      description = "As --redo for each job that was refused, but it counts every time.")
   private boolean forgetWrites;
 
-  /**
-   * Lets the retry of a night go on without running these complete programs again. By default a
-   * program is not kept if an output that it needs has changed, because its results may be stale.
-   * Name one if you know that they are still right. There is no gain to measure. See
-   * journal/run-ids.md.
-   */
   @Option(
       names = "--keep",
       split = ",",
-      paramLabel = "PROGRAM",
-      description =
-          "Keep what these programs did in an earlier attempt at the night, although the outputs"
-              + " that they need have changed since. They are not run again.")
-  private Set<String> keep = new HashSet<>();
+      paramLabel = "JOB",
+      description = "The earlier spelling of --done JOB.")
+  private List<String> keep = List.of();
 
   @Option(
       names = "--repeat",
-      paramLabel = "SCRIPT=N",
-      description =
-          "Resume an SQL script with its interrupted statement N, which you have found to have had"
-              + " no effect, or have undone. If it is interrupted again, give N.2, and so on.")
+      paramLabel = "JOB=N",
+      description = "The earlier spelling of --redo JOB:N.")
   private Map<String, String> repeat = new HashMap<>();
 
   @Option(
       names = "--skip",
-      paramLabel = "SCRIPT=N",
-      description =
-          "Resume an SQL script after its interrupted statement N, which you have found to have"
-              + " taken effect.")
-  private Map<String, Integer> skip = new HashMap<>();
+      paramLabel = "JOB=N",
+      description = "The earlier spelling of --done JOB:N.")
+  private Map<String, String> skip = new HashMap<>();
 
   enum Clock {
     RUN,
@@ -181,8 +181,16 @@ public final class RunCommand extends PoolCommand {
       throws IOException {
     return settings
         .applyTo(choice.read(paths, programs, settings.metastore(local), today))
-        .withRestarts(restartable, forgetWrites, keep)
-        .withVerdicts(repeat, skip)
-        .withRealClock(clock == Clock.REAL);
+        .withRestarts(restartable, forgetWrites, verdicts(), clock == Clock.REAL);
+  }
+
+  private List<Map.Entry<String, Verdict>> verdicts() {
+    List<Map.Entry<String, Verdict>> all = new ArrayList<>();
+    redo.forEach(text -> all.add(Verdict.parse(text, false)));
+    done.forEach(text -> all.add(Verdict.parse(text, true)));
+    keep.forEach(job -> all.add(Verdict.parse(job, true)));
+    repeat.forEach((job, statement) -> all.add(Verdict.parse(job + ":" + statement, false)));
+    skip.forEach((job, statement) -> all.add(Verdict.parse(job + ":" + statement, true)));
+    return all;
   }
 }

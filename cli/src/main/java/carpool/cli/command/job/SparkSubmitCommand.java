@@ -210,7 +210,10 @@ public final class SparkSubmitCommand extends PoolCommand {
         message
             .replace("--run-id", Translation.RUN_ID)
             .replace("--restartable", "--conf " + Translation.RESTARTABLE + "=true")
-            .replace("--forget-writes", "--conf " + Translation.FORGET_WRITES + "=true")
+            .replaceAll(
+                " --forget-writes does that .*|, which takes the place of --forget-writes", "")
+            .replaceAll(
+                "--redo [^\\s:]+?(?=[.,]?(\\s|$))", "--conf " + Translation.FORGET_WRITES + "=true")
             .replace("--python", "$PYSPARK_PYTHON")
             .replace("--set", "--hivevar");
     // Without a run id the next command is new work, and needs no leave to repeat anything.

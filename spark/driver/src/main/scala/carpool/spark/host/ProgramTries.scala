@@ -138,7 +138,7 @@ private[spark] object ProgramTries {
     val program = record.program.withInterrupted(isFault)
     record
       .withState(State.FAILED)
-      .withError(program.explain(reason, record.identity))
+      .withError(program.explain(reason, record.job.name, record.identity))
       .withProgram(program)
   }
 }

@@ -49,7 +49,7 @@ private final class InterruptedWrite(
           val file = filesIn(new Path(first.location)).head
           throw new UserError(
             s"statement ${statement + 1} was skipped, but its table lacks some of its rows. " +
-              s"${UnregisteredFiles.advice(table, first.spec, file)} Then retry without --skip."
+              s"${UnregisteredFiles.advice(table, first.spec, file)} Then retry without --done."
           )
         }
       else if (missing.nonEmpty) recorder.asPartOfAWrite {

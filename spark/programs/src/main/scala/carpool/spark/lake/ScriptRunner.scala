@@ -167,7 +167,7 @@ final class ScriptRunner(
     else if (progress.repeats > 0) objectionToOrderedRepeat(progress, session)
     else None
 
-  /** A `--repeat` is void while the files that the statement has added are still there. */
+  /** A `--redo` is void while the files that the statement has added are still there. */
   private def objectionToOrderedRepeat(progress: ScriptProgress, session: SparkSession) = {
     val own = Memo.decode(progress.memos).filter(_.statement == progress.confirmed)
     val appends = InterruptedWrite.in(own, session).filter(_.isAppend)
@@ -209,8 +209,8 @@ final class ScriptRunner(
     val place = if (index < script.size) script.placeOf(index) else s"statement $number"
     Objection(
       s"it was interrupted in $place\nThat is not safe to repeat: $why.",
-      s" Look at the target of statement $number. Add --skip $job=$number if it took effect, or " +
-        s"--repeat $job=${progress.latestInterruption} if it had none or you have undone it."
+      s" Look at the target of statement $number. Add --done $job:$number if it took effect, or " +
+        s"${progress.nextRedo.asOption(job)} if it had none or you have undone it."
     )
   }
 }
@@ -227,7 +227,7 @@ private object ScriptRunner {
     "Carpool 0.4.0 did not record which of its later statements with IDENTIFIER(...) took effect."
 
   private val RestoreText =
-    " If you have edited one of those, put its text back, and retry without --skip."
+    " If you have edited one of those, put its text back, and retry without --done."
 
   private val Changed =
     "its confirmed statements, its metastore or an output that it needs have changed."

@@ -8,10 +8,9 @@ import scala.collection.mutable
 import scala.util.control.ControlThrowable
 
 import carpool.metadata.common.UserError
-import carpool.metadata.jobs.ScriptProgress.Verdict
 import carpool.metadata.jobs.WriteLog.Write
-import carpool.metadata.jobs.{ProgramState, Redactor, ScriptProgress}
 import carpool.spark.commit.WriteRecorder
+import carpool.metadata.jobs.{ProgramState, Redactor, ScriptProgress, Verdict}
 import carpool.metadata.journal.RetryClock.RealReader
 import carpool.spark.clock.ClockGap
 import carpool.spark.common.Settings
@@ -365,7 +364,7 @@ class ScriptResumeTest {
       val text = s"$Ledger$Days INSERT INTO dw.days VALUES (1, 'mon');" +
         s"CREATE VIEW dw.seen AS FROM dw.days; $statement"
       kill(text, 5)
-      assertRefused(text, "statement 5 of 5", reason, "Statements 1 to 4 took", "--skip daily=5")
+      assertRefused(text, "statement 5 of 5", reason, "Statements 1 to 4 took", "--done daily:5")
     }
   }
 
