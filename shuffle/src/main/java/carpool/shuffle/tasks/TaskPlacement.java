@@ -250,8 +250,17 @@ final class TaskPlacement<R> {
         && task.inputs().stream().allMatch(input -> tasks.input(input).hasResult || hasHope(input));
   }
 
-  private boolean hasHope(int input) {
-    return affordableCandidates(input).stream()
-        .anyMatch(node -> pod.isAvailable(node) && tasks.input(input).trusts(node));
+  /**
+   * A node on which the input is already late gives no hope. It cannot get a second task, so the
+   * one that left would be placed where it was, and would leave again at every tick.
+   */
+  private boolean hasHope(int index) {
+    InputState<R> input = tasks.input(index);
+    return affordableCandidates(index).stream()
+        .anyMatch(node -> pod.isAvailable(node) && input.trusts(node) && !isLateOn(input, node));
+  }
+
+  private boolean isLateOn(InputState<R> input, int node) {
+    return input.running.stream().anyMatch(it -> it.node() == node && !tasks.attemptOf(it).awaited);
   }
 }
