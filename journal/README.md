@@ -3,6 +3,19 @@
 One page for each design decision: the problem, the options with their numbers, the wrong guesses, and the choice. Times here were
 mostly taken once, on a busy machine; [BENCHMARKS.md](../BENCHMARKS.md) has the careful ones. The pages on single bugs are in [bugs/](bugs/README.md).
 
+## Read these first
+
+1. [The codes](codes.md): why unequal nodes need other codes than the textbook's.
+2. [Rounds](shuffle-rounds.md): how 600 nodes code without listing their groups.
+3. [Mirrored pairs](mirrored-pairs.md): how an output gets its second copy without sending it.
+4. [Sharing a shuffle between jobs](sharing.md), which saves more than coding does.
+5. [Kept runs](kept-runs.md): why the next night is cheaper than the first.
+6. [Byte-identical output](byte-identical-output.md): what it takes for every run to give the same files.
+7. [The promises](promises.md): why a failure costs only time.
+8. [Running on Spark](running-on-spark.md): what is Spark's, and what is ours.
+9. [The scale model](scale-model.md): the planner against real, slow disks.
+10. [Where the night's time goes](where-the-time-goes.md): what a wide pod still gets wrong.
+
 ## The coded shuffle
 
 - [The codes](codes.md)
@@ -156,6 +169,7 @@ mostly taken once, on a busy machine; [BENCHMARKS.md](../BENCHMARKS.md) has the 
 - [Real machines: what broke when the nodes stopped sharing a host](real-machines.md)
 - [One pod of 600 nodes on 214 machines](fleet.md)
 - [A scale model of Larkspur on 16 machines](scale-model.md)
+- [Where the night's time goes, on 150 machines](where-the-time-goes.md)
 - [Two cores](small-hosts.md)
 
 ## Operations and security

@@ -45,3 +45,19 @@ All 40 outputs equalled DuckDB's in each run, and had the same digests in all si
 | Loading, seconds | 74.5, 65.1, 63.6 | 38.4, 36.9, 37.6 |
 
 The night is unchanged. The later commit loads all tables in one process, with `load --all`, and takes 0.58 of the time.
+
+## Seven modules in place of `spark`
+
+`spark` had grown to 78,000 lines, and nothing but habit kept the data path from using the driver. It is now seven modules of 6,500 to 16,100 lines, each of which sees only those before it.
+
+| Choice | Result |
+|---|---|
+| Seven folders at the root | Not taken. They share Spark's libraries and the Scala build, so they lie under `spark/`, whose pom is their parent |
+| All tests in the last module | Not taken. Each test went to the module of the class that it tests, or to the lowest one that has all the classes it uses. Fixtures are shared through test jars |
+| Version 4.9.5 of the Scala plug-in | It loads a cold compiler for each of the fourteen compilations. They filled a code cache of 240 MB, and a build on a busy host took 631 s |
+| Version 4.10.0, which keeps one compiler, and a code cache of 1 GB | Chosen. A full compilation took 193 s on a host that was less busy |
+
+Of the 39 files that went to a lower module than their package, 38 got new packages. That ended four of the listed cycles. Their class names are in fingerprints, but so is the build, so nothing is lost that an upgrade would have kept.
+
+**The split silently weakened two tests,** which went on passing. One read the classes in `target/classes` to check that the data path uses no bytecode patch, and now saw a twelfth of them. It is now `DataPathTest`, and asserts that it has found each package.
+The other looked for sources only in folders at the root.

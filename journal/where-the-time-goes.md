@@ -7,3 +7,90 @@ On one host, nodes share their cores, their page cache and one fast disk, so a n
 **On a wide pod of separate machines, with Larkspur's disk and link for each core, how far is the night from its limit? Is the rest busy machines, a long tail, or waiting?**
 
 The prediction, written before the machines started: 150 machines and a billion rows give each core about the scale model's work. Without multicast the link is the limit, at about 330 s. We expect 450 s, with most of the difference in tails behind hot keys.
+
+## The answer
+
+**The prediction was wrong. In five tries the night never finished.** The best try had completed 4 of its 40 jobs when we stopped it after 602 s, which is 1.9 times the limit for the whole night.
+The machines were not busy, and there was no ordinary tail. The driver took sound nodes for sick ones and moved their tasks, and each move gave the driver and the link more to do. Two causes are fixed, and two are open.
+
+## The machines
+
+Larkspur's size, 10,880 cores and 60 TB, could not be rented. The most on offer was 2,048 cores for half an hour, which is too short to load the tables and run a night. These runs took 300 core-hours.
+
+| | Larkspur | These runs |
+|---|---|---|
+| Small, mid and large machines | 80, 400, 120, with 8, 16, 32 cores | 20, 100, 30, with 1, 2, 4 cores |
+| Scans | 1,384 billion | 1 billion, in 34.7 GB of tables with four copies |
+| The shared link | 100 Gbit/s, with multicast | 3,125 Mbit/s, which is as much for each core. **It has no multicast, so nothing was coded** |
+| The disk, for each core | 18.75 MB/s in all | 12 MB/s of reads, and 12 of writes |
+| The driver's machine | 32 cores and a card of 10 Gbit/s | 4 cores. While all machines send, it gets an equal share of the link, which is 21 Mbit/s |
+
+Tasks' memory was scaled as in the scale model. The last row is much harder on the driver than Larkspur would be, for the driver's work grows with the nodes and not with their cores.
+The machines were virtual, and their processors can differ by a factor of two. The driver logged every task, which adds to its load when many are withdrawn. Each figure is from one run of `961a234c`, with the changes named below.
+
+**The limit** is the time that the busiest resource needs for the night's work. The scale model's night sent 12.6 GB for a tenth of the rows, so this one needs 126 GB, or **323 s** of the link. The cores need about 160 s by the same proportion, and the disks 190 s.
+
+## The tries
+
+| Try | Changed from the one before | Stopped after | Jobs complete | What the driver did |
+|---|---|--:|--:|---|
+| 1 | The page cache is scarce | 437 s | 1 | Spark's scheduler thread took a whole core. At the end 30 tasks finished in a minute, and executors were idle |
+| 2 | Spark is offered only useful executors | 263 s | 3 | That thread was no longer the busiest. 50,000 tasks were withdrawn in a minute |
+| 3 | The page cache is no longer scarce | 253 s | 0 | As before. One input was withdrawn 141 times in 85 s |
+| 4 | A copy stays with an excluded holder. Two machines have been lost | 217 s | 0 | No input was withdrawn over 10 times, but 17,000 tasks a minute were. Up to 141 executors counted as silent within ten seconds |
+| 5 | As an experiment, an executor is silent after 60 s and not 4 | 602 s | 4 | About 1,000 tasks a minute were withdrawn. Nodes were excluded as slow about 200 times |
+
+The tries were stopped at different times, so the jobs that they completed do not rank them. The four outputs of the last one have DuckDB's rows and checksums.
+
+## The table, for the last try
+
+Times are seconds since the night began. No phase had ended, so "last" is the moment at which the night was stopped.
+
+| Phase | Tasks | Their seconds | Half of the nodes ran their last | 90% | All | A typical task | The slowest 1% |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| Samples | 672 | 1,413 | 85 | 234 | 234 | 1.4 | 9 |
+| Maps of tables | 25,952 | 82,376 | 557 | 596 | 602 | 1.3 | 21 |
+| Later maps | 11,849 | 56,609 | 539 | 599 | 602 | 1.9 | 28 |
+| Writing outputs | 5,143 | 55,016 | 579 | 597 | 602 | 7.9 | 41 |
+
+| The cores' time | Try 1 | Try 5 |
+|---|--:|--:|
+| Computing | 12% | 22% |
+| In a task, but not computing | 47% | 45% |
+| Free, while a task waited for its rows | 1% | 5% |
+| Free with no task, while the link was over 80% full | 32% | 20% |
+| Free with no task, while the link had room | 7% | 8% |
+
+| Try 5, by the minute | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 | 10 |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| The link's use, % | 9 | 10 | 53 | 108 | 109 | 94 | 104 | 103 | 80 | 42 |
+| GB written to the disks, which can take 240 | 9 | 14 | 37 | 20 | 24 | 61 | 46 | 81 | 41 | 15 |
+
+- **The link is nearly idle for two minutes,** while samples and the first maps run. That alone is 37% of the limit.
+- **Then it is full of bytes that the night does not need.** The try sent 167 GB, where the whole night should send 126. Repairs of the two lost machines' chunks are about 2 GB of that. We take the rest for the rows of moved tasks, but have not split it by cause.
+- **The tail of a stage,** from 90% of its nodes to the last, was typically 23 s and at most 418 s. In the eight stages that we looked at, the last task ran for 1 to 31 s. It had been handed out after 370 s or later, and in six of them had then waited 60 to 230 s for its rows or a core.
+- **A task's time is the driver's view of it,** from its launch until its result has been read. So "in a task, but not computing" mixes the disk, the executor's own fetches and the driver's queues. The kernel's count of busy disk time does not see these machines' limits, so we cannot divide it further. In try 1 it was the driver: executors were idle whose tasks "ran" for 210 s.
+
+## What is fixed
+
+**Spark offered every idle executor to every waiting job.** Each launch of tasks is a Spark job, and try 1 had 1,190 of them. A job counted as schedulable if it had a task for a free node, even one whose rows had not come.
+In a test with 150 executors and 600 such jobs, one round made 180,000 offers and started nothing. The thread that submits jobs needs the same lock, so tasks "did not start", their nodes were excluded, and each move made another job.
+Now a job is schedulable only where a task is ready, and Spark sees only those executors. That round makes no offer (`PinnedSchedulerTest`).
+
+**A copy left an excluded node and was placed there again, at every tick.** If an input was late on its only available holder, that holder counted as a better place for the copy, although it cannot get a second task of the same input.
+In simulation the copy was launched 728 times in 150 s, and now once (`ExcludedHolderTest`). On these machines the most withdrawals of one input fell from 141 to 10.
+
+**Wrong guess: the scarce page cache stalls the executors.** Try 3 was no better without it. The sixteen machines of the scale model had shown none of this, because both loops grow with the product of jobs and nodes.
+
+## What stands in the way
+
+1. **Executors count as silent when the driver is the slow one.** A ping shares its connection with the tasks' code, of which the driver sent 270 MB in two minutes. Its four RPC threads were mostly in the cipher, and it runs without the optimizing compiler.
+   After 4 s of silence a node's whole queue is withdrawn and cut into finer tasks, which are more jobs with more code. Try 5 shows that this is the largest loop, but 60 s is no fix, since a paused executor would then hold its tasks that long.
+   Judge an executor against the pod's other pings, as `StragglerDetector` does with tasks. Send a stage's code once, by multicast. Keep one Spark job for a stage, because the end of each is also a message to every executor.
+2. **"Much slower than its peers" excludes sound nodes** on unequal machines with slow disks, and a lost machine lifts the cap on moved tasks for the whole pod. Together they probably explain the extra bytes.
+3. Only then can the two idle minutes and the real tails be measured.
+
+## Repeating this
+
+On one host, `benchmarks/bin/night carpool WORK --link 294 --timeline` prints these figures for the coded night. On many machines, follow [the guide](../docs/many-machines.md) with `--coding auto` for `run`,
+and start the pool with `CARPOOL_DRIVER_OPTS=-Dcarpool.log=debug`. Run `timeline record` on each machine during the night, and give all its files to `timeline report`.
