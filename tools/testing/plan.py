@@ -24,6 +24,8 @@ FULL_SPEED = (
 # JVMs that handle few rows spend more on the optimizing compiler than it saves.
 ONLY_C1 = "-XX:TieredStopAtLevel=1"
 BRIEF_JVM = (ONLY_C1, "-XX:ReservedCodeCacheSize=240m", "-XX:+UseParallelGC", "-XX:ParallelGCThreads=2", "-XX:MetaspaceSize=256m")
+# A simulation keeps little and allocates fast, so the default collector would take gigabytes and much of its time.
+OWN_OPTIONS = {"FastLinkTest": ("-Xmx1500m", "-XX:+UseParallelGC", "-XX:ParallelGCThreads=2")}
 # These modules' tests mostly plan queries and start commands.
 PLANNING_MODULES = ("spark", "system-tests")
 POOL_OPTIONS = ("CARPOOL_CLIENT_OPTS", "CARPOOL_DAEMON_OPTS", "CARPOOL_EXECUTOR_OPTS")
@@ -101,7 +103,8 @@ def class_check(test: TestClass, name: str, jvm_options: list[str]) -> Check:
         has_no_hot_loop = is_short or test.module.groups[0] in PLANNING_MODULES and test.name not in FULL_SPEED
         return [
             "env", *(f"{variable}={ONLY_C1} {os.environ.get(variable, '')}" for variable in POOL_OPTIONS if has_small_pool),
-            *junit.command(test.module, RESULTS / name, [*BRIEF_JVM, *jvm_options] if has_no_hot_loop else jvm_options),
+            *junit.command(test.module, RESULTS / name, [*BRIEF_JVM, *jvm_options] if has_no_hot_loop
+                           else [*OWN_OPTIONS.get(test.name, ()), *jvm_options]),
             "--details=testfeed", f"--select-class={test.full_name}",
             *(f"--include-methodname=.*#{method.replace('*', '.*')}" for method in methods)]
 

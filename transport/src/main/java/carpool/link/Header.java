@@ -14,8 +14,10 @@ import java.util.List;
  * @param sequence never repeats within a session, not even for a repair: it is the nonce
  * @param acker the one receiver that should acknowledge this frame
  * @param turn how many frames this session gave that acker before this one
+ * @param wantsAck whether the sender is waiting, so that the acker should answer at once
  */
-public record Header(List<Integer> receivers, long session, long sequence, int acker, long turn) {
+public record Header(
+    List<Integer> receivers, long session, long sequence, int acker, long turn, boolean wantsAck) {
   public static final int MAX_NODE = 8191;
 
   /** More are a crowd, such as the holders of a batch in every pod. */
@@ -27,6 +29,11 @@ public record Header(List<Integer> receivers, long session, long sequence, int a
   public static final int USUAL_MAX_BYTES = 1 + 2 * USUAL_RECEIVERS + 8 + 6 + 1 + 6;
 
   public static final int MAX_BITMAP_BYTES = MAX_NODE / 8 + 1;
+
+  /** A header that is in no hurry for its ack. */
+  public Header(List<Integer> receivers, long session, long sequence, int acker, long turn) {
+    this(receivers, session, sequence, acker, turn, false);
+  }
 
   public static Header ofAck(long session, long sequence) {
     return new Header(List.of(), session, sequence, -1, 0);
@@ -49,11 +56,18 @@ public record Header(List<Integer> receivers, long session, long sequence, int a
     if (receivers.isEmpty()) {
       return ofAck(session, sequence);
     }
-    int ackerIndex = in.varint32();
+    int indexAndFlag = in.varint32();
+    int ackerIndex = indexAndFlag / 2;
     if (ackerIndex >= receivers.size()) {
       throw new MalformedException("the acker is not a receiver");
     }
-    return new Header(receivers, session, sequence, receivers.get(ackerIndex), in.varint());
+    return new Header(
+        receivers,
+        session,
+        sequence,
+        receivers.get(ackerIndex),
+        in.varint(),
+        indexAndFlag % 2 == 1);
   }
 
   public boolean isAck() {
@@ -65,7 +79,7 @@ public record Header(List<Integer> receivers, long session, long sequence, int a
     int ackerIndex = receivers.size() > USUAL_RECEIVERS ? writeBitmap(out) : writeList(out);
     out.int64(session).varint(sequence);
     if (!isAck()) {
-      out.varint(ackerIndex).varint(turn);
+      out.varint(2L * ackerIndex + (wantsAck ? 1 : 0)).varint(turn);
     }
     return out.toBytes();
   }

@@ -13,7 +13,6 @@ import carpool.link.WireWriter;
  * @param heldMicros how long the acker waited after hearing that turn
  * @param busy whether frames arrive faster than the acker can handle them
  * @param fillingUp whether the acker will soon have to drop frames: see {@link Backpressure}
- * @param pauseMillis the acker's own {@link BurstPause}, or {@link #NOT_SENDING}
  */
 record Ack(
     long session,
@@ -23,7 +22,16 @@ record Ack(
     int heldMicros,
     boolean busy,
     boolean fillingUp,
-    int pauseMillis) {
+    Pace pace) {
+  /**
+   * What the acker has learnt as a sender. Each of hundreds of senders sees too little of the link
+   * to judge it alone.
+   *
+   * @param pauseMicros its {@link BurstPause}, or {@link #NOT_SENDING}
+   * @param fullQueueMicros as {@link QueueDelay#fullMicros}
+   */
+  record Pace(int pauseMicros, int fullQueueMicros) {}
+
   static final int NOT_SENDING = -1;
 
   /** How many turns {@link #missed} covers: the bits of a varint. */
@@ -40,7 +48,7 @@ record Ack(
             in.varint32(),
             in.bool(),
             in.bool(),
-            in.varint32() - 1);
+            new Pace(in.varint32() - 1, in.varint32()));
     in.end();
     return ack;
   }
@@ -54,7 +62,8 @@ record Ack(
         .varint(heldMicros)
         .bool(busy)
         .bool(fillingUp)
-        .varint(pauseMillis + 1L)
+        .varint(pace.pauseMicros + 1L)
+        .varint(pace.fullQueueMicros)
         .toBytes();
   }
 

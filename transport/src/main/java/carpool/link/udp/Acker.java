@@ -14,6 +14,7 @@ final class Acker {
   private static final long REST_PER_STRIKE_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
 
   final int node;
+  final AckRequests.Asked asked;
 
   /** Oldest first. */
   final Deque<Flight> flights = new ArrayDeque<>();
@@ -31,6 +32,9 @@ final class Acker {
   /** The frame whose timeout prompted the last probe, which a repeated test is charged to. */
   Frame probedFor;
 
+  /** The last probe, whose answer times a round trip too. */
+  Flight probeOrNull;
+
   private long nextTurn;
   private long lastChosenNanos;
   private long lastHeardNanos;
@@ -40,6 +44,7 @@ final class Acker {
 
   Acker(int node, long nowNanos) {
     this.node = node;
+    asked = new AckRequests.Asked(nowNanos);
     lastChosenNanos = lastHeardNanos = lastStrikeNanos = lastProbeNanos = nowNanos - 1;
   }
 
@@ -69,6 +74,19 @@ final class Acker {
       lastStrikeNanos = nowNanos;
     }
     return wasAnswering;
+  }
+
+  /** The frame or the probe that had this turn, or null if it is no longer in flight. */
+  Flight inFlightWith(long turn) {
+    if (probeOrNull != null && probeOrNull.turn == turn) {
+      return probeOrNull;
+    }
+    for (Flight flight : flights) {
+      if (flight.turn >= turn) {
+        return flight.turn == turn ? flight : null;
+      }
+    }
+    return null;
   }
 
   boolean isAwaited() {

@@ -1,8 +1,7 @@
 package carpool.link.udp;
 
-import java.util.HashMap;
+import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 
 /**
  * Chooses which receiver acknowledges a frame. One is enough, because a frame that is lost is
@@ -10,7 +9,10 @@ import java.util.Map;
  * say that it is busy, but in runs, so that one ack covers many frames.
  */
 final class Ackers {
-  private final Map<Integer, Acker> byNode = new HashMap<>();
+  /** An array, because every frame looks up each of its receivers twice. */
+  private Acker[] byNode = {};
+
+  private int count;
 
   /** Null if every receiver is gone. */
   Acker choose(List<Integer> receivers, long nowNanos) {
@@ -30,16 +32,23 @@ final class Ackers {
   }
 
   Acker get(int node, long nowNanos) {
-    return byNode.computeIfAbsent(node, n -> new Acker(n, nowNanos));
+    if (node >= byNode.length) {
+      byNode = Arrays.copyOf(byNode, 2 * node + 1);
+    }
+    if (byNode[node] == null) {
+      byNode[node] = new Acker(node, nowNanos);
+      count++;
+    }
+    return byNode[node];
   }
 
   /** How many nodes this sender has had frames for. */
   int count() {
-    return byNode.size();
+    return count;
   }
 
   /** Null if that node was never a receiver. */
   Acker find(int node) {
-    return byNode.get(node);
+    return node < byNode.length ? byNode[node] : null;
   }
 }

@@ -19,7 +19,7 @@ final class BurstPause {
   private static final int MIN_PEERS = 32;
 
   /** Bounds the pause, so that TCP flows that keep the queue full cannot starve the frames. */
-  private static final double MAX_NANOS_PER_PEER = TimeUnit.MILLISECONDS.toNanos(4);
+  private static final double MAX_FULL_TRIPS_PER_PEER = 1.0 / 15;
 
   private static final double CUT = 0.6;
 
@@ -27,14 +27,17 @@ final class BurstPause {
   private static final double JITTER = 0.3;
 
   /** Roughly how long a burst waits for its ack behind a long queue. */
-  private static final double ROUND_NANOS = TimeUnit.MILLISECONDS.toNanos(70);
+  private static final double FULL_TRIPS_IN_A_ROUND = 1.2;
 
   /** How much faster any round makes a sender. It decides how often a full queue loses a burst. */
   private static final double MIN_STEP = 0.001;
 
+  private static final double MIN_STEP_WHEN_FAST = 0.005;
+
   /** How much faster an empty queue makes it. This is small, since all senders see it at once. */
   private static final double FIRST_STEP = 0.03;
 
+  private static final double NEARLY_EMPTY = 0.8;
   private static final double PEERS_WEIGHT = 0.5;
 
   /** A node counts as sending for this long after its next burst was due. */
@@ -46,15 +49,18 @@ final class BurstPause {
   private final int burstBytes;
   private final IntSupplier peers;
   private final QueueShare share;
+  private final QueueDelay delay;
   private final SplittableRandom random;
   private double pauseNanos;
   private double pauseBeforeSlowDownNanos;
+  private double pauseWhenEmptyNanos;
   private double step = FIRST_STEP;
   private long bytesInBurst;
   private long resumeNanos;
   private long lastSentNanos;
 
-  BurstPause(int burstBytes, IntSupplier peers, QueueShare share, long nowNanos) {
+  BurstPause(int burstBytes, IntSupplier peers, QueueShare share, QueueDelay delay, long nowNanos) {
+    this.delay = delay;
     this.share = share;
     this.peers = peers;
     random = new SplittableRandom(nowNanos);
@@ -63,7 +69,7 @@ final class BurstPause {
   }
 
   boolean isAllowed() {
-    return peers.getAsInt() >= MIN_PEERS || share.needsPauses();
+    return peers.getAsInt() >= MIN_PEERS || share.needsPauses(delay.tripNanos());
   }
 
   boolean isInUse() {
@@ -72,6 +78,11 @@ final class BurstPause {
 
   boolean allowsSending(long nowNanos) {
     return !isInUse() || bytesInBurst < burstBytes && leftNanos(nowNanos) == 0;
+  }
+
+  /** Whether so many more bytes complete a burst. */
+  boolean isEndedBy(int bytes) {
+    return isInUse() && bytesInBurst + bytes >= burstBytes;
   }
 
   long leftNanos(long nowNanos) {
@@ -97,8 +108,13 @@ final class BurstPause {
 
   void start(long nowNanos) {
     bytesInBurst = 0;
-    double meanNanos = pauseNanos + share.pauseNanos();
+    double meanNanos = pauseNanos + share.pauseNanos(delay.tripNanos());
     resumeNanos = nowNanos + (long) (meanNanos * random.nextDouble(1 - JITTER, 1 + JITTER));
+  }
+
+  /** A timeout may have been taken for a slow link, which a quick answer then disproves. */
+  void onQuickAnswer(long nowNanos) {
+    resumeNanos = nowNanos + Math.min(resumeNanos - nowNanos, (long) ((1 + JITTER) * pauseNanos));
   }
 
   void slowDown() {
@@ -118,33 +134,46 @@ final class BurstPause {
    * @param emptiness from 0 for a long queue, to 1 for no queue at all
    */
   void onRound(double emptiness) {
-    scaleRate(1 + MIN_STEP + emptiness * step);
+    if (emptiness > NEARLY_EMPTY && delay.isFast()) {
+      // Another's burst has ended, so the pause that worked before it is tried again, once.
+      double before = pauseNanos;
+      pauseNanos = Math.min(pauseNanos, pauseWhenEmptyNanos);
+      pauseWhenEmptyNanos = pauseNanos == 0 ? 0 : before;
+    }
+    scaleRate(1 + (delay.isFast() ? MIN_STEP_WHEN_FAST : MIN_STEP) + emptiness * step);
     step = emptiness > 0 ? Math.min(1, step * STEP_GROWTH) : FIRST_STEP;
   }
 
   /** What to tell the senders whose frames this node acknowledges. */
-  int millis(long nowNanos) {
+  int micros(long nowNanos) {
     boolean isSending = overdueNanos(nowNanos) < SENDING_NANOS;
-    return isSending ? (int) (pauseNanos / 1e6) : Ack.NOT_SENDING;
+    return isSending ? (int) (pauseNanos / 1e3) : Ack.NOT_SENDING;
   }
 
   /** One node with a bad cable may have a very long pause, so its influence is bounded. */
-  void moveTowards(int peersMillis) {
-    double target = Math.min(peersMillis * 1e6, 2 * pauseNanos + ROUND_NANOS);
+  void moveTowards(int peersMicros) {
+    double target = Math.min(peersMicros * 1e3, 2 * pauseNanos + roundNanos());
     pauseNanos = Math.min(maxNanos(), pauseNanos + PEERS_WEIGHT * (target - pauseNanos));
   }
 
   /** How long ago the next burst was due. */
   private double overdueNanos(long nowNanos) {
-    return nowNanos - lastSentNanos - pauseNanos - (1 + JITTER) * share.pauseNanos();
+    return nowNanos
+        - lastSentNanos
+        - pauseNanos
+        - (1 + JITTER) * share.pauseNanos(delay.tripNanos());
   }
 
   private double maxNanos() {
-    return peers.getAsInt() * MAX_NANOS_PER_PEER;
+    return peers.getAsInt() * MAX_FULL_TRIPS_PER_PEER * delay.fullNanos();
+  }
+
+  private double roundNanos() {
+    return FULL_TRIPS_IN_A_ROUND * delay.fullNanos();
   }
 
   private void scaleRate(double factor) {
     pauseNanos =
-        Math.max(0, Math.min(maxNanos(), (pauseNanos + ROUND_NANOS) / factor - ROUND_NANOS));
+        Math.max(0, Math.min(maxNanos(), (pauseNanos + roundNanos()) / factor - roundNanos()));
   }
 }

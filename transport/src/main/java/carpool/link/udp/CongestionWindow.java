@@ -7,11 +7,11 @@ import java.util.function.IntSupplier;
  * How many bytes a sender may have unacknowledged. A pure state machine that moves once a round:
  * the time from sending a frame to its ack.
  *
- * <p>As in TCP Illinois (Liu, Basar, Srikant), loss decides the direction and delay the pace. While
- * the link's queue is short the window grows fast, and rare losses are taken for noise. Behind a
- * long queue a loss cuts it as CUBIC does (RFC 9438), and it grows with the time since, as in H-TCP
- * (Leith, Shorten): so it holds its own against TCP, while many senders with small windows lose
- * little.
+ * <p>As in TCP Illinois (Liu, Basar, Srikant), loss decides the direction and delay the pace. The
+ * emptier the link's queue is, the faster the window grows, and behind a short queue a loss is
+ * taken for noise. {@link QueueDelay} knows what is short on this link. Behind a long queue a loss
+ * cuts the window as CUBIC does (RFC 9438), and it grows with the time since, as in H-TCP (Leith,
+ * Shorten): so it holds its own against TCP, while many senders with small windows lose little.
  *
  * <p>On a wide pod even the least windows of all senders together overflow the link's queue. So
  * below the least window, a sender slows down further with a {@link BurstPause}. A {@link
@@ -19,21 +19,25 @@ import java.util.function.IntSupplier;
  */
 final class CongestionWindow {
   private static final int MAX_BYTES = 2 << 20;
+  private static final int MAX_HEADER_BYTES = 100;
   private static final int MIN_FRAMES = 2;
   private static final int INITIAL_FRAMES = 4;
   private static final double CUT = 0.7;
   private static final double FAST_GROWTH = 0.25;
 
-  /** A pool shares a local network, so a round trip longer than this was spent in a queue. */
-  private static final long SHORT_ROUND_TRIP_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+  /**
+   * Behind a fast link's long queue, a pod's senders together shrink to this many bytes in flight
+   * without waiting for a loss, as in Swift (Kumar and others). Each is gentler than a TCP flow,
+   * but hundreds of them would leave a few flows next to nothing of a switch's buffer.
+   */
+  private static final double MAX_POD_BYTES = 40e6;
 
-  /** More loss than this is congestion even behind a short queue: the buffer may be shallow. */
-  private static final double NOISE_LOSS_RATE = 0.03;
+  private static final double YIELD = 0.05;
 
   /** For this long after a cut, the window grows by only {@link #MAX_CALM_FRAMES} a round. */
-  private static final double CALM_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final double CALM_NANOS = TimeUnit.MILLISECONDS.toNanos(1500);
 
-  private static final double MAX_CALM_FRAMES = 0.1;
+  private static final double MAX_CALM_FRAMES = 0.07;
 
   /** On a wide pod each sender is slow, so there the calm also lasts for this many frames. */
   private static final double CROWDED_CALM_FRAMES = 150;
@@ -42,18 +46,23 @@ final class CongestionWindow {
    * On a wide pod a window of W frames grows by at most this times W squared in a calm round. A
    * small window then loses no larger a share of its frames than a large one.
    */
-  private static final double CROWDED_GROWTH = 0.0015;
+  private static final double CROWDED_GROWTH = 0.001;
 
-  private static final double LOSS_RATE_GAIN = 1.0 / 256;
+  private static final double CROWDED_GROWTH_WHEN_FAST = 0.004;
+
   private static final double IDLE_HALF_LIFE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
-  private static final long RESTART_AFTER_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /** A sender that had nothing to send for this long, and two trips, is starting a new round. */
+  private static final long RESTART_AFTER_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
   private final int frameBytes;
+  private final IntSupplier peers;
+  private final QueueDelay delay;
   private final QueueShare share;
   private final BurstPause pause;
   private double bytes;
   private long inFlightBytes;
-  private double lossRate;
+  private boolean isIdle;
   private boolean queueIsLong;
   private long lastCutNanos;
   private long probingSinceNanos;
@@ -73,44 +82,86 @@ final class CongestionWindow {
 
   CongestionWindow(int frameBytes, IntSupplier peers, long nowNanos) {
     this.frameBytes = frameBytes;
+    this.peers = peers;
     bytes = INITIAL_FRAMES * frameBytes;
     share = new QueueShare(MIN_FRAMES * frameBytes, peers);
-    pause = new BurstPause(MIN_FRAMES * frameBytes, peers, share, nowNanos);
+    delay = new QueueDelay(nowNanos);
+    pause = new BurstPause(MIN_FRAMES * frameBytes, peers, share, delay, nowNanos);
     lastCutNanos = probingSinceNanos = lastActiveNanos = roundStartNanos = nowNanos;
     lastAckedNanos = nowNanos;
   }
 
   boolean hasRoom(long nowNanos) {
-    return inFlightBytes < Math.min(bytes, share.limitBytes()) && pause.allowsSending(nowNanos);
+    return inFlightBytes < limitBytes() && pause.allowsSending(nowNanos);
+  }
+
+  long limitBytes() {
+    return Math.min((long) bytes, share.limitBytes());
+  }
+
+  long inFlightBytes() {
+    return inFlightBytes;
+  }
+
+  /** Whether a frame with this payload is the last that there is room for. */
+  boolean isFilledBy(int payloadBytes) {
+    int wireBytes = payloadBytes == 0 ? 0 : payloadBytes + MAX_HEADER_BYTES;
+    return inFlightBytes + wireBytes >= limitBytes() || pause.isEndedBy(wireBytes);
+  }
+
+  QueueDelay delay() {
+    return delay;
   }
 
   long pauseLeftNanos(long nowNanos) {
     return pause.leftNanos(nowNanos);
   }
 
-  int pauseMillis(long nowNanos) {
-    return pause.millis(nowNanos);
+  Ack.Pace pace(long nowNanos) {
+    return new Ack.Pace(pause.micros(nowNanos), delay.fullMicros());
   }
 
-  /** A sender that does not pause yet starts to only if it is slow too, and behind a long queue. */
-  void onPeersPause(int millis) {
-    if (pause.isInUse() || millis > 0 && queueIsLong && mayPause()) {
+  /** Takes what an ack says of its acker's pace. Call after {@link #onRoundTrip}. */
+  void onAnswer(Ack.Pace pace, long nowNanos) {
+    if (delay.isQuick()) {
+      pause.onQuickAnswer(nowNanos);
+    }
+    delay.onPeersFullDelay(pace.fullQueueMicros());
+    int micros = pace.pauseMicros();
+    if (micros == Ack.NOT_SENDING) {
+      return;
+    }
+    // A sender that does not pause yet starts to only if it is slow too, and behind a long queue.
+    if (pause.isInUse() || micros > 0 && queueIsLong && mayPause()) {
       bytes = MIN_FRAMES * frameBytes;
-      pause.moveTowards(millis);
+      pause.moveTowards(micros);
     }
   }
 
-  void onSent(int wireBytes, long nowNanos) {
+  void onNothingToSend(long nowNanos) {
+    isIdle = inFlightBytes == 0;
+  }
+
+  /** Call before asking what a frame does to the window, and then {@link #onSent}. */
+  void beforeSending(long nowNanos) {
     if (inFlightBytes == 0) {
       // Others have taken the link meanwhile, and the old window would hit it in one burst.
       long idleNanos = nowNanos - lastActiveNanos;
       shrinkUnusedTo(bytes * Math.pow(0.5, idleNanos / IDLE_HALF_LIFE_NANOS));
       probingSinceNanos += idleNanos;
-      if (idleNanos > RESTART_AFTER_NANOS && pause.millis(nowNanos) == Ack.NOT_SENDING) {
+      if (isIdle && idleNanos > RESTART_AFTER_NANOS + 2 * delay.tripNanos()) {
         share.restart();
+        // Slow trips are still worth knowing while the pause that they led to lasts.
+        if (delay.isQuick() || pause.micros(nowNanos) == Ack.NOT_SENDING) {
+          delay.forgetRecentTrips();
+        }
         startRound(nowNanos);
       }
     }
+    isIdle = false;
+  }
+
+  void onSent(int wireBytes, long nowNanos) {
     pause.onSent(wireBytes, nowNanos);
     inFlightBytes += wireBytes;
     roundPeakBytes = Math.max(roundPeakBytes, inFlightBytes);
@@ -120,24 +171,25 @@ final class CongestionWindow {
   void onRoundTrip(long nanos) {
     roundLeastTripNanos = Math.min(roundLeastTripNanos, nanos);
     wasAnsweredSinceCut = true;
-    share.onRoundTrip(nanos);
+    delay.onRoundTrip(nanos);
   }
 
   void onAcked(int wireBytes, long sentNanos, long nowNanos) {
     release(wireBytes, nowNanos);
-    lossRate -= lossRate * LOSS_RATE_GAIN;
+    delay.onAcked();
     framesSinceCut++;
     share.onAcked(wireBytes);
     lastAckedNanos = nowNanos;
     if (sentNanos - roundStartNanos >= 0 && roundLeastTripNanos != Long.MAX_VALUE) {
       // The least of a round, because busy processors add delays that are not the link's.
-      queueIsLong = roundLeastTripNanos > SHORT_ROUND_TRIP_NANOS;
-      share.onRound(roundPeakBytes, roundLeastTripNanos);
+      delay.onRound(nowNanos);
+      double emptiness = delay.emptiness(roundLeastTripNanos);
+      queueIsLong = emptiness == 0;
       if (pause.isInUse()) {
         framesSinceCut = 0;
-        pause.onRound(Math.max(0, 1 - (double) roundLeastTripNanos / SHORT_ROUND_TRIP_NANOS));
+        pause.onRound(emptiness);
       } else if (roundPeakBytes >= bytes) {
-        bytes = Math.min(MAX_BYTES, bytes + growth(nowNanos));
+        bytes = Math.min(MAX_BYTES, bytes + growth(emptiness, nowNanos));
       } else {
         shrinkUnusedTo(Math.max(bytes * CUT, 2.0 * roundPeakBytes));
       }
@@ -145,34 +197,36 @@ final class CongestionWindow {
     }
   }
 
-  void onLost(int wireBytes, long sentNanos, long nowNanos) {
+  /** A sender that has no answer at all takes its wait for a round trip. */
+  void onTimeout(int wireBytes, long sentNanos, long nowNanos) {
     if (!pause.isInUse() && sentNanos - lastAckedNanos >= 0) {
-      share.onRoundTrip(nowNanos - sentNanos);
+      delay.onRoundTrip(nowNanos - sentNanos);
     }
+    onLost(wireBytes, sentNanos, nowNanos);
+  }
+
+  void onLost(int wireBytes, long sentNanos, long nowNanos) {
     release(wireBytes, nowNanos);
+    queueIsLong = delay.onLost(queueIsLong);
     // Without any answer there is no round trip to judge by, and the queue may well be full.
     if (mayPause() && (queueIsLong || !wasAnsweredSinceCut)) {
       if (cut(sentNanos, nowNanos)) {
         bytes = MIN_FRAMES * frameBytes;
         pause.slowDown();
-        if (share.needsPauses()) {
+        if (share.needsPauses(delay.tripNanos())) {
           pause.start(nowNanos);
         }
       }
       return;
     }
-    // What a long queue lost must not hold the window down once that queue has drained.
-    if (!queueIsLong) {
-      lossRate += (1 - lossRate) * LOSS_RATE_GAIN;
-    }
-    if (isCongested()) {
+    if (queueIsLong) {
       cut(sentNanos, nowNanos);
     }
   }
 
   /** Takes back an {@link #onLost}, and with the last of its reasons the cut (RFC 4015). */
   void onFalseLoss(long sentNanos) {
-    lossRate = Math.max(0, lossRate - LOSS_RATE_GAIN);
+    delay.onFalseLoss();
     if (sentNanos - lastCutNanos < 0 && reasonsForCut > 0 && --reasonsForCut == 0) {
       bytes = Math.max(bytes, bytesBeforeCut);
       probingSinceNanos = probingBeforeCutNanos;
@@ -209,24 +263,24 @@ final class CongestionWindow {
   }
 
   private boolean mayPause() {
-    return pause.isAllowed() && bytes <= INITIAL_FRAMES * frameBytes;
+    return pause.isAllowed()
+        && bytes <= (delay.isFast() ? MIN_FRAMES : INITIAL_FRAMES) * frameBytes;
   }
 
-  private boolean isCongested() {
-    return queueIsLong || lossRate > NOISE_LOSS_RATE;
-  }
-
-  private double growth(long nowNanos) {
-    if (!isCongested()) {
+  private double growth(double emptiness, long nowNanos) {
+    if (emptiness > 0) {
       probingSinceNanos = nowNanos;
-      // Small windows wait for the acker's timer, so their rounds are slow.
-      return Math.max(bytes * FAST_GROWTH, MIN_FRAMES * frameBytes);
+      return emptiness * Math.max(bytes * FAST_GROWTH, frameBytes);
+    }
+    if (delay.isFast() && bytes * peers.getAsInt() > MAX_POD_BYTES) {
+      return Math.max(-YIELD * bytes, MIN_FRAMES * frameBytes - bytes);
     }
     double calms = (nowNanos - probingSinceNanos) / CALM_NANOS;
     double calmFrames = MAX_CALM_FRAMES;
-    if (queueIsLong && pause.isAllowed()) {
+    if (pause.isAllowed()) {
       calms = Math.min(calms, framesSinceCut / CROWDED_CALM_FRAMES);
-      calmFrames = Math.min(calmFrames, CROWDED_GROWTH * Math.pow(bytes / frameBytes, 2));
+      double crowdedGrowth = delay.isFast() ? CROWDED_GROWTH_WHEN_FAST : CROWDED_GROWTH;
+      calmFrames = Math.min(calmFrames, crowdedGrowth * Math.pow(bytes / frameBytes, 2));
     }
     double excess = Math.max(0, calms - 1);
     return Math.min(bytes * FAST_GROWTH, frameBytes * calmFrames * (1 + 5 * excess * excess));

@@ -9,6 +9,7 @@ import java.net.InetSocketAddress;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.IntFunction;
@@ -38,6 +39,11 @@ final class Endpoint {
   /** Another endpoint's session, remembered once a datagram of it has proved authentic. */
   private record Peer(long session, InetSocketAddress address, DatagramCipher cipher, AckLog log) {}
 
+  static final long MAX_TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
+  /** One crowded socket makes the node busy for this long, whichever socket a frame comes by. */
+  private static final long CROWDED_NANOS = 2 * MAX_TICK_NANOS;
+
   private static final int MAX_PEERS = 1024;
 
   private final PoolSecret secret;
@@ -53,6 +59,7 @@ final class Endpoint {
 
   private final Map<Long, Peer> owedAnAck = new LinkedHashMap<>();
   private long sequence;
+  private long crowdedUntilNanos;
 
   /**
    * @param session must never have been used with this secret
@@ -71,6 +78,7 @@ final class Endpoint {
     this.session = session;
     this.network = network;
     this.inbox = inbox;
+    crowdedUntilNanos = nowNanos;
     cipher = new DatagramCipher(secret, session);
     sender = new Sender(network.mtu, newFrames, new SealedWire(), nowNanos);
   }
@@ -88,6 +96,9 @@ final class Endpoint {
    */
   void onDatagram(
       byte[] datagram, int length, InetSocketAddress source, boolean crowded, long nowNanos) {
+    if (crowded) {
+      crowdedUntilNanos = nowNanos + CROWDED_NANOS;
+    }
     WireReader in = new WireReader(datagram, 0, length);
     Header header = Header.read(in);
     if (!header.isAck() && !header.receivers().contains(self)) {
@@ -114,13 +125,16 @@ final class Endpoint {
     }
     if (header.acker() == self) {
       owedAnAck.put(peer.session, peer);
-      boolean isBusy = crowded || inbox.isBusy(nowNanos);
-      peer.log.record(header.turn(), length, isBusy, inbox.isFillingUp(nowNanos), nowNanos);
+      if (inbox.isBusy(nowNanos)) {
+        peer.log.noteBusy();
+      }
+      peer.log.record(
+          header.turn(), length, header.wantsAck(), inbox.isFillingUp(nowNanos), nowNanos);
       sendDueAcks(peer, nowNanos);
     }
   }
 
-  /** Call every few milliseconds while {@link #needsTicks}. */
+  /** Call after {@link #tickNanos} while {@link #needsTicks}, and read every socket in between. */
   void onTick(long nowNanos) {
     for (Peer peer : owedAnAck.values()) {
       peer.log.onTick();
@@ -132,6 +146,15 @@ final class Endpoint {
 
   boolean needsTicks() {
     return sender.isWaiting() || !owedAnAck.isEmpty();
+  }
+
+  /** How soon the next tick is needed. Anything that happens may shorten this. */
+  long tickNanos() {
+    long nanos = sender.tickNanos();
+    for (Peer peer : owedAnAck.values()) {
+      nanos = Math.min(nanos, peer.log.tickNanos());
+    }
+    return nanos;
   }
 
   /** As {@link Sender#pauseLeftNanos}. Call {@link #sendNext} when that has passed. */
@@ -161,8 +184,11 @@ final class Endpoint {
   }
 
   private void sendDueAcks(Peer peer, long nowNanos) {
-    int pauseMillis = sender.pauseMillis(nowNanos);
-    for (Ack ack; (ack = peer.log.pollDue(peer.session, self, pauseMillis, nowNanos)) != null; ) {
+    if (nowNanos - crowdedUntilNanos < 0 && peer.log.hasNews()) {
+      peer.log.noteBusy();
+    }
+    Ack.Pace pace = sender.pace(nowNanos);
+    for (Ack ack; (ack = peer.log.pollDue(peer.session, self, pace, nowNanos)) != null; ) {
       byte[] datagram = cipher.seal(Header.ofAck(session, sequence++), ack.toBytes());
       network.send.accept(datagram, peer.address);
     }
@@ -170,16 +196,18 @@ final class Endpoint {
 
   private final class SealedWire implements Sender.Wire {
     @Override
-    public int send(Frame frame, int acker, long turn) {
+    public int send(Frame frame, int acker, long turn, boolean wantsAck) {
       InetSocketAddress to =
           frame.isMulticast() ? network.group.apply(frame.receivers()) : network.node.apply(acker);
       return send(
-          new Header(frame.receivers(), session, sequence++, acker, turn), frame.payload(), to);
+          new Header(frame.receivers(), session, sequence++, acker, turn, wantsAck),
+          frame.payload(),
+          to);
     }
 
     @Override
-    public int sendMulticastTest(List<Integer> receivers, int acker, long turn) {
-      Header header = new Header(List.of(acker), session, sequence++, acker, turn);
+    public int sendMulticastTest(List<Integer> receivers, int acker, long turn, boolean wantsAck) {
+      Header header = new Header(List.of(acker), session, sequence++, acker, turn, wantsAck);
       return send(header, new byte[0], network.group.apply(receivers));
     }
 

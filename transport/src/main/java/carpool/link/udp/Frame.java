@@ -26,6 +26,11 @@ record Frame(Progress progress, List<Integer> receivers, byte[] payload, int att
     return new Frame(progress, receivers, payload, attempts + 1, kind);
   }
 
+  /** A probe that goes this frame's way, and is charged as it is. */
+  Frame emptied() {
+    return new Frame(progress, receivers, new byte[0], 0, kind);
+  }
+
   /** A copy that has not been sent yet. Its transmission now waits for this copy too. */
   Frame copyFor(List<Integer> someReceivers, Kind copyKind) {
     progress.hold();

@@ -86,7 +86,8 @@ final class MulticastReach {
       onMulticastConfirmed(ack.acker(), receiver.testSentNanos);
       return false;
     }
-    if (!ack.confirms(turn + 1) || ack.turn() - turn >= Ack.HISTORY) {
+    // A busy node's socket for multicasts may have overflowed, while its own had room.
+    if (ack.busy() || !ack.confirms(turn + 1) || ack.turn() - turn >= Ack.HISTORY) {
       return false;
     }
     if (reaches(ack.acker(), nowNanos)) {

@@ -25,16 +25,17 @@ final class Sender {
 
   interface Wire {
     /** Sends a frame once, and returns what that put on the link. */
-    int send(Frame frame, int acker, long turn);
+    int send(Frame frame, int acker, long turn, boolean wantsAck);
 
     /** Sends the acker an empty frame at the multicast address of these receivers. */
-    int sendMulticastTest(List<Integer> receivers, int acker, long turn);
+    int sendMulticastTest(List<Integer> receivers, int acker, long turn, boolean wantsAck);
   }
 
   private final Supplier<Frame> newFrames;
   private final Wire wire;
   private final CongestionWindow window;
   private final AckTimeout timeout = new AckTimeout();
+  private final AckRequests requests;
   private final Ackers ackers = new Ackers();
 
   private final MulticastReach reach;
@@ -45,6 +46,9 @@ final class Sender {
 
   /** Lost frames, and unicast copies. No more than a few windows, since they go first. */
   private final Queue<Frame> repairs = new ArrayDeque<>();
+
+  /** A new frame that was taken early, to see which acker it will have. */
+  private Frame upcomingOrNull;
 
   private volatile boolean useMulticast = true;
   private long lastTickNanos;
@@ -57,6 +61,7 @@ final class Sender {
     this.newFrames = newFrames;
     this.wire = wire;
     window = new CongestionWindow(frameBytes, ackers::count, nowNanos);
+    requests = new AckRequests(window);
     reach = new MulticastReach(nowNanos);
     backpressure = new Backpressure(nowNanos);
     lastTickNanos = nowNanos;
@@ -77,9 +82,13 @@ final class Sender {
     if (!window.hasRoom(nowNanos) || backpressure.pauseLeftNanos(nowNanos) > 0) {
       return false;
     }
-    Frame frame = repairs.isEmpty() ? newFrames.get() : repairs.remove();
+    Frame frame = peek();
     if (frame == null) {
+      window.onNothingToSend(nowNanos);
       return false;
+    }
+    if (repairs.poll() == null) {
+      upcomingOrNull = null;
     }
     if (frame.isMulticast() && !frame.progress().isAbandoned() && !reachesAll(frame, nowNanos)) {
       splitIntoCopies(frame, nowNanos);
@@ -94,11 +103,31 @@ final class Sender {
       return true;
     }
     long turn = acker.takeTurn(frame.payload().length, nowNanos);
-    int wireBytes = transmit(frame, acker, turn);
+    window.beforeSending(nowNanos);
+    Frame next = peek();
+    Acker nextAcker = next == null ? null : ackers.choose(next.receivers(), nowNanos);
+    boolean wantsAck = requests.onFrame(acker, turn, frame.payload().length, nextAcker, nowNanos);
+    int wireBytes = transmit(frame, acker, turn, wantsAck);
     acker.flights.add(new Flight(frame.afterAttempt(), turn, wireBytes, nowNanos));
     awaited.add(acker);
     window.onSent(wireBytes, nowNanos);
     return true;
+  }
+
+  private Frame peek() {
+    if (repairs.isEmpty() && upcomingOrNull == null) {
+      upcomingOrNull = newFrames.get();
+    }
+    return repairs.isEmpty() ? upcomingOrNull : repairs.element();
+  }
+
+  /** How soon {@link #onTick} should be called. */
+  long tickNanos() {
+    long nanos = Endpoint.MAX_TICK_NANOS;
+    for (Acker acker : awaited) {
+      nanos = Math.min(nanos, requests.tickNanos(acker));
+    }
+    return nanos;
   }
 
   /** How long until a pause between bursts, or for the receivers, ends; 0 if there is none. */
@@ -106,9 +135,9 @@ final class Sender {
     return Math.max(window.pauseLeftNanos(nowNanos), backpressure.pauseLeftNanos(nowNanos));
   }
 
-  /** The value of {@link Ack#pauseMillis} for this node's acks. */
-  int pauseMillis(long nowNanos) {
-    return window.pauseMillis(nowNanos);
+  /** What this node's acks should say. */
+  Ack.Pace pace(long nowNanos) {
+    return window.pace(nowNanos);
   }
 
   private boolean reachesAll(Frame frame, long nowNanos) {
@@ -151,12 +180,17 @@ final class Sender {
     if (reach.onAck(ack, nowNanos) && acker.probedFor != null) {
       probe(acker, acker.probedFor, nowNanos);
     }
+    requests.onAck(acker, ack);
+    Flight answered = acker.inFlightWith(ack.turn());
+    if (answered != null) {
+      answered.frame().charge(ackWireBytes);
+      onAnswer(answered.sentNanos(), ack, nowNanos);
+    }
+    if (answered == acker.probeOrNull) {
+      acker.probeOrNull = null;
+    }
     while (!acker.flights.isEmpty() && acker.flights.element().turn() <= ack.turn()) {
       Flight flight = acker.flights.remove();
-      if (flight.turn() == ack.turn()) {
-        flight.frame().charge(ackWireBytes);
-        onAnswer(flight, ack, nowNanos);
-      }
       if (ack.confirms(flight.turn())) {
         window.onAcked(flight.wireBytes(), flight.sentNanos(), nowNanos);
         delivered(acker, flight);
@@ -173,14 +207,18 @@ final class Sender {
    */
   void onTick(long nowNanos) {
     long sentBeforeNanos = lastTickNanos - timeout.nanos();
+    long readNanos = lastTickNanos;
     lastTickNanos = nowNanos;
     for (Acker acker : awaited) {
+      if (requests.isProbeDue(acker, readNanos)) {
+        probeTail(acker, nowNanos);
+      }
       boolean hadDoubts = !acker.inDoubt.isEmpty();
       while (!acker.flights.isEmpty()
           && acker.flights.element().sentNanos() - sentBeforeNanos < 0) {
         Flight flight = acker.flights.remove();
         if (acker.onTimeout(flight, nowNanos)) {
-          window.onLost(flight.wireBytes(), flight.sentNanos(), nowNanos);
+          window.onTimeout(flight.wireBytes(), flight.sentNanos(), nowNanos);
         } else {
           window.release(flight.wireBytes(), nowNanos);
         }
@@ -201,6 +239,19 @@ final class Sender {
     awaited.removeIf(acker -> !acker.isAwaited());
   }
 
+  /** The probe goes the way that its frame went, so that it cannot overtake that frame. */
+  private void probeTail(Acker acker, long nowNanos) {
+    Frame frame = acker.flights.getLast().frame().emptied();
+    long turn = acker.takeTurn(0, nowNanos);
+    if (frame.isMulticast()) {
+      frame.charge(wire.sendMulticastTest(frame.receivers(), acker.node, turn, true));
+    } else {
+      transmit(frame, acker, turn, true);
+    }
+    acker.probeOrNull = new Flight(frame, turn, 0, nowNanos);
+    requests.onProbe(acker, nowNanos);
+  }
+
   /**
    * Asks with an empty frame which of those in doubt were lost, much as a tail loss probe does (RFC
    * 8985). Repeating them all instead cost 10% more frames on a host that was short of processors.
@@ -209,18 +260,20 @@ final class Sender {
   private void probe(Acker acker, Frame unconfirmed, long nowNanos) {
     Frame.Kind kind = unconfirmed.isMulticast() ? Frame.Kind.UNICAST : unconfirmed.kind();
     Progress progress = unconfirmed.progress();
-    acker.probedFor = new Frame(progress, unconfirmed.receivers(), EMPTY, 0, unconfirmed.kind());
+    acker.probedFor = unconfirmed.emptied();
     acker.lastProbeNanos = nowNanos;
     if (unconfirmed.isMulticast()) {
       sendMulticastTest(unconfirmed, acker, nowNanos);
     }
     Frame empty = new Frame(progress, List.of(acker.node), EMPTY, 0, kind);
-    transmit(empty, acker, acker.takeTurn(0, nowNanos));
+    long turn = acker.takeTurn(0, nowNanos);
+    transmit(empty, acker, turn, false);
+    acker.probeOrNull = new Flight(empty, turn, 0, nowNanos);
   }
 
   private void sendMulticastTest(Frame frame, Acker acker, long nowNanos) {
     long turn = acker.takeTurn(0, nowNanos);
-    frame.charge(wire.sendMulticastTest(frame.receivers(), acker.node, turn));
+    frame.charge(wire.sendMulticastTest(frame.receivers(), acker.node, turn, false));
     reach.onTestSent(acker.node, turn, nowNanos);
   }
 
@@ -240,8 +293,8 @@ final class Sender {
     flight.frame().progress().release();
   }
 
-  private int transmit(Frame frame, Acker acker, long turn) {
-    int wireBytes = wire.send(frame, acker.node, turn);
+  private int transmit(Frame frame, Acker acker, long turn, boolean wantsAck) {
+    int wireBytes = wire.send(frame, acker.node, turn, wantsAck);
     frame.charge(wireBytes);
     frame.progress().meter.countAsFrameHeader(wireBytes - frame.payload().length);
     return wireBytes;
@@ -280,15 +333,13 @@ final class Sender {
     }
   }
 
-  private void onAnswer(Flight flight, Ack ack, long nowNanos) {
-    long roundTripNanos = Math.max(0, nowNanos - flight.sentNanos() - ack.heldMicros() * 1000L);
+  private void onAnswer(long sentNanos, Ack ack, long nowNanos) {
+    long roundTripNanos = Math.max(0, nowNanos - sentNanos - ack.heldMicros() * 1000L);
     timeout.onRoundTrip(roundTripNanos);
     window.onRoundTrip(roundTripNanos);
-    if (ack.pauseMillis() != Ack.NOT_SENDING) {
-      window.onPeersPause(ack.pauseMillis());
-    }
+    window.onAnswer(ack.pace(), nowNanos);
     if (backpressure.onAck(ack, nowNanos) || ack.busy()) {
-      window.cut(flight.sentNanos(), nowNanos);
+      window.cut(sentNanos, nowNanos);
     }
   }
 }

@@ -18,6 +18,7 @@ import java.net.InetSocketAddress;
 import java.security.SecureRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
 import org.slf4j.Logger;
@@ -29,7 +30,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class UdpFrames implements Frames, Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(UdpFrames.class);
-  private static final long TICK_MILLIS = 10;
 
   /** The I/O thread turns to its sockets this often, so that a large window does not deafen it. */
   private static final int FRAMES_PER_BURST = 32;
@@ -47,7 +47,7 @@ public final class UdpFrames implements Frames, Closeable {
   private volatile ChangingGroups groups;
   private volatile boolean useMulticast;
   private volatile boolean suspectsMulticast;
-  private boolean tickScheduled;
+  private ScheduledFuture<?> nextTickOrNull;
   private boolean burstScheduled;
 
   private UdpFrames(
@@ -221,10 +221,19 @@ public final class UdpFrames implements Frames, Closeable {
       // Unlike execute, schedule lets the loop read its sockets first, even with no delay.
       sockets.loop().schedule(this::sendNextBurst, pauseNanos, TimeUnit.NANOSECONDS);
     }
-    if (endpoint.needsTicks() && !tickScheduled) {
-      tickScheduled = true;
-      sockets.loop().schedule(this::tick, TICK_MILLIS, TimeUnit.MILLISECONDS);
+    if (endpoint.needsTicks()) {
+      tickWithin(endpoint.tickNanos());
     }
+  }
+
+  private void tickWithin(long nanos) {
+    if (nextTickOrNull != null) {
+      if (nextTickOrNull.getDelay(TimeUnit.NANOSECONDS) <= 2 * nanos) {
+        return;
+      }
+      nextTickOrNull.cancel(false);
+    }
+    nextTickOrNull = sockets.loop().schedule(this::tick, nanos, TimeUnit.NANOSECONDS);
   }
 
   private void sendNextBurst() {
@@ -233,7 +242,7 @@ public final class UdpFrames implements Frames, Closeable {
   }
 
   private void tick() {
-    tickScheduled = false;
+    nextTickOrNull = null;
     long nowNanos = System.nanoTime();
     endpoint.onTick(nowNanos);
     if (suspectsMulticast != endpoint.suspectsMulticast(nowNanos)) {

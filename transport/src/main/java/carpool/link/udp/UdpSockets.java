@@ -149,7 +149,7 @@ final class UdpSockets {
         .setMaxDatagramPayloadSize(MAX_DATAGRAM_BYTES)
         .setRecvByteBufAllocator(
             new FixedRecvByteBufAllocator(DATAGRAMS_PER_CALL * MAX_DATAGRAM_BYTES)
-                .maxMessagesPerRead(SocketBacklog.BATCH_DATAGRAMS / DATAGRAMS_PER_CALL));
+                .maxMessagesPerRead(SocketBacklog.BATCH_DATAGRAMS));
     socket
         .pipeline()
         .addLast(new Reader(listener, new SocketBacklog(socket.config().getReceiveBufferSize())));

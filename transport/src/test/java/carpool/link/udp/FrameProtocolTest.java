@@ -206,6 +206,25 @@ class FrameProtocolTest {
     assertThat(pod.missed()).isZero();
   }
 
+  @ParameterizedTest(name = "{0} nodes at {1} Mbit/s")
+  @CsvSource({"16, 5", "40, 10", "150, 100"})
+  void aRoundThatFollowsAFastOneAtOnceRepeatsFewFramesToo(int nodes, int mbit) {
+    double megabits = nodes * 0.72;
+    SimulatedPod pod = new SimulatedPod(secret, 1000, 9000, nodes);
+    pod.meanStallMillis = 5;
+    pod.offerMirroredLoad(8000, megabits / 1000);
+    pod.run();
+    long bytesWhenFast = pod.meter.bytes();
+    pod.idle(0.05);
+
+    pod.setRate(mbit);
+    pod.offerMirroredLoad(8000, megabits / mbit);
+    pod.run();
+
+    assertThat((double) (pod.meter.bytes() - bytesWhenFast) / bytesWhenFast).isLessThan(1.3);
+    assertThat(pod.missed()).isZero();
+  }
+
   @Test
   void sendersOutgrowTheirShareOfAQueueThatOthersKeepLong() {
     SimulatedPod pod = new SimulatedPod(secret, 1000, 9000);

@@ -121,7 +121,7 @@ class FuzzTest {
   void authenticHeadersAndAcks() {
     Endpoint endpoint = busyEndpoint();
     DatagramCipher cipher = new DatagramCipher(secret, 7);
-    byte[] ack = new Ack(SESSION, 1, 3, 0b10, 500, true, false, 20).toBytes();
+    byte[] ack = new Ack(SESSION, 1, 3, 0b10, 500, true, false, new Ack.Pace(20, 5000)).toBytes();
     Fuzzer.fuzz(
         List.of(
             new Header(RECEIVERS, 7, 0, 0, 1000).toBytes(),

@@ -107,6 +107,7 @@ final class SimulatedPod {
       while (endpoint.sendNext(nowNanos)) {
         // Until the window is full.
       }
+      nextTickNanos = Math.min(nextTickNanos, nowNanos + endpoint.tickNanos());
       handlerCreditBytes =
           Math.min(0, handlerCreditBytes) + handledBytesPerSecond / 1e9 * STEP_NANOS;
       for (byte[] payload; handlerCreditBytes > 0 && (payload = inbox.poll()) != null; ) {
@@ -219,6 +220,8 @@ final class SimulatedPod {
     }
     double seconds = (nowNanos - startNanos) / 1e9;
     for (Node node : nodes) {
+      // A stalled daemon reads its socket before it judges a round: see Frames#afterArrivals.
+      node.readSocket();
       for (byte[] payload; (payload = node.inbox.poll()) != null; ) {
         node.heard.set(Numbered.numberOf(payload));
       }

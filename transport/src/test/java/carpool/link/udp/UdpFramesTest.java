@@ -22,6 +22,7 @@ import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -163,6 +164,44 @@ class UdpFramesTest {
       sockets.flush();
 
       assertThat(List.of(passed.take(), passed.take())).isEqualTo(forUs);
+    } finally {
+      sockets.close();
+    }
+  }
+
+  @Test
+  void aSocketThatWasLeftToFillUpIsCrowded() throws Exception {
+    CountDownLatch crowding = new CountDownLatch(1);
+    CountDownLatch batchEnd = new CountDownLatch(1);
+    UdpSockets.Listener listener =
+        new UdpSockets.Listener() {
+          @Override
+          public void onDatagram(
+              byte[] datagram, int length, InetSocketAddress source, boolean crowded) {
+            if (crowded) {
+              crowding.countDown();
+            }
+          }
+
+          @Override
+          public void afterBatch() {
+            batchEnd.countDown();
+          }
+        };
+    UdpSockets sockets = new UdpSockets(address(0).getAddress());
+    try {
+      sockets.bind(address(0), listener);
+      // The I/O thread cannot read while it sends.
+      sockets
+          .loop()
+          .execute(
+              () -> {
+                IntStream.range(0, 1000).forEach(i -> sockets.send(new byte[8000], address(0)));
+                sockets.flush();
+              });
+
+      batchEnd.await();
+      assertThat(crowding.getCount()).isZero();
     } finally {
       sockets.close();
     }
