@@ -41,8 +41,8 @@ record NightRequest(
   /** A pool file's {@code [night]}. */
   record Section(
       @JsonPropertyDescription(
-              "The rate that all nodes share, such as \"10gbit\". `doctor` measures it. It"
-                  + " shapes nothing: that is `up --link`.")
+              "The rate that all nodes share, such as \"10gbit\". `doctor` measures it. Drivers"
+                  + " start from it. It shapes nothing: that is `up --link`.")
           String link,
       @JsonPropertyDescription("The network's largest packet, in bytes. Default: 9000.")
           Integer mtu,

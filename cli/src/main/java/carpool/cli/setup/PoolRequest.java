@@ -190,7 +190,13 @@ public final class PoolRequest {
         externalZooKeeper,
         "239.255." + random.nextInt(250) + "." + random.nextInt(1, 255),
         random.nextInt(20_000, 30_000),
-        multicast);
+        multicast,
+        null,
+        List.of(),
+        Optional.ofNullable(night)
+            .map(it -> it.link().bytesPerSecond())
+            .filter(Double::isFinite)
+            .orElse(null));
   }
 
   private List<NodeSpec> nodeSpecs(

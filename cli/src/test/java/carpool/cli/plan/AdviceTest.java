@@ -42,6 +42,7 @@ class AdviceTest {
 
     assertThat(roomy.toSpec(dir, new Random(1)).pods()).hasSize(4);
     assertThat(tight.toSpec(dir, new Random(1)).pods()).hasSize(1);
+    assertThat(roomy.toSpec(dir, new Random(1)).linkBytesPerSecond()).isEqualTo(1e9 / 8);
     assertThat(roomy.inPods(2).plan().orElseThrow().pods()).hasSize(2);
     assertThat(PlannedTables.of(dir).get("logs").copies()).isEqualTo(4);
     assertThat(PlannedTables.of(dir).get("old").pods()).hasSize(1);

@@ -7,6 +7,7 @@ import carpool.metadata.Pool;
 import carpool.metadata.common.DurableFiles;
 import carpool.metadata.common.Json;
 import carpool.metadata.common.UserError;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.io.IOException;
 import java.io.Serializable;
 import java.io.UncheckedIOException;
@@ -34,6 +35,7 @@ import java.util.stream.Collectors;
  * @param pairs the two node ids of every pair, as they were before any node began to drain. Nodes
  *     that are in none, as in a pool that an earlier release made, are paired here. Use {@link
  *     #pairsOf}.
+ * @param linkBytesPerSecond the pool file's figure, which drivers start from, or null
  */
 public record PoolSpec(
     String id,
@@ -44,7 +46,8 @@ public record PoolSpec(
     int multicastPort,
     boolean multicast,
     Changes changes,
-    List<List<Integer>> pairs)
+    List<List<Integer>> pairs,
+    @JsonInclude(JsonInclude.Include.NON_NULL) Double linkBytesPerSecond)
     implements Serializable {
 
   public static final int KEEPERS = 3;
@@ -82,7 +85,8 @@ public record PoolSpec(
         multicastPort,
         multicast,
         Changes.NONE,
-        List.of());
+        List.of(),
+        null);
   }
 
   public static Path file(Path poolDir) {
@@ -202,7 +206,8 @@ public record PoolSpec(
         multicastPort,
         multicast,
         newChanges,
-        newPairs);
+        newPairs,
+        linkBytesPerSecond);
   }
 
   public PoolSpec withoutMulticast() {
@@ -215,7 +220,8 @@ public record PoolSpec(
         multicastPort,
         false,
         changes,
-        pairs);
+        pairs,
+        linkBytesPerSecond);
   }
 
   /** Also one that has retired, since old records may name it. */

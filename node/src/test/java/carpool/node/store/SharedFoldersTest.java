@@ -69,7 +69,7 @@ class SharedFoldersTest {
             .mapToObj(id -> new NodeSpec(id, "n", "mid", 0, hosts.get(id), "", 1, 1, 1, 1, "/"))
             .toList();
     var changes = new Changes(1, 0, List.of(), List.of(awaited), Map.of(), List.of());
-    var pool = new PoolSpec("p", nodes, List.of(0), null, "", 0, true, changes, List.of());
+    var pool = new PoolSpec("p", nodes, List.of(0), null, "", 0, true, changes, List.of(), null);
     return SharedFolders.isShared(
         Path.of("/data/staging"), pool, () -> Set.of(0, 1, 2, 3), ask, patience);
   }

@@ -20,6 +20,8 @@ public final class NetworkHealth {
   /** A little longer than it takes a driver that is cut off to give up. */
   private static final long MAX_DOUBT_MILLIS = 8_000;
 
+  private static final long OVERDUE_MILLIS = 1_500;
+
   /** Work that is stranded says so again at every tick of its stage. */
   private static final long STRANDED_MILLIS = 1_000;
 
@@ -37,7 +39,7 @@ public final class NetworkHealth {
     this.pod = pod;
     this.transfers = transfers;
     this.control = control;
-    this.slowNodes = new SlowNodeDetector(pod, transfers);
+    this.slowNodes = new SlowNodeDetector(pod);
   }
 
   /** A neighbour is not told our epoch, which would fence its own pod's driver. */
@@ -122,6 +124,15 @@ public final class NetworkHealth {
   /** Excludes a node that an earlier driver found slow, until it passes a test. */
   public void assumeSlow(int node) {
     slowNodes.exclude(node);
+  }
+
+  public boolean hasOverdueTransfer() {
+    return transfers.oldestAgeMillis(pod.clock().nowMillis()) >= OVERDUE_MILLIS;
+  }
+
+  /** The frames and the answers of all members, in the last seconds. */
+  public double sentBytesPerSecond() {
+    return pod.members().stream().mapToDouble(it -> sentBytesPerSecond(it.node())).sum();
   }
 
   double sentBytesPerSecond(int node) {

@@ -32,7 +32,6 @@ import org.slf4j.LoggerFactory;
  */
 final class SlowNodeDetector {
   private static final Logger LOG = LoggerFactory.getLogger(SlowNodeDetector.class);
-  private static final long OVERDUE_MILLIS = 1_500;
 
   /** A test takes a suspect, a node to compare it with, and one that measures both. */
   private static final int MIN_NODES = 3;
@@ -88,7 +87,6 @@ final class SlowNodeDetector {
   }
 
   private final NodeTracker pod;
-  private final PendingTransfers transfers;
   private final Map<Integer, Exclusion> exclusions = new TreeMap<>();
 
   /** Doubles with each failed test, and outlasts a readmission in case the node relapses. */
@@ -100,9 +98,8 @@ final class SlowNodeDetector {
   private long lastMedianMillis;
   private int turn;
 
-  SlowNodeDetector(NodeTracker pod, PendingTransfers transfers) {
+  SlowNodeDetector(NodeTracker pod) {
     this.pod = pod;
-    this.transfers = transfers;
   }
 
   boolean isSlow(int node) {
@@ -137,9 +134,7 @@ final class SlowNodeDetector {
         return;
       }
     }
-    if (now >= screenAtMillis
-        && transfers.oldestAgeMillis(pod.clock().nowMillis()) >= OVERDUE_MILLIS
-        && linkHasRoom()) {
+    if (now >= screenAtMillis && pod.network().hasOverdueTransfer() && linkHasRoom()) {
       begin(screen());
     }
   }
@@ -152,9 +147,7 @@ final class SlowNodeDetector {
 
   /** The driver hears of a copy only when it ends, but its source reports it as it goes. */
   private boolean linkHasRoom() {
-    double sent =
-        pod.members().stream().mapToDouble(it -> pod.network().sentBytesPerSecond(it.node())).sum();
-    return Math.max(sent, traffic.bytesPerSecond())
+    return Math.max(pod.network().sentBytesPerSecond(), traffic.bytesPerSecond())
         < pod.transferLimiter().linkBytesPerSecond() / 2;
   }
 

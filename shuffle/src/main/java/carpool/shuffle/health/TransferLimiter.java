@@ -17,7 +17,7 @@ import java.util.function.Supplier;
  * start few, become more while each is fast, and are halved when one is slow.
  */
 public final class TransferLimiter {
-  private static final double MIN_BYTES_PER_SECOND_FOR_A_FLOW = 240_000;
+  static final double MIN_BYTES_PER_SECOND_FOR_A_FLOW = 240_000;
   private static final int MIN_COPIES = 4;
 
   /** A copy that ends within this time says nothing against the link, however few its bytes. */

@@ -38,7 +38,7 @@ public final class Messages {
   /** So many passes are under way in a pod at once: one uses the disks, and the other the link. */
   public static final int PASS_SLOTS = 2;
 
-  public static final int FILL_BYTES = 48 << 10;
+  public static final int MAX_FILL_BYTES = 1 << 20;
 
   /** An echo of this size fills a packet in each direction, even with jumbo frames. */
   public static final int FULL_SIZE_BYTES = 9_500;

@@ -300,7 +300,8 @@ public final class ShuffleWorker implements CallHandler, FrameHandler, Closeable
       case PROBE -> later(probe(request.getProbe()));
       case SPEED_TEST ->
           later(new SpeedTester(request.getSpeedTest(), calls, shortlyAfter, clockMillis).run());
-      case FILL -> now(new byte[Messages.FILL_BYTES]);
+      case FILL -> now(LinkFiller.answer(request.getFill()));
+      case GAUGE -> later(new LinkFiller(request.getGauge(), calls, clockMillis).run());
       case BODY_NOT_SET -> throw new MalformedException("this node knows no such request");
     };
   }

@@ -21,6 +21,7 @@ import carpool.shuffle.protocol.CloseRound;
 import carpool.shuffle.protocol.DropStages;
 import carpool.shuffle.protocol.FetchResult;
 import carpool.shuffle.protocol.Fill;
+import carpool.shuffle.protocol.Gauge;
 import carpool.shuffle.protocol.LocatePartition;
 import carpool.shuffle.protocol.MapReport;
 import carpool.shuffle.protocol.MeasureBundles;
@@ -183,7 +184,8 @@ class WorkerFuzzTest {
             Messages.request().setScrubStage(ScrubStage.newBuilder().setStage(STAGE_ID)),
             Messages.request()
                 .setDropStages(DropStages.newBuilder().setEpoch(9).addStages(STAGE_ID)),
-            Messages.request().setFill(Fill.getDefaultInstance()),
+            Messages.request().setFill(Fill.newBuilder().setBytes(20)),
+            Messages.request().setGauge(Gauge.newBuilder().setSource(1).setMaxBytes(20)),
             TestNode.read(new PartitionHandle(STAGE, SESSION, 0, new Digest(0, 0)), 0),
             Messages.echo(20),
             Messages.request()

@@ -15,7 +15,7 @@ import carpool.metadata.spec.{NodeSpec, PoolSpec, SharedExecutor, SparkSite}
 import carpool.node.client.MulticastCheck
 import carpool.node.process.{ExitStatus, FenceCommand, Jvm}
 import carpool.node.store.StoreClient
-import carpool.shuffle.health.{Loop, NodeTracker}
+import carpool.shuffle.health.{LinkGauge, LinkRate, Loop, NodeTracker}
 import carpool.spark.common.Failures
 import carpool.spark.night.{CrashLoopGuard, NightContext}
 import carpool.spark.stage.context.{StageFiles, StageJournal, TaskLauncher}
@@ -53,7 +53,18 @@ final class PodContext(val driver: Driver, val podId: Int, val attempt: Attempt)
   override val stageJournal: StageJournal = new FencedStageJournal(attempt, podId)
   override val files: StageFiles = new PoolStageFiles(pool.holdings, store)
 
-  private val link = new LinkRate(this)
+  private val link = new LinkRate(
+    followed.linkBytesPerSecond,
+    () => loop.nowMillis,
+    LinkGauge.measure(pod, _),
+    rate => {
+      if (!sharesTheLink) pod.setLink(rate)
+      background(pool.journal.noteLink(rate))
+    }
+  )
+  private var sharesTheLink = false
+  loop.execute(() => followLink())
+
   private val pairs = new MirroredPairs(pool, podId, pod)
   override private[spark] val crashLoopGuard = new CrashLoopGuard(this)
 
@@ -73,7 +84,21 @@ final class PodContext(val driver: Driver, val podId: Int, val attempt: Attempt)
   override def hasMulticast: Boolean = multicast.works
 
   override def linkBytesPerSecond(bytesToRead: Long): Future[Double] =
-    link.bytesPerSecond(bytesToRead)
+    link.bytesPerSecond(bytesToRead).asScala.map(_.doubleValue)
+
+  override def useLink(share: Option[Double], bytesToRead: Long): Future[Double] = {
+    sharesTheLink = share.nonEmpty
+    share.fold(linkBytesPerSecond(bytesToRead))(Future.successful).map { rate =>
+      pod.setLink(rate)
+      rate
+    }
+  }
+
+  /** What a pod achieves while others send too says nothing of the whole link. */
+  private def followLink(): Unit = {
+    loop.schedule(LinkRate.OBSERVE_MILLIS, () => followLink())
+    if (!sharesTheLink) link.observe(pod.network.sentBytesPerSecond, pod.network.hasOverdueTransfer)
+  }
 
   override def endIfItsDiskMayExplain(failure: Throwable): Unit =
     driver.endIfItsDiskMayExplain(failure)

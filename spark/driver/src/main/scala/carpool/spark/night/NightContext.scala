@@ -11,8 +11,11 @@ trait NightContext extends HostContext {
   /** The node or the shared executor that the driver belongs to. */
   def site: SparkSite
 
-  /** The link's rate. It is measured again if that costs little beside `bytesToRead`. */
+  /** The link's rate. An old one is checked if that costs little beside `bytesToRead`. */
   def linkBytesPerSecond(bytesToRead: Long): Future[Double]
+
+  /** Has the pod go by its share of the link, or else follow the link's rate. Gives that figure. */
+  def useLink(share: Option[Double], bytesToRead: Long): Future[Double]
 
   /** Ends the driver if its own disk may have caused a job's failure. */
   def endIfItsDiskMayExplain(failure: Throwable): Unit

@@ -249,12 +249,9 @@ final class NightRunner(podContext: NightContext) {
   /** By the share of the link that the leader gave the pod, unless it has the link to itself. */
   private def pricesFor(jobs: Seq[Submission], bytesToRead: Long): Future[Prices] = {
     val share = jobs.map(_.record.posting.linkBytesPerSecond).max
-    val rate =
-      if (share > 0) Future.successful(share) else podContext.linkBytesPerSecond(bytesToRead)
-    rate.map { bytesPerSecond =>
-      podContext.pod.setLink(bytesPerSecond)
-      new CodingRules(podContext.nodes).prices(bytesPerSecond)
-    }
+    podContext
+      .useLink(Option.when(share > 0)(share), bytesToRead)
+      .map(new CodingRules(podContext.nodes).prices)
   }
 
   /** Ends a job that can't run or need not, and returns any other. */

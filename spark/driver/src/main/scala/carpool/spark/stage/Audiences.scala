@@ -3,6 +3,7 @@ package carpool.spark.stage
 import scala.collection.mutable
 import scala.jdk.CollectionConverters._
 
+import carpool.planner.Prices
 import carpool.shuffle.coordinator.Audience
 import carpool.spark.columnar.Shares
 import carpool.spark.plan.{Stage, ToHolders}
@@ -23,7 +24,10 @@ private[spark] object Audiences {
           if mayMulticast(inputs.stage) && podContext.hasMulticast && podContext.home.nonEmpty =>
         new Audience.EveryNode(minMulticastBytes(podContext.nodes.size, inputs.count))
       case None if inputs.destinations.feedsOutput =>
-        new Audience.OwnersAndReplicaWriters(listeningPays(options, _), options.isNeeded)
+        new Audience.OwnersAndReplicaWriters(
+          listeningPays(options, options.pricesOn(podContext.pod), _),
+          options.isNeeded
+        )
       case None => Audience.OWNERS
     }
 
@@ -38,9 +42,9 @@ private[spark] object Audiences {
    * Listening costs only an inbox, so it is enough that replica writers could pay. Whether they do
    * is decided once the first files have been timed.
    */
-  private def listeningPays(options: StageOptions, stageBytes: Double): Boolean =
+  private def listeningPays(options: StageOptions, prices: Prices, stageBytes: Double): Boolean =
     options.outputs.map(_.bytes(stageBytes)).exists { outputBytes =>
-      options.prices.twinsPay(outputBytes, outputBytes / WrittenBytesPerCpuSecond)
+      prices.twinsPay(outputBytes, outputBytes / WrittenBytesPerCpuSecond)
     }
 }
 

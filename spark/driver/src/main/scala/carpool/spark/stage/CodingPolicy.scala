@@ -31,7 +31,7 @@ private[spark] final class CodingPolicy(podContext: StageContext) {
       stageOptions: StageOptions,
       sampling: Sampling
   ): Future[Coding] = {
-    import stageOptions.{coding => forced, prices}
+    val (forced, prices) = (stageOptions.coding, stageOptions.pricesOn(podContext.pod))
     val layout = inputs.layouts.values.maxByOption(_.r)
     val tableBytes = inputs.layouts.keys.toSeq.map(inputs.bytes).sum
     rules
@@ -76,7 +76,7 @@ private[spark] final class CodingPolicy(podContext: StageContext) {
       stageOptions: StageOptions,
       sampling: Sampling
   ) = {
-    val prices = stageOptions.prices
+    val prices = stageOptions.pricesOn(podContext.pod)
     val label = StageLabel(stageOptions.jobs, stage.id, stage)
     val chunks = inputs.layouts.keys.toIndexedSeq.sorted
     val tried = (0 until Trials).map(i => chunks((2 * i + 1) * chunks.size / (2 * Trials)))

@@ -1,6 +1,7 @@
 package carpool.spark.stage
 
 import carpool.planner.Prices
+import carpool.shuffle.health.NodeTracker
 import carpool.spark.plan.Stage
 
 /**
@@ -30,7 +31,14 @@ private[spark] final case class StageOptions(
     run: Option[RunName] = None,
     keeping: Option[KeptStage.Options] = None,
     roomBytes: Long = Long.MaxValue
-)
+) {
+
+  /** The prices at the link's present rate, which may have changed since the job was planned. */
+  def pricesOn(pod: NodeTracker): Prices =
+    Some(pod.transferLimiter.linkBytesPerSecond)
+      .filter(_.isFinite)
+      .fold(prices)(new Prices(_, prices.cores, prices.diskBytesPerSecond))
+}
 
 /**
  * The r that a stage runs at, and why if that is 1.

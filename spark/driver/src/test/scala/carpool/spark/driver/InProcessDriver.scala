@@ -98,6 +98,10 @@ private[spark] final class InProcessDriver(
   override def refreshPairs(): Unit = ()
   override def hasMulticast: Boolean = runtime.hasMulticast
   override def linkBytesPerSecond(bytesToRead: Long): Future[Double] = Future.successful(1e8)
+  override def useLink(share: Option[Double], bytesToRead: Long): Future[Double] = {
+    pod.setLink(share.getOrElse(1e8))
+    Future.successful(pod.transferLimiter.linkBytesPerSecond)
+  }
   override def endIfItsDiskMayExplain(failure: Throwable): Unit = ()
 
   private def guarded(body: => Unit): Unit =

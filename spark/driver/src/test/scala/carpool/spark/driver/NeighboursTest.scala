@@ -30,7 +30,7 @@ class NeighboursTest {
     }
     import java.util.List.of
     val changes = new Changes(1, 0, of(), awaited.map(Int.box).asJava, java.util.Map.of(), of())
-    val pool = new PoolSpec("p", nodes.asJava, of(0), null, "", 0, true, changes, of())
+    val pool = new PoolSpec("p", nodes.asJava, of(0), null, "", 0, true, changes, of(), null)
     Neighbours.of(pool, 0).map(_.host).sorted.mkString
   }
 }

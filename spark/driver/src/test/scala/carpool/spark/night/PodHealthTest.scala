@@ -25,7 +25,7 @@ class PodHealthTest {
   @Test def nodesThatHaveNeverJoinedDoNotBreakAPod(): Unit = {
     import java.util.List.of
     val changes = new Changes(1, 0, of(), of(7, 8, 9), java.util.Map.of(), of())
-    val growing = new PoolSpec("p", nodes.asJava, of(0), null, "", 0, true, changes, of())
+    val growing = new PoolSpec("p", nodes.asJava, of(0), null, "", 0, true, changes, of(), null)
     assertThat(podsLeft(live = Set(0, 1, 2, 5, 6), driven = Set(0, 1), growing)).isEmpty()
   }
 

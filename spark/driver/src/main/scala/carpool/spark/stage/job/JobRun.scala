@@ -166,7 +166,12 @@ private[spark] final class JobRun(
         new OutputCommitter(
           podContext.pod,
           work,
-          new ReplicaRows(podContext.pod, inputs, plan.isRepeatable, stageOptions(last).prices),
+          new ReplicaRows(
+            podContext.pod,
+            inputs,
+            plan.isRepeatable,
+            stageOptions(last).pricesOn(podContext.pod)
+          ),
           podContext.files,
           receipts,
           stageOptions(last).isNeeded
