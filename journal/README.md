@@ -37,6 +37,7 @@ mostly taken once, on a busy machine; [BENCHMARKS.md](../BENCHMARKS.md) has the 
 - [The block format of chunks and pieces](columnar-encoding.md)
 - [Congestion control for multicast frames](congestion-control.md)
 - [Frames on a wide pod: pacing, addresses, and multicast that stops](wide-pod-frames.md)
+- [Congestion control from 5 Mbit/s to 200 Gbit/s](fast-links.md)
 - [Coding a job that reads another's output](needed-outputs.md)
 
 ## Shuffling less

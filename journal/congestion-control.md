@@ -1,5 +1,7 @@
 # Congestion control for multicast frames
 
+[A later page](fast-links.md) replaces this one's timers and thresholds with ones that follow the link.
+
 ## The problem
 
 Fifteen senders share one link with each other and with TCP. A full queue drops frames silently, and a

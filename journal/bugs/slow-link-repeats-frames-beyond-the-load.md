@@ -30,7 +30,7 @@ A first version let the previous stage's unfinished round count as proof that th
 The first version that was merged never told `QueueShare` what had arrived, as a tester saw in the code. Behind a standing queue of 80 ms, a simulated round then took 27 s, and now takes under 10.
 
 **What is left.** Every sender must risk one frame. With only 40 kB a node, 40 simulated nodes at 5 Mbit/s sent 1.58 times their payload, against 2.85 before. That belongs to [the floor of small shuffles](small-shuffles-exceed-their-load.md).
-A sender that has not been idle for a second risks its last window. Where the simulated link fell within 0.3 s after a fast round, the next round of 90 kB a node sent 1.6 to 2.3 times that one's bytes.
+A sender that had not been idle for a second still risked its last window, until [a later change](../fast-links.md#p6-on-a-link-that-has-just-slowed).
 
 **Cost.** A sender that has been idle for a second needs one or two more round trips to reach its old first window. A short round that loses a frame at its start can end about a second later:
 in the simulation, 60 nodes at 100 Mbit/s took 1.6 s where they took 0.5. With 400 kB a node, no simulated case took over 5% longer.

@@ -207,9 +207,10 @@ final class CongestionWindow {
 
   void onLost(int wireBytes, long sentNanos, long nowNanos) {
     release(wireBytes, nowNanos);
-    queueIsLong = delay.onLost(queueIsLong);
+    boolean isCongested = delay.onLost(queueIsLong);
+    queueIsLong |= isCongested;
     // Without any answer there is no round trip to judge by, and the queue may well be full.
-    if (mayPause() && (queueIsLong || !wasAnsweredSinceCut)) {
+    if (mayPause() && (isCongested || !wasAnsweredSinceCut)) {
       if (cut(sentNanos, nowNanos)) {
         bytes = MIN_FRAMES * frameBytes;
         pause.slowDown();
@@ -219,7 +220,7 @@ final class CongestionWindow {
       }
       return;
     }
-    if (queueIsLong) {
+    if (isCongested) {
       cut(sentNanos, nowNanos);
     }
   }

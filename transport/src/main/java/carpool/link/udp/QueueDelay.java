@@ -29,6 +29,16 @@ final class QueueDelay {
 
   private static final double LOSS_RATE_GAIN = 1.0 / 128;
 
+  /** Random losses come unevenly, so more than their mean are allowed for, and a few at once. */
+  private static final double NOISE_MARGIN = 2;
+
+  private static final double MAX_EXPECTED_LOSSES = 5;
+  private static final double MAX_NOISE_RATE = HEAVY_LOSS_RATE / NOISE_MARGIN;
+  private static final double NOISE_MEMORY = 1 - 1.0 / 4096;
+
+  /** The rate of noise starts from so many frames without a loss. */
+  private static final int UNSEEN_FRAMES = 20;
+
   /** The link may have changed, so a delay that no loss confirms doubles in this time. */
   private static final double DOUBLING_NANOS = TimeUnit.SECONDS.toNanos(60);
 
@@ -50,6 +60,12 @@ final class QueueDelay {
   private double fullNanos = USUAL_FULL_NANOS;
   private double lossRate;
   private long agedAtNanos;
+
+  private double ackedWhenShort;
+  private double lostWhenShort;
+
+  /** How many losses the rate of loss behind a short queue still explains. */
+  private double expectedLosses;
 
   QueueDelay(long nowNanos) {
     agedAtNanos = nowNanos;
@@ -103,6 +119,10 @@ final class QueueDelay {
 
   void onAcked() {
     lossRate -= lossRate * LOSS_RATE_GAIN;
+    lostWhenShort *= NOISE_MEMORY;
+    ackedWhenShort = ackedWhenShort * NOISE_MEMORY + (wasLatestTripShort() ? 1 : 0);
+    double noiseRate = Math.min(MAX_NOISE_RATE, lostWhenShort / (ackedWhenShort + UNSEEN_FRAMES));
+    expectedLosses = Math.min(MAX_EXPECTED_LOSSES, expectedLosses + NOISE_MARGIN * noiseRate);
   }
 
   /**
@@ -111,6 +131,14 @@ final class QueueDelay {
    * @param wasQueueLong whether the last round met a long queue
    */
   boolean onLost(boolean wasQueueLong) {
+    if (wasLatestTripShort()) {
+      lostWhenShort++;
+    }
+    // Where nodes wait for processors, most trips are long even if the queue is empty.
+    if (wasQueueLong && !isFast() && expectedLosses >= 1) {
+      expectedLosses--;
+      return false;
+    }
     if (wasQueueLong || isFast() && emptiness(tripNanos) == 0) {
       if (isFast() && tripNanos > NEARLY_FULL * fullNanos) {
         setFull(fullNanos + (Math.min(tripNanos, 1.5 * fullNanos) - fullNanos) / 4);
@@ -126,12 +154,14 @@ final class QueueDelay {
     // further losses to be sure again.
     setFull(Math.min(fullNanos, recentTripsNanos[latestTrip]));
     lossRate *= 0.75;
+    lostWhenShort = 0;
     return true;
   }
 
   /** Takes back an {@link #onLost}. */
   void onFalseLoss() {
     lossRate = Math.max(0, lossRate - LOSS_RATE_GAIN);
+    lostWhenShort = Math.max(0, lostWhenShort - 1);
   }
 
   /** What to tell the senders whose frames this node acknowledges: 0 unless {@link #isFast}. */
@@ -144,6 +174,10 @@ final class QueueDelay {
     if (micros > 0) {
       setFull(isFast() ? Math.sqrt(fullNanos * micros * 1e3) : micros * 1e3);
     }
+  }
+
+  private boolean wasLatestTripShort() {
+    return emptiness(recentTripsNanos[latestTrip]) > 0;
   }
 
   private void setFull(double nanos) {

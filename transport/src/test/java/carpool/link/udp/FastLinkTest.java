@@ -69,7 +69,7 @@ class FastLinkTest {
 
     Outcome outcome = new SimulatedFabric(conditions, 101).runStage(ENDLESS_SECONDS, 1.5);
 
-    assertThat(outcome.foreignGbit()).isGreaterThan(21);
+    assertThat(outcome.foreignGbit()).isGreaterThan(22);
     assertThat(outcome.goodputGbit()).isGreaterThan(60);
   }
 
