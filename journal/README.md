@@ -38,6 +38,7 @@ mostly taken once, on a busy machine; [BENCHMARKS.md](../BENCHMARKS.md) has the 
 - [Congestion control for multicast frames](congestion-control.md)
 - [Frames on a wide pod: pacing, addresses, and multicast that stops](wide-pod-frames.md)
 - [Congestion control from 5 Mbit/s to 200 Gbit/s](fast-links.md)
+- [Finding and following the link's rate](link-rate.md)
 - [Coding a job that reads another's output](needed-outputs.md)
 
 ## Shuffling less

@@ -17,6 +17,7 @@ Every time is now a multiple of what the link shows.
 - **An unanswered request is followed by an empty probe** after two round trips and a slack of 0.5 ms. It repeats no payload and cuts no window. Each needless probe widens the slack by half, so a starved host sends few.
 - **A gap in the turns is a loss after 0.5 ms** and one reading of every socket, and not after 20 ms (`AckLog`). A frame that comes later than that lengthens the wait.
 - **The full queue's delay is learnt** (`QueueDelay`) from the round trips that come with over 12% loss. A third of it counts as a long queue. A loss behind a shorter one is noise. Acks carry the figure, so that all senders agree.
+- **Noise is allowed for behind a long trip too,** at twice the rate of loss that short trips show. On a starved host most trips are long although the queue is empty.
 - **Pauses are multiples of that delay** (`BurstPause`). When the queue is suddenly empty, a sender returns to the pause that worked before, much as BBR returns to its best recent rate.
 - **Behind a fast link's long queue, the pod shrinks to 40 MB in flight** without waiting for a loss, as in Swift. That leaves TCP its share.
 - **A round starts from its share of the queue after 10 idle milliseconds,** and not after a second (`QueueShare`).
@@ -39,9 +40,15 @@ Goodput as a share of what is free, for seeds 101, 102 and 103. The first three 
 Bursts are measured over whole periods. A stage that has a few frames left when a burst of 2 s begins waits for that burst, so its average depends on its length: one of 4 s reached 81%.
 The bursts ignore loss and fill the link, so whatever we send during one is taken from them. That is 15% of short bursts and 5% of long ones, and the table does not count it as goodput.
 
-With real sockets, two senders at 1,000 Mbit/s on a host with a load of 55 to 75 (`SENDERS=2 LOSS=5 benchmarks/bin/link-bench 1000`):
+With real sockets, two senders at 1,000 Mbit/s on an overloaded host, whose cold JVMs set the calm rate (`SENDERS=2 LOSS=5 benchmarks/bin/link-bench 1000`):
 
-REAL
+| Mbit/s, calm → with 5% loss | Load of 55 to 75 | Load of 70 to 110 |
+|---|---|---|
+| Before | 94 → 47 | 116 → 47, 37 → 36 |
+| Without the allowance for noise | 242 → 205, 217 → 264 | 26 → 8, 103 → 50, 99 → 41 |
+| After | | 92 → 135, 141 → 82 |
+
+These runs are very noisy. The simulation shows the allowance better: where 16 nodes stall for 60 ms after each 10, 5% loss leaves 65% of the calm rate with it, 37% without, and 19% before.
 
 TCP's share of the kernel's link against four flows, in two alternating runs of 15 s, at a load of 80 to 95:
 
@@ -88,12 +95,12 @@ Parity only draws level where each receiver loses 5% by itself. It also needs ru
   Waiting 100 ms cured that, but then a sender on a fast link could time out, take that for a slow link, and pause for 2 s. Such probes now back off fourfold, and a quick answer ends that pause.
 - **Risking a quarter of what has arrived,** in place of an eighth, was no quicker, and wide pods took longer on slow links.
 - **Not growing beyond 18 to 24 MB, without shrinking.** Ten TCP flows had 16 to 19% of the link, which was no more than before. Shrinking to 22 MB gave them 51%, which is too much to give away.
-- **Quicker rounds made the senders bolder on slow links too.** At 1 Gbit/s four simulated TCP flows fell from 40% to 36%. Growth now slows as the queue fills, and the calm after a cut is longer and slower. They get 40% again.
+- **Quicker rounds made the senders bolder on slow links too.** At 1 Gbit/s four simulated TCP flows fell from 40% to 36%. Growth now slows as the queue fills, and the calm after a cut is longer and slower. They get 39 to 40% again. On three other simulated links of 100 to 1,000 Mbit/s they have 33, 32 and 37%, against 34, 31 and 34%.
 - Spacing the frames of a window in time was not built. With 600 senders a window is 2 to 10 frames, and the acks space them.
 
 ## A receiver never said that it was busy
 
-On the real sockets, 15 cold JVMs sent 1.3 to 1.6 times their payload on a link that dropped nothing, before these changes as well as after them. Their sockets overflowed, and the lost tests of multicast made senders fall back to unicast.
+On real sockets, 15 cold JVMs sent 1.3 to 1.6 times their payload on a link that dropped nothing, before these changes as well as after them. Their sockets overflowed, and the lost tests of multicast made senders fall back to unicast.
 Netty counts datagrams, and not calls of `recvmmsg`, so a batch had 64 datagrams where `SocketBacklog` expected 1,024. Every batch therefore looked like a socket that had run dry.
 With that one number corrected they sent 1.012 times their payload, and missed none of 285,000 deliveries. A test of multicast that a busy node fails no longer counts either.
 

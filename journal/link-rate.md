@@ -1,0 +1,40 @@
+# Finding and following the link's rate
+
+## The problem
+
+Every choice of r, of replica writers and of moved tasks rests on the link's rate. The driver found it by having 16 nodes send to the driver, so it measured its own network card: 81 Mbit/s on a link of 800 with cards of 80.
+It ignored the pool file's figure, and kept its own for ten minutes or more. When that link narrowed to 10 Mbit/s, a night of 54 s took 151.
+
+## The choice
+
+- **A driver starts from `night.link`,** if the pool file had one, and then needs no gauge at its start.
+- **Daemons fetch from each other** (`LinkGauge`, `LinkFiller`): 16 flows for half a second, between nodes of different hosts or racks. A wider pod takes four times as many for as long as that gains a quarter.
+  Each call asks for an eighth of what has arrived, so the same code suits 5 Mbit/s and 100 Gbit/s.
+- **Transfers prompt a gauge** (`LinkRate`). Three seconds at 1.5 times the figure prompt a full one. Ten seconds of overdue transfers at under half of it prompt a check.
+- **A check has a budget of bytes:** two seconds of the slow traffic. If a quarter of its flows use theirs up, the link has room and the figure stays. The same slowness is then not checked again for ten minutes.
+- **A night of over 125 MB checks a figure that nothing has confirmed for a minute,** with a sixtieth of its bytes or an eighth of a second of the link, whichever is less, and at least 2 MB.
+- **A stage is priced when it starts,** and not when its job was planned.
+
+## The options
+
+These were reasoned, and not built.
+
+| Option | Why not |
+|---|---|
+| Take what rounds achieve for the rate | Rounds also wait for processors and disks. A low figure would raise r, which needs more of both and lowers the figure again. |
+| Tell a full link by the frames' losses and delays | A figure that is too high leads to r=1, and then there are no frames. |
+| Gauge in full every minute | It takes 0.8% of the link for ever, and far more of a small night's bytes. |
+
+A first version checked again only when transfers had halved since the last check. It missed a link that narrowed to a tenth while the stages were using a fifth of it, so the bound is now 0.7.
+
+## Results
+
+`LinkGaugeTest` runs the driver's and the daemons' code on a simulated link with cards a tenth as fast. The readings are within 25% for 12 nodes at 5 and 800 Mbit/s, 40 at 10 and 800, and 600 at 100 Gbit/s.
+In `LinkRateTest` the figure follows a tenfold change, either way, within 20 s of transfers. `tools/link-rate-check` tries both on twelve real daemons.
+
+## Limits
+
+- An idle pool does not notice a change. The next large night does, or else the first transfers.
+- Where several pods run a night, each keeps the share that the leader gave it until its next jobs.
+- On a starved host the gauge measures the processors, as it always did.
+- A pool that was made before this has no `night.link` in its `pool.json`, and gauges at the driver's start.
