@@ -10,9 +10,9 @@ It ignored the pool file's figure, and kept its own for ten minutes or more. Whe
 - **A driver starts from `night.link`,** if the pool file had one, and then needs no gauge at its start.
 - **Daemons fetch from each other** (`LinkGauge`, `LinkFiller`): 16 flows for half a second, between nodes of different hosts or racks. A wider pod takes four times as many for as long as that gains a quarter.
   Each call asks for an eighth of what has arrived, so the same code suits 5 Mbit/s and 100 Gbit/s.
-- **Transfers prompt a gauge** (`LinkRate`). Three seconds at 1.5 times the figure prompt a full one. Ten seconds of overdue transfers at under half of it prompt a check.
+- **Transfers prompt a gauge** (`LinkRate`). Fifteen seconds at 1.5 times the figure prompt a full one. Twenty seconds and 20 MB of overdue transfers at under half of it prompt a check.
 - **A check has a budget of bytes:** two seconds of the slow traffic. If a quarter of its flows use theirs up, the link has room and the figure stays. The same slowness is then not checked again for ten minutes.
-- **A night of over 125 MB checks a figure that nothing has confirmed for a minute,** with a sixtieth of its bytes or an eighth of a second of the link, whichever is less, and at least 2 MB.
+- **A night that reads 30 s of the link checks a figure that nothing has confirmed for ten minutes,** with an eighth of a second of the link. A check has at least 2 MB.
 - **A stage is priced when it starts,** and not when its job was planned.
 
 ## The options
@@ -25,12 +25,13 @@ These were reasoned, and not built.
 | Tell a full link by the frames' losses and delays | A figure that is too high leads to r=1, and then there are no frames. |
 | Gauge in full every minute | It takes 0.8% of the link for ever, and far more of a small night's bytes. |
 
-A first version checked again only when transfers had halved since the last check. It missed a link that narrowed to a tenth while the stages were using a fifth of it, so the bound is now 0.7.
+A first version gauged after 3 s of fast transfers or 10 s of slow ones, and before any night of 125 MB whose figure was a minute old. In `LinkBytesTest` two jobs then put 3.4 and 1.5 times their shuffles on the link. A check now costs at most a tenth of the transfers that prompt it.
+It also checked again only when transfers had halved since the last check. It missed a link that narrowed to a tenth while the stages were using a fifth of it, so the bound is now 0.7.
 
 ## Results
 
 `LinkGaugeTest` runs the driver's and the daemons' code on a simulated link with cards a tenth as fast. The readings are within 25% for 12 nodes at 5 and 800 Mbit/s, 40 at 10 and 800, and 600 at 100 Gbit/s.
-In `LinkRateTest` the figure follows a tenfold change, either way, within 20 s of transfers. `tools/link-rate-check` tries both on twelve real daemons.
+In `LinkRateTest` the figure follows a tenfold change, either way, within 45 s of transfers. `tools/link-rate-check` tries both on twelve real daemons.
 
 ## Limits
 

@@ -26,9 +26,11 @@ public final class LinkRate {
   private static final double FALLBACK_BYTES_PER_SECOND = 100e6 / 8;
 
   private static final double TOO_FAST = 1.5;
-  private static final int OBSERVATIONS_TOO_FAST = 3;
+  private static final int OBSERVATIONS_TOO_FAST = 15;
   private static final double TOO_SLOW = 0.5;
-  private static final int OBSERVATIONS_TOO_SLOW = 10;
+
+  /** Slow transfers must have sent so many times what their check will. */
+  private static final int SENT_PER_CHECKED = 10;
 
   /** Less traffic than this is pings, or a pod that waits for one stuck node. */
   private static final double MIN_TRAFFIC_BYTES_PER_SECOND = 100e3;
@@ -39,12 +41,13 @@ public final class LinkRate {
   /** Before a night, it may send what the link is believed to carry in this time. */
   private static final double CHECK_SECONDS_OF_LINK = 0.125;
 
-  private static final int BYTES_READ_PER_CHECKED = 60;
+  /** Only a night that reads what the link carries in this time is worth that. */
+  private static final int LARGE_NIGHT_SECONDS = 30;
 
   /** Fewer bytes than this fit into a queue, and show nothing. */
   private static final long MIN_CHECK_BYTES = 2 << 20;
 
-  private static final long FRESH_MILLIS = 60_000;
+  private static final long FRESH_MILLIS = 600_000;
 
   /** The traffic that is reported for this long after a gauge includes the gauge's own. */
   private static final long ECHO_MILLIS = 3_000;
@@ -65,8 +68,7 @@ public final class LinkRate {
   private double clearedBytesPerSecond;
   private long clearedAtMillis = Long.MIN_VALUE;
   private int timesTooFast;
-  private int timesTooSlow;
-  private double slowBytesPerSecond;
+  private double slowlySentBytes;
 
   /**
    * @param declaredOrNull the pool file's figure
@@ -86,11 +88,11 @@ public final class LinkRate {
   /** The rate for jobs that will read so much. An old one is checked if that costs them little. */
   public CompletableFuture<Double> bytesPerSecond(long bytesToRead) {
     if (gauging.isDone()) {
-      long affordableBytes = bytesToRead / BYTES_READ_PER_CHECKED;
       if (rateOrNull == null) {
         measure(Long.MAX_VALUE, 0);
-      } else if (!isWithin(FRESH_MILLIS, confirmedAtMillis) && affordableBytes >= MIN_CHECK_BYTES) {
-        measure((long) Math.min(affordableBytes, CHECK_SECONDS_OF_LINK * rateOrNull), 0);
+      } else if (!isWithin(FRESH_MILLIS, confirmedAtMillis)
+          && bytesToRead > LARGE_NIGHT_SECONDS * rateOrNull) {
+        measure((long) (CHECK_SECONDS_OF_LINK * rateOrNull), 0);
       }
     }
     return gauging.thenApply(done -> rateOrNull == null ? FALLBACK_BYTES_PER_SECOND : rateOrNull);
@@ -111,16 +113,14 @@ public final class LinkRate {
       confirmedAtMillis = clockMillis.getAsLong();
     }
     timesTooFast = isTooFast ? timesTooFast + 1 : 0;
-    if (isTooSlow && isWaiting && sentBytesPerSecond > MIN_TRAFFIC_BYTES_PER_SECOND) {
-      slowBytesPerSecond += (sentBytesPerSecond - slowBytesPerSecond) / ++timesTooSlow;
-    } else {
-      timesTooSlow = 0;
-    }
+    boolean isHeldUp = isTooSlow && isWaiting && sentBytesPerSecond > MIN_TRAFFIC_BYTES_PER_SECOND;
+    slowlySentBytes = isHeldUp ? slowlySentBytes + sentBytesPerSecond * OBSERVE_MILLIS / 1000 : 0;
+    double checkBytes = Math.max(MIN_CHECK_BYTES, CHECK_SECONDS_OF_TRAFFIC * sentBytesPerSecond);
     if (timesTooFast == OBSERVATIONS_TOO_FAST) {
       measure(Long.MAX_VALUE, sentBytesPerSecond);
-    } else if (timesTooSlow == OBSERVATIONS_TOO_SLOW) {
-      timesTooSlow = 0;
-      checkSlowTransfers(slowBytesPerSecond);
+    } else if (slowlySentBytes >= SENT_PER_CHECKED * checkBytes) {
+      slowlySentBytes = 0;
+      checkSlowTransfers(sentBytesPerSecond);
     }
   }
 
@@ -134,12 +134,17 @@ public final class LinkRate {
   }
 
   private void measure(long maxBytes, double achieved) {
-    timesTooFast = timesTooSlow = 0;
+    timesTooFast = 0;
+    slowlySentBytes = 0;
     gauging = read(Math.max(MIN_CHECK_BYTES, maxBytes), achieved);
   }
 
-  /** A gauge shares the link with the transfers, so the link carries at least what either got. */
+  /**
+   * A gauge shares the link with the transfers, so the link carries at least what either got. A
+   * check before a night that finds the link wider goes on to a full gauge.
+   */
   private CompletableFuture<Void> read(long maxBytes, double achieved) {
+    LOG.info("Gauging the link, while transfers achieve {} Mbit/s", Math.round(achieved * 8e-6));
     return gauge
         .apply(maxBytes)
         .thenCompose(
@@ -148,6 +153,7 @@ public final class LinkRate {
               if (found.isPresent() && !found.get().isLowerBound()) {
                 set(Math.max(found.get().bytesPerSecond(), achieved));
               } else if (maxBytes < Long.MAX_VALUE
+                  && achieved == 0
                   && found.filter(it -> it.bytesPerSecond() > TOO_FAST * rateOrNull).isPresent()) {
                 return read(Long.MAX_VALUE, achieved);
               }

@@ -38,12 +38,12 @@ class LinkRateTest {
   void itFollowsTransfersWhenTheLinkNarrowsWidensAndNarrowsAgain() {
     transfer(60, RATE);
     trueRate = RATE / 10;
-    transfer(20, trueRate);
+    transfer(45, trueRate);
     trueRate = RATE;
     // The stages that were planned for the narrow link cannot fill the wide one.
-    transfer(20, RATE / 5);
+    transfer(45, RATE / 5);
     trueRate = RATE / 10;
-    transfer(20, trueRate);
+    transfer(45, trueRate);
 
     assertThat(announced).containsExactly(RATE / 10, RATE, RATE / 10);
   }
@@ -62,7 +62,7 @@ class LinkRateTest {
     assertThat(rate.bytesPerSecond(LARGE_NIGHT_BYTES).join()).isEqualTo(RATE / 10);
 
     trueRate = RATE;
-    nowMillis += 60_000;
+    nowMillis += 600_000;
     assertThat(rate.bytesPerSecond(LARGE_NIGHT_BYTES).join()).isEqualTo(RATE);
   }
 
