@@ -11,6 +11,6 @@ When the executor's process has ended, the daemon deletes its files too, which u
 
 **Not chosen.** A sparse file could be its own reservation, since the daemon measures lengths. But an output would then count twice while it is adopted. Ending reservations with a connection would need the daemon's services to know their connections, and a pid does the same.
 
-**Test.** `IncomingRoomTest`.
+**Test.** `IncomingRoomTest`. In one run of the script that showed the bug, the fullest node had 192 MB of the 210 that it may store.
 
 **Cost.** One call on the Unix socket for each such output and spill, which was not timed. Smaller outputs are not reserved, since a call costs as much as mapping one. They are adopted within half a second, and the disk's reserve covers them.

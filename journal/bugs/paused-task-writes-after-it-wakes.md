@@ -28,6 +28,7 @@ So it takes either a store that checks a token, or the power to switch the machi
 A node that answers the driver is never fenced, since it is not frozen and its watchdog works. A new driver does not know where an earlier try's tasks ran, so before it restarts a program it fences every node of that pod which is down.
 The command gets 60 s, because Spark gives up a silent executor's tasks by itself after 120.
 
-`RerunsTest.aLostTaskRunsAgainOnlyOnceItsMachineIsOff` and `FenceCommandTest` cover the rule. `PausedTaskTest` never reaches the command, because its watchdog stays awake and ends the executor first.
+`RerunsTest.aLostTaskRunsAgainOnlyOnceItsMachineIsOff` and `FenceCommandTest` cover the rule. `PausedTaskTest` never reaches the command, because its watchdog stays awake and ends the executor first. That was first taken for a test of fencing, and it failed.
+The script below was run once with a command that kills the frozen processes: the driver fenced that node alone, and the first task did not write. No test covers the fencing before a program's restart.
 
 **Script.** `known-bugs/paused-task-writes-after-it-wakes`.
