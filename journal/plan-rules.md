@@ -76,6 +76,9 @@ The rows must be equal. If the rule claims to keep the bytes, each row must also
 
 Its first run found no query for four rules. Three of them sample an eighth of a table's chunks, and the table had only four. The fourth needs a key with three times a partition's mean, which half of the rows in four partitions is not.
 
+The run with all queries found a fault that the default rules had hidden. `CheaperExpressions` rewrote a sum in the keys of a sort, but not in those of Spark's aggregate above it, so the plan seemed to lack its sort.
+The runner dropped the rule for that stage, and no row was wrong. It now leaves that sort's keys alone.
+
 The benchmark's 40 jobs were compared on tables of a million scans:
 
 - With `spark.carpool.hotKeys.minRows=5000`, `carpool explain --json` gives the same ids and bytes for all 115 shuffles, with the build before this change and with this one.

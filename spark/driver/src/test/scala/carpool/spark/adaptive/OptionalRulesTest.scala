@@ -77,6 +77,11 @@ class OptionalRulesTest {
     }: _*)
   }
 
+  @Test def sparksAggregateMaySortByASum(): Unit = jobs.checked(
+    "SELECT leg, count(DISTINCT id + hub), max(note) FROM scans GROUP BY ROLLUP (leg)",
+    Map(DisabledRules.Key -> "BatchedAggregates")
+  )
+
   @Test def anUnknownOrRequiredRuleIsRefused(): Unit = for (
     (names, reason) <- Seq(
       "Replies, Reply" -> "no rule is named 'Reply'",
