@@ -19,7 +19,8 @@ All figures here come from a host with two to three times as many busy threads a
 Three checks showed that it misses nothing that we could think of. Two string constants of `metadata`, which compilers copy into their users, were changed: 54 classes in seven modules were compiled, and no class kept an old value.
 A method that was renamed in `spark/runtime` failed `spark/programs`. A raw type in `cli` failed the build, as a warning must.
 
-It has three costs. Zinc starts a `javac` process for each module, so a first build of the Java modules is slower. The jars need a second start of Maven, which `./carpool` makes. `mvn package` still works, but the next build after it compiles everything.
+It has three costs. Zinc starts a `javac` process for each module, so a first build of the Java modules is slower. The jars need a second start of Maven, which `./carpool` makes. After a large change to a Java module, Zinc can crash with "Failed to find name hashes", and then succeeds at its next try. `./carpool` makes that try by itself, and `tools/test` does not.
+`mvn package` still works, but the next build after it compiles everything.
 
 A build for pools now has three steps: the Java modules with their tests, the product, and the Spark modules' tests. Pools do not wait for the third, which took 59 s, and a run of system tests alone leaves it out.
 Only two modules copy their libraries, where each Spark module copied them.
