@@ -146,6 +146,7 @@ mostly taken once, on a busy machine; [BENCHMARKS.md](../BENCHMARKS.md) has the 
 - [Users' own Spark programs](applications.md)
 - [Starting programs sooner, and more at once](starting-programs.md)
 - [spark-submit](spark-submit.md)
+- [Executors that end with their program](program-executors.md)
 - [The state that could pass from one job to another](state-between-jobs.md)
 - [Starting a program again after it has written](restarting-programs.md)
 - [Resuming SQL scripts](resuming-scripts.md)

@@ -140,7 +140,6 @@ may if the program is not deterministic, reads changed files in another way, or 
 - Inputs under 1 MB share a task, so heavy work on `parallelize` uses one core of each node. The last tasks of an action that run your code are never shared.
 - A key of your own class must hash alike in every process, as on any cluster. Here enums do, and so does `None` in a dataclass, a frozenset or a `__hash__` that returns `hash()` of its fields.
   A job fails if it finds a key in the wrong partition, as happens when a `hashCode` uses that of a `Class`. With very few keys it may not notice. `spark.python.worker.memory` shapes the order of Python's results; a node's memory does not.
-- Programs whose jars declare Spark settings, as Delta Lake's do, take turns in an executor: their tasks never run there at the same time.
 - Each program takes a JVM with a heap of `spark.driver.memory` (1 GB). Four run on the driver's node, beyond its planned memory, and more if its machine has memory that no node claims. More run on the pod's other nodes, in the
   memory that those leave to the page cache, and the rest wait, by priority. Only an SQL script or a restartable program goes to another machine than the driver's. A pod runs twelve jobs at once.
 - The JVM of a finished SQL script waits ten minutes for the next job with the same settings, jars and working folder. A driver also keeps one JVM ready for a job that has no jars,

@@ -1,6 +1,9 @@
 # The state that could pass from one job to another
 
-On a Spark cluster each application has its own JVMs. In a pool, all jobs share the executors, and SQL scripts take turns in one process. So any static state of Spark, Hadoop or Hive could carry one job's settings, files or credentials into another.
+On a Spark cluster each application has its own JVMs. In a pool, jobs without JVM code share the executors, and SQL scripts take turns in one process. So any static state of Spark, Hadoop or Hive could carry one job's settings, files or credentials into another.
+
+This page was written when all jobs shared the executors. Jobs with JVM code now have [their own](program-executors.md), so of the classes that the first table names only `ProgramEnvironment`, `OwnFileSystems` and a part of `OwnFolder` remain.
+The rest of that table's state can be reached only by such code, or through the settings that `JvmState` looks for.
 
 ## How the list was made
 
@@ -58,16 +61,16 @@ The Java methods that an SQL job calls get such values of their own too, in exec
 | `SparkHadoopUtil`, `HiveConf`'s site file, `ShimLoader`, `Utils`, `ResourceProfile`, logging, shutdown hooks, `SerDeUtil`, `EvaluatePython` | They describe the executor. A task's Hadoop settings come with its stage |
 | Parquet's and ORC's memory managers, and `CodecFactory.CODEC_BY_NAME` | They can change a file's row groups or its compression, but no row |
 
-## In an executor: state that is still shared
+## In an executor: state that was still shared
 
-A second scan listed the public static setters of most other libraries on Spark's class path. Nearly all that are not in the tables tune logging or buffers. The rest, such as the generator of Commons Math's `GeneticAlgorithm`, are shared, and so is any private static field that a task changes by reflection. This is [a known bug](../known-bugs/code-changes-a-librarys-static-field-for-other-jobs/README.md).
+A second scan listed the public static setters of most other libraries on Spark's class path. Nearly all that are not in the tables tune logging or buffers. The rest, such as the generator of Commons Math's `GeneticAlgorithm`, are shared, and so is any private static field that a task changes by reflection. That was [a bug](bugs/code-changes-a-librarys-static-field-for-other-jobs.md) that no list could end.
 
 ## What it costs
 
 An executor changes these classes when it meets its first program or call of a Java method, so a pool that runs only plain SQL jobs pays nothing.
 That takes 1.26 s of one thread's CPU (1.20 to 1.35 s in three new JVMs, on a busy host). Half of it is for the logins, the registered names and the working folder.
 
-## Why a program has no executor of its own
+## Why a program at first had no executor of its own
 
 Only a JVM of its own keeps every static field from other jobs, but a node has the memory for one executor. Two rules were considered, and neither was built:
 

@@ -4,16 +4,10 @@ One page for each bug. [The known issues](../../known-bugs/README.md) say how to
 
 ## Open
 
-- [Open: A job's code can change a static field of Spark's libraries for other jobs](code-changes-a-librarys-static-field-for-other-jobs.md)
-- [Open: The files that a jar's task gives to `deleteOnExit` are not deleted](files-that-a-task-marks-for-deletion-remain.md)
-- [Open: a job completes although an executor was lost before its tasks' shutdown hooks ran](hooks-are-lost-with-their-executor.md)
-- [Open: A library's function that a task hands to another thread misses the job's files](library-code-on-another-thread-misses-the-jobs-files.md)
 - [Open: A program fails if it changes exactly one byte of its copy of an added file](one-changed-byte-of-an-added-file-passes-for-damage.md)
 - [Open: A restarted program maps again after `rand()` or a sample without a seed](restarted-program-maps-again-with-bad-lines-or-rand.md)
-- [Open: A jar's tasks cannot load a native library that an earlier job has loaded](second-run-cannot-load-its-native-library.md)
 - [Open: Small shuffles send more than 1.5 times their computed load](small-shuffles-exceed-their-load.md)
 - [Open: `carpool reference` fails for a program that has removed the files which it read](some-programs-have-no-reference.md)
-- [Partly open: the threads and commands that a jar's tasks left running outlived their job](threads-and-commands-of-tasks-outlive-their-job.md)
 
 ## Stated limits
 
@@ -48,6 +42,12 @@ One page for each bug. [The known issues](../../known-bugs/README.md) say how to
 - [The end of a program's process killed the children of whoever had its pid next](ended-process-kills-the-children-of-its-pids-next-owner.md)
 - [A resumed dynamic overwrite replaced other partitions than its first try](resumed-overwrite-with-a-limit-replaces-other-partitions.md)
 - [A metastore service that was killed in a rename left a table with no rows](metastore-killed-in-a-rename-leaves-an-empty-table.md)
+- [The threads and commands that a jar's tasks left running outlived their job](threads-and-commands-of-tasks-outlive-their-job.md)
+- [A job completed although an executor was lost before its tasks' shutdown hooks ran](hooks-are-lost-with-their-executor.md)
+- [The files that a jar's task gave to `deleteOnExit` were not deleted](files-that-a-task-marks-for-deletion-remain.md)
+- [A jar's tasks could not load a native library that an earlier job had loaded](second-run-cannot-load-its-native-library.md)
+- [A library's function that a task handed to another thread missed the job's files](library-code-on-another-thread-misses-the-jobs-files.md)
+- [A job's code could change a static field of Spark's libraries for other jobs](code-changes-a-librarys-static-field-for-other-jobs.md)
 - [The end of a killed program cut its running maps short, and its retry reused them](end-of-a-killed-program-cuts-its-running-maps-short.md)
 - [In a retry, plain SQL misses the stamps of the program that it needs](sql-in-a-retry-misses-the-stamps-of-its-program.md)
 - [A script that follows a program of a retry has a later time](script-after-a-retried-program-has-a-later-time.md)

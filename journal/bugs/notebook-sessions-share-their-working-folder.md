@@ -15,5 +15,5 @@ That failure also showed without the change, and was [another bug](connect-ignor
 **Test.** `StockProgramsTest.eachNotebookHasItsOwnModulesAndFiles`, which compares with stock Spark. Without the fix each of its first three lines was seen to be wrong.
 
 **Cost.** Each session unpacks the server's files in each executor, loads their classes, and compiles its own generated code there. That has not been measured.
-Sessions are now to each other as jobs are. Their tasks take turns if a shipped library declares Spark settings, and [only one can load a native library from a fixed path](second-run-cannot-load-its-native-library.md).
+Sessions are now to each other as jobs are. One with JVM code has [executors of its own](../program-executors.md).
 The server keeps the workspaces of the 16 sessions that it has used last. Any other starts its next stage in a fresh folder, as it would on a new executor.

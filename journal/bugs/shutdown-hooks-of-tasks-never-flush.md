@@ -7,7 +7,7 @@
 **Cause.** The shared executor outlives the job.
 
 **Fix.** `OwnShutdownHooks` notes each hook that a program's own classes add, directly or through Scala or Guava. When the program has ended, the driver [has them run](hooks-are-skipped-on-a-busy-pool.md) before the job is complete, and waits up to 30 s for those of each executor.
-As in Spark, the job does not fail if a hook throws or [its executor is lost](hooks-are-lost-with-their-executor.md). [Some hooks still do not run](../../known-bugs/threads-and-commands-of-tasks-outlive-their-job/README.md).
+As in Spark, the job does not fail if a hook throws. [Executors that end with their program](../program-executors.md) have since replaced this fix.
 
 **Test.** `OneExecutorTest.theShutdownHooksOfTasksHaveRunWhenTheJobIsComplete`. It was seen to fail without the fix.
 

@@ -94,8 +94,7 @@ public final class Daemon {
     resources.add(
         new PeriodicTask("shrink", HeapShrinker.LOOK_MILLIS, new HeapShrinker()::shrinkIfIdle));
     Pool pool = node.join();
-    resources.add(
-        Supervision.ofNode(pool, self, node.candidacy(), node::executorFiles, poolDir, jvm));
+    resources.add(Supervision.ofNode(pool, self, node, poolDir, jvm));
     LoggerFactory.getLogger(Daemon.class).info("up, on {}", self.socketAddress());
     // A node that takes a keeper's place takes its dashboard too.
     AtomicBoolean served = new AtomicBoolean();

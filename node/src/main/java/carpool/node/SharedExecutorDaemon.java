@@ -5,6 +5,7 @@ import carpool.metadata.spec.SharedExecutor;
 import carpool.node.daemon.Supervision;
 import carpool.node.process.Jvm;
 import carpool.node.repair.StoreMaintenance;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.CountDownLatch;
 
@@ -17,7 +18,7 @@ public final class SharedExecutorDaemon {
 
   private SharedExecutorDaemon() {}
 
-  public static void main(String[] args) throws InterruptedException {
+  public static void main(String[] args) throws IOException, InterruptedException {
     Path poolDir = Path.of(args[0]);
     SharedExecutor crew = SharedExecutor.named(poolDir, args[1]).orElseThrow();
     Daemon.logToFile(crew);

@@ -23,6 +23,12 @@ public final class Limits {
 
   public static final long MIN_EXECUTOR_HEAP_BYTES = 512L << 20;
 
+  /** What a program's executor takes while it runs no task, with the heap that it then keeps. */
+  public static final long IDLE_EXECUTOR_BYTES = 350L << 20;
+
+  /** Beyond this many on a node, programs would only wait for cores. */
+  private static final int MAX_PROGRAM_EXECUTORS = 12;
+
   /** Of the largest table, as stored. Its rows take several times that in a reducer's memory. */
   static final long PARTITION_BYTES = 48L << 20;
 
@@ -78,6 +84,15 @@ public final class Limits {
         Math.min(
             Integer.MAX_VALUE,
             Math.max(driverHeapBytes, MIN_DRIVER_HEAP_BYTES) / DRIVER_BYTES_A_JOB);
+  }
+
+  /**
+   * How many executors of programs a node has room for beside its resident one. Only their idle
+   * size counts, because a node's executors share its cores, and a heap follows its running tasks.
+   */
+  public static int programExecutors(long memoryBytes) {
+    return (int)
+        Math.max(1, Math.min(MAX_PROGRAM_EXECUTORS, memoryBytes / 4 / IDLE_EXECUTOR_BYTES));
   }
 
   public static long daemonHeapBytes(long nodeMemoryBytes) {

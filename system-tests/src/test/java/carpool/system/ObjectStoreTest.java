@@ -81,6 +81,8 @@ class ObjectStoreTest {
     Path marked = folder.write("marked", "");
     Path jar = Jars.build(PROGRAM.resolveSibling("Closing.java"), folder);
     pool.carpool("run", jar, "--", "mark", marked).succeeds();
+    assertThat(marked).doesNotExist();
+    folder.write("marked", "a later job's");
 
     Outcome closing = pool.carpool("run", jar, "--", "close", folder.root().resolve("own"));
 

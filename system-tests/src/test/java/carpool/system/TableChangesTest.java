@@ -295,6 +295,8 @@ class TableChangesTest {
 
   @Test
   void programsWriteDeltaTablesSideBySideAndDoNotReadDeletedRows() throws IOException {
+    // The first program starts the executors that those with the same jars then share.
+    writeDelta("earlier").succeeds();
     var syncs = new ExecutorSyncs(pool);
     List<Outcome> runs =
         Stream.of("first", "second")

@@ -105,7 +105,7 @@ public final class Child {
       throws IOException, InterruptedException {
     Path temp = Files.createTempDirectory("carpool-spark");
     List<String> command = Jvm.installed().spark(mainClass, SPARK_HEAP_BYTES, arguments, temp);
-    return run(confinement.around(command, temp), temp);
+    return run(inFolderFor(mainClass, confinement.around(command, temp), temp), temp);
   }
 
   /** The same, with the user's settings and jars for Hadoop's file systems. */
@@ -126,7 +126,7 @@ public final class Child {
       throws IOException, InterruptedException {
     Path temp = Files.createTempDirectory("carpool-spark");
     List<String> java = jvm.spark(mainClass, heapBytes, arguments, temp);
-    int status = run(ParentCommand.tiedToThisProcess(java), temp);
+    int status = run(inFolderFor(mainClass, ParentCommand.tiedToThisProcess(java), temp), temp);
     if (!Set.of(ExitCode.OK, ExitCode.SOFTWARE, Exit.UNAVAILABLE).contains(status)) {
       // Ended by a signal, or by Spark itself: either way it has said nothing.
       System.err.printf(
@@ -135,6 +135,15 @@ public final class Child {
           status);
     }
     return status;
+  }
+
+  /** As in an executor, the working folder of a reference's tasks holds their job's files. */
+  private static ProcessBuilder inFolderFor(String mainClass, List<String> command, Path temp)
+      throws IOException {
+    ProcessBuilder builder = new ProcessBuilder(command);
+    return mainClass.equals(Jvm.REFERENCE_MAIN)
+        ? builder.directory(Files.createDirectory(temp.resolve(Jvm.WORK_FOLDER)).toFile())
+        : builder;
   }
 
   /** The command line that runs this very build of carpool with the given arguments. */

@@ -40,6 +40,11 @@ public record DataFolder(Path root) {
     return scratch().resolve("executor").toAbsolutePath();
   }
 
+  /** Has a folder for each executor of a program, by its id. */
+  public Path programsTemp() {
+    return scratch().resolve("programs").toAbsolutePath();
+  }
+
   public List<Path> subfolders() {
     return List.of(blobs(), stages(), scratch());
   }

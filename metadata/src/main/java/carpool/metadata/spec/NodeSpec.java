@@ -5,7 +5,6 @@ import carpool.link.Digest;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.io.Serializable;
-import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.List;
@@ -130,10 +129,6 @@ public record NodeSpec(
         rack,
         dirs,
         diskBytesPerSecond);
-  }
-
-  public InetSocketAddress socketAddress() {
-    return new InetSocketAddress(address, port);
   }
 
   /** Whether it is one of the nodes that {@code carpool up} made on one machine. */

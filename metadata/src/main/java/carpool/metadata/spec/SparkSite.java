@@ -19,6 +19,11 @@ public interface SparkSite {
 
   String dir();
 
+  /** Where its daemon listens. */
+  default InetSocketAddress socketAddress() {
+    return new InetSocketAddress(address(), port());
+  }
+
   /** Where its driver listens for executors. */
   default int driverPort() {
     return port() + 6;

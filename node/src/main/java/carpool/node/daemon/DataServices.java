@@ -174,7 +174,11 @@ final class DataServices implements AutoCloseable {
     List<Path> unreserved =
         folders.stream()
             .flatMap(
-                it -> Stream.of(it.executorTemp(), it.stages().resolve(ShuffleWorker.INCOMING)))
+                it ->
+                    Stream.of(
+                        it.executorTemp(),
+                        it.programsTemp(),
+                        it.stages().resolve(ShuffleWorker.INCOMING)))
             .toList();
     resources.add(
         new PeriodicTask(

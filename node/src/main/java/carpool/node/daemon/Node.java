@@ -1,5 +1,6 @@
 package carpool.node.daemon;
 
+import carpool.link.CallHandler;
 import carpool.link.PoolSecret;
 import carpool.link.TcpCalls;
 import carpool.link.Threads;
@@ -167,6 +168,11 @@ public final class Node implements AutoCloseable {
   /** Empty while the folders change, when no executor should run. */
   public Optional<ExecutorFiles> executorFiles() {
     return currentData().map(DataServices::executorFiles);
+  }
+
+  /** From now on it answers the calls whose first byte is {@code service}. */
+  public void serve(int service, CallHandler handler) {
+    services.addForCalls(service, handler);
   }
 
   private Optional<DataServices> currentData() {

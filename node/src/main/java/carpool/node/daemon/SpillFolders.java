@@ -43,8 +43,13 @@ final class SpillFolders {
   /** A folder that the executor's own spills have filled stays, since they will soon be deleted. */
   private boolean isUsable(DataFolder folder) {
     return current.contains(folder)
-        ? roomBytes(folder) > 0 || isAmple(folder, Disk.bytesIn(folder.executorTemp().toFile()))
+        ? roomBytes(folder) > 0 || isAmple(folder, spilledBytes(folder))
         : isAmple(folder, roomBytes(folder));
+  }
+
+  private static long spilledBytes(DataFolder folder) {
+    return Disk.bytesIn(folder.executorTemp().toFile())
+        + Disk.bytesIn(folder.programsTemp().toFile());
   }
 
   private static long roomBytes(DataFolder folder) {

@@ -1,5 +1,6 @@
 package carpool.node.daemon;
 
+import carpool.link.CallServer;
 import carpool.link.Threads;
 import carpool.metadata.Pool;
 import carpool.metadata.common.UnavailableException;
@@ -12,21 +13,22 @@ import carpool.metadata.spec.SharedExecutor;
 import carpool.metadata.spec.SparkSite;
 import carpool.node.process.Child;
 import carpool.node.process.ExecutorFiles;
+import carpool.node.process.ExecutorOrders;
 import carpool.node.process.Jvm;
 import carpool.node.process.LogFile;
 import carpool.node.store.PeriodicTask;
 import carpool.node.store.Resources;
+import carpool.shuffle.worker.storage.Folders;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Gives the two supervisors of a node or a crew a thread, a clock, and news of the pool. */
+/** Gives the supervisors of a node or a crew a thread, a clock, and news of the pool. */
 public final class Supervision implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Supervision.class);
   private static final long TICK_MILLIS = 100;
@@ -38,6 +40,7 @@ public final class Supervision implements AutoCloseable {
   private final SparkSite self;
   private final DriverSupervisor driver;
   private final ExecutorSupervisor executor;
+  private final ProgramExecutorSupervisor programs;
   private final Supplier<Optional<ExecutorFiles>> wantedFiles;
   private Optional<ExecutorFiles> files = Optional.empty();
   private volatile Optional<DriverAddress> published = Optional.empty();
@@ -45,39 +48,32 @@ public final class Supervision implements AutoCloseable {
   private long lastTickNanos = System.nanoTime();
 
   /** Where a crew serves its pod, the node only stands for election: a leader has other duties. */
-  public static AutoCloseable ofNode(
-      Pool pool,
-      NodeSpec self,
-      Election candidacy,
-      Supplier<Optional<ExecutorFiles>> files,
-      Path poolDir,
-      Jvm jvm) {
+  public static AutoCloseable ofNode(Pool pool, NodeSpec self, Node node, Path poolDir, Jvm jvm) {
+    Election candidacy = node.candidacy();
     if (SharedExecutor.serves(poolDir, self.pod())) {
       candidacy.stand();
       return candidacy::resign;
     }
     long delayMillis = DriverSupervisor.delayMillis(pool.spec(), self);
-    return new Supervision(
-        pool,
-        self,
-        self.pod(),
-        candidacy,
-        delayMillis,
-        () -> jvm.driver(poolDir, self),
-        files,
-        (url, its) -> jvm.executor(poolDir, self, url, its));
+    Supervision supervision =
+        new Supervision(
+            pool, self, self.pod(), candidacy, delayMillis, node::executorFiles, poolDir, jvm);
+    node.serve(ExecutorOrders.SERVICE, supervision.programs);
+    return supervision;
   }
 
-  public static Supervision ofCrew(Pool pool, SharedExecutor crew, Path poolDir, Jvm jvm) {
-    return new Supervision(
-        pool,
-        crew,
-        crew.pods().get(0),
-        Election.UNOPPOSED,
-        0,
-        () -> jvm.driver(poolDir, crew),
-        () -> Optional.of(ExecutorFiles.inFolderOf(crew)),
-        (url, its) -> jvm.executor(poolDir, crew, url, its));
+  /** A crew's daemon listens only for its driver's {@link ExecutorOrders}. */
+  public static Supervision ofCrew(Pool pool, SharedExecutor crew, Path poolDir, Jvm jvm)
+      throws IOException {
+    ExecutorFiles files = ExecutorFiles.inFolderOf(crew);
+    Folders.delete(files.folders().get(0).programsTemp());
+    int pod = crew.pods().get(0);
+    Supervision supervision =
+        new Supervision(
+            pool, crew, pod, Election.UNOPPOSED, 0, () -> Optional.of(files), poolDir, jvm);
+    supervision.resources.add(
+        CallServer.tcp(pool.secret(), crew.socketAddress(), supervision.programs));
+    return supervision;
   }
 
   private Supervision(
@@ -86,9 +82,9 @@ public final class Supervision implements AutoCloseable {
       int pod,
       Election candidacy,
       long delayMillis,
-      Supplier<List<String>> driverCommand,
       Supplier<Optional<ExecutorFiles>> wantedFiles,
-      BiFunction<String, ExecutorFiles, List<String>> executorCommand) {
+      Path poolDir,
+      Jvm jvm) {
     this.wantedFiles = wantedFiles;
     this.self = self;
     LogFile driverLog = resources.add(new LogFile(self.logs().resolve("driver.log")));
@@ -98,7 +94,7 @@ public final class Supervision implements AutoCloseable {
             candidacy,
             delayMillis,
             () -> !(self instanceof NodeSpec node) || pool.spec().takesWork(node.id()),
-            () -> new Child(driverCommand.get(), Jvm.driverTemp(self), driverLog),
+            () -> new Child(jvm.driver(poolDir, self), Jvm.driverTemp(self), driverLog),
             (pid, strikes) -> noteDeath(pool, CrashMarkers.driver(self, pid), strikes));
     executor =
         new ExecutorSupervisor(
@@ -106,9 +102,22 @@ public final class Supervision implements AutoCloseable {
                 () -> {
                   ExecutorFiles its = files.orElseThrow();
                   its.clean();
-                  return new Child(executorCommand.apply(url, its), its.temp(), executorLog);
+                  return new Child(jvm.executor(poolDir, self, url, its), its.temp(), executorLog);
                 });
+    programs =
+        new ProgramExecutorSupervisor(
+            (url, id) -> {
+              ExecutorFiles its = files.orElseThrow().ofProgram(id);
+              for (Path folder : its.spillFolders()) {
+                Folders.create(folder);
+              }
+              List<String> command = jvm.programExecutor(poolDir, self, url, its, id);
+              Child child = new Child(command, its.temp().resolve(Jvm.WORK_FOLDER), executorLog);
+              return new ProgramExecutor(
+                  id, child, its.spillFolders(), ProgramExecutor.COMMANDS_LIMIT_MILLIS);
+            });
     resources.add(driver::stop);
+    resources.add(programs::killAll);
     resources.add(executor::stop);
     Membership membership = pool.membership();
     resources.add(membership.watchDriver(pod, () -> published = membership.driver(pod)));
@@ -133,9 +142,12 @@ public final class Supervision implements AutoCloseable {
     Optional<ExecutorFiles> wanted = wantedFiles.get();
     if (!wanted.equals(files)) {
       executor.stop();
+      programs.killAll();
       files = wanted;
     }
-    executor.tick(elapsedMillis, published.filter(driver -> files.isPresent()));
+    Optional<DriverAddress> usable = published.filter(driver -> files.isPresent());
+    programs.tick(elapsedMillis, usable);
+    executor.tick(elapsedMillis, usable);
   }
 
   /** It is there long before the next driver has started, unless ZooKeeper is away. */

@@ -34,6 +34,7 @@ public final class Child {
     Child launch() throws IOException;
   }
 
+  private final ProcessTag tag = ProcessTag.random();
   private final Process process;
   private final AtomicLong patienceMillis = new AtomicLong(START_LIMIT_MILLIS);
   private long ageMillis;
@@ -43,7 +44,6 @@ public final class Child {
    */
   public Child(List<String> command, Path temp, LogFile log) throws IOException {
     Folders.empty(temp);
-    ProcessTag tag = ProcessTag.random();
     ProcessBuilder builder = new ProcessBuilder(tag.onto(command)).directory(temp.toFile());
     builder.environment().put(MARK, tag.value());
     process = builder.start();
@@ -59,6 +59,15 @@ public final class Child {
 
   public long pid() {
     return process.pid();
+  }
+
+  public ProcessTag tag() {
+    return tag;
+  }
+
+  /** SIGTERM. Its standard input stays open, for it would halt at the end of that. */
+  public void terminate() {
+    process.toHandle().destroy();
   }
 
   public long ageMillis() {

@@ -31,6 +31,16 @@ public record ExecutorFiles(List<DataFolder> folders, List<Path> spillFolders, P
         List.of(new DataFolder(Path.of(site.dir()))), List.of(Jvm.executorTemp(site)), null);
   }
 
+  /** For a program's executor: folders of its own, on the same disks. */
+  public ExecutorFiles ofProgram(String executorId) {
+    List<Path> own =
+        folders.stream()
+            .filter(folder -> spillFolders.contains(folder.executorTemp()))
+            .map(folder -> folder.programsTemp().resolve(executorId))
+            .toList();
+    return new ExecutorFiles(folders, own, socket);
+  }
+
   /** Takes its other temporary files. */
   public Path temp() {
     return spillFolders.get(0);

@@ -30,6 +30,12 @@ public final class Jvm {
   /** Tells a node's own executor where its daemon listens. */
   public static final String SOCKET_PROPERTY = "carpool.socket";
 
+  /** Gives a program's executor its id. The resident executor has none. */
+  public static final String PROGRAM_EXECUTOR_PROPERTY = "carpool.program.executor";
+
+  /** Within a process's temporary folder: its working folder, if that is to hold a job's files. */
+  public static final String WORK_FOLDER = "work";
+
   public static final String REFERENCE_MAIN = "carpool.spark.ReferenceMain";
   public static final String SHOW_MAIN = "carpool.spark.show.ShowMain";
 
@@ -195,13 +201,42 @@ public final class Jvm {
         arguments(poolDir, site));
   }
 
+  /** The resident executor, which runs all tasks but those that need a JVM of their own. */
   public List<String> executor(
       Path poolDir, SparkSite site, String driverUrl, ExecutorFiles files) {
-    List<String> flags =
-        sparkFlags(
-            site instanceof SharedExecutor crew
-                ? crew.executorHeapBytes()
-                : executorHeapBytes((NodeSpec) site, driverUrl));
+    return executor(
+        sparkFlags(residentHeapBytes(site, driverUrl)), poolDir, site, driverUrl, files);
+  }
+
+  /** It may grow to the resident's heap, less what the site's other executors take while idle. */
+  public List<String> programExecutor(
+      Path poolDir, SparkSite site, String driverUrl, ExecutorFiles files, String id) {
+    long heapBytes =
+        residentHeapBytes(site, driverUrl) - programExecutors(site) * Limits.IDLE_EXECUTOR_BYTES;
+    List<String> flags = sparkFlags(Math.max(Limits.MIN_EXECUTOR_HEAP_BYTES, heapBytes));
+    flags.add("-Xms128m");
+    flags.add("-D" + PROGRAM_EXECUTOR_PROPERTY + "=" + id);
+    return executor(flags, poolDir, site, driverUrl, files);
+  }
+
+  /** How many executors of programs it has room for. */
+  public static int programExecutors(SparkSite site) {
+    return Limits.programExecutors(
+        site instanceof SharedExecutor crew
+            ? crew.executorHeapBytes()
+            : ((NodeSpec) site).memoryBytes());
+  }
+
+  private static long residentHeapBytes(SparkSite site, String driverUrl) {
+    return site instanceof SharedExecutor crew
+        ? crew.executorHeapBytes()
+        : executorHeapBytes((NodeSpec) site, driverUrl);
+  }
+
+  private List<String> executor(
+      List<String> flags, Path poolDir, SparkSite site, String driverUrl, ExecutorFiles files) {
+    // Lets an idle executor give its heap back while the node has others: see SharedMemory.
+    flags.add("-XX:+UseAdaptiveSizePolicyWithSystemGC");
     flags.add(agent());
     flags.add("-XX:ActiveProcessorCount=" + Math.max(2, site.cores()));
     // It must be able to deserialize any plan that a driver was able to serialize.

@@ -1,7 +1,12 @@
 package carpool.node.process;
 
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
@@ -34,6 +39,26 @@ public record ProcessTag(String value) {
 
   public static ProcessTag random() {
     return new ProcessTag(Long.toString((new SecureRandom().nextLong() >>> 2) | (1L << 60)));
+  }
+
+  /** The folders under {@code /proc} of the living processes that have this tag. */
+  public List<Path> processes() throws IOException {
+    Pattern line = Pattern.compile("(?m)^Max file locks +" + value + " ");
+    List<Path> found = new ArrayList<>();
+    try (var all = Files.newDirectoryStream(Path.of("/proc"), "[0-9]*")) {
+      for (Path process : all) {
+        try {
+          // A zombie still has its limits, but no command line.
+          if (line.matcher(Files.readString(process.resolve("limits"))).find()
+              && Files.readAllBytes(process.resolve("cmdline")).length > 0) {
+            found.add(process);
+          }
+        } catch (IOException hasEnded) {
+          // It is not among them.
+        }
+      }
+    }
+    return found;
   }
 
   /** A command line that runs {@code command} with this tag, and with the same pid. */

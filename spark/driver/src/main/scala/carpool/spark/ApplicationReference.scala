@@ -24,7 +24,8 @@ import carpool.spark.program.protocol.{
   Host,
   Launch,
   ProgramService,
-  Request
+  Request,
+  Workspace
 }
 import carpool.spark.task.{BlockSource, PartFormat}
 import org.apache.spark.carpool.ProgramEnvironment
@@ -49,6 +50,7 @@ private[spark] final class ApplicationReference(
   def write(session: SparkSession, poolDir: Path, folder: Path): Unit = {
     val (job, decisions) = (record.job, record.decisions)
     ProgramEnvironment.install()
+    Workspace.useWorkingFolder()
     val programService = new ProgramService(session, this, job, launch, decisions.salt)
     Using.resource(programService.transcript) { transcript =>
       val child = new LocalChild(ProgramChild.Shape.of(job), poolDir, isWatched = false)

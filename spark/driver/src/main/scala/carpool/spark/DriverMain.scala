@@ -4,15 +4,17 @@ import java.net.InetAddress
 import java.nio.file.Path
 
 import scala.jdk.CollectionConverters._
+import scala.util.Try
 
 import carpool.metadata.Pool
 import carpool.metadata.spec.SharedExecutor
 import carpool.spark.common.Settings
 import carpool.spark.driver.{Driver, PodContext}
+import carpool.spark.executors.ExecutorSets
 import carpool.spark.process.Supervised
 import carpool.spark.program.protocol.JavaCalls
 import carpool.spark.task.LocalNode
-import org.apache.spark.scheduler.carpool.PinnedCluster
+import org.apache.spark.scheduler.carpool.{ExecutorCall, PinnedCluster}
 import org.apache.spark.sql.SparkSession
 
 /**
@@ -34,7 +36,6 @@ object DriverMain {
     val attempts = pods.map(pod => pod -> pool.journal.takeOver(pod))
     // The daemons now start executors, which wait for this driver.
     attempts.foreach { case (_, attempt) => Driver.publish(site, attempt, ready = false) }
-    JavaCalls.install()
     LocalNode.serve(id => pool.spec.node(id))
     val session = SparkSession
       .builder()
@@ -44,6 +45,12 @@ object DriverMain {
       .config(Settings.driverAddresses(site))
       .getOrCreate()
     val calls = pool.newCalls(InetAddress.getByName(site.address))
-    new Driver(poolDir, pool, site, session, calls).serve(attempts)
+    val sc = session.sparkContext
+    val executors = ExecutorSets.ofDriver(sc, pool, site, attempts.head._2.epoch, calls)
+    JavaCalls.runIn { (need, call) =>
+      val work = () => Try(call())
+      executors.call(need, if (crew.isPresent) 0 else node.id)(ExecutorCall.to(sc, _).run(work)).get
+    }
+    new Driver(poolDir, pool, site, session, calls, executors).serve(attempts)
   }
 }

@@ -9,7 +9,7 @@ import java.util.Map;
 import java.util.Set;
 import jdk.jfr.consumer.RecordingFile;
 
-/** Records which files and folders a pool's executors sync, from its creation on. */
+/** Records which files and folders the executors that a pool has now sync from now on. */
 public final class ExecutorSyncs {
   private final TestPool pool;
   private final List<String> pids = new ArrayList<>();
@@ -19,7 +19,7 @@ public final class ExecutorSyncs {
     for (TestNode node : pool.nodes()) {
       String search = "pgrep -g %d -f 'Executor[M]ain'".formatted(node.pgid());
       Meanwhile.await("an executor", () -> !Outcome.ofShell(search).out().isBlank());
-      pids.add(Outcome.ofShell(search).out().strip());
+      pids.addAll(Outcome.ofShell(search).out().lines().toList());
     }
     String event = "+jdk.FileForce#";
     for (String pid : pids) {

@@ -6,6 +6,8 @@ import carpool.system.harness.Host;
 import carpool.system.harness.Jars;
 import carpool.system.harness.Meanwhile;
 import carpool.system.harness.TestPool;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -18,8 +20,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * All tasks of this pool run in one JVM. Each jar prints what it prints on a Spark cluster, where
- * it has an executor of its own. See journal/state-between-jobs.md.
+ * A crew runs all tasks of this pool. Each jar prints what it prints on a Spark cluster, where it
+ * has an executor of its own. See journal/program-executors.md.
  */
 class OneExecutorTest {
   private static final String ALLOW_CODE = "--conf=spark.carpool.sql.allowCode=true";
@@ -102,15 +104,25 @@ class OneExecutorTest {
   }
 
   @Test
-  void theTimersAndCommandsOfTasksEndWithTheirJob() {
-    Path jar = jar("Leftovers");
-    Path file = pool.folder().root().resolve("piped.txt");
+  void theThreadsTimersAndCommandsOfTasksEndWithTheirJob() throws IOException {
+    Path folder = Files.createDirectory(pool.folder().root().resolve("leftovers"));
 
-    // The second job finds what the first has left, and a task sees only its own two children.
-    assertThat(pool.carpool("run", jar, "--", "start", file).succeeds().out()).isEqualTo("[2]\n");
-    assertThat(file).hasContent("oslo");
-    assertThat(pool.carpool("run", jar, "--", "look", file).succeeds().out())
-        .isEqualTo("[timer false, scheduled false, command false, others true]\n");
+    pool.carpool("run", jar("Leftovers"), "--", folder, "end").succeeds();
+
+    assertThat(folder.resolve("piped.txt")).hasContent("oslo");
+    assertThat(Leftovers.stillRunning(folder)).isEmpty();
+  }
+
+  @Test
+  void eachJobHasItsOwnStaticFieldsFolderAndNativeLibrariesAndItsMarkedFilesAreDeleted() {
+    Path jar = jar("OwnJvm");
+    Path rates = pool.folder().write("own-jvm/rates.txt", "7");
+    for (int job = 0; job < 2; job++) {
+      var run = pool.carpool("run", "--files", rates, jar, "--", rates.getParent());
+
+      assertThat(run.succeeds().out()).isEqualTo("[JDKRandomGenerator true]\n");
+      assertThat(rates.getParent()).isDirectoryNotContaining("glob:**/marked-*");
+    }
   }
 
   @Test
@@ -130,7 +142,7 @@ class OneExecutorTest {
         import subprocess
         from pyspark import SparkContext
         rows = SparkContext.getOrCreate().parallelize(["600"], 1)
-        print(rows.map(lambda seconds: subprocess.Popen(["sleep", seconds]).pid).collect()[0])
+        print(rows.map(lambda seconds: subprocess.Popen(["sleep", seconds], start_new_session=True).pid).collect()[0])
         """;
     var run = pool.carpool("run", pool.folder().write("sleeper.py", program)).succeeds();
     long command = Long.parseLong(run.out().strip());

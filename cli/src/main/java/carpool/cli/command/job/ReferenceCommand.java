@@ -144,9 +144,10 @@ public final class ReferenceCommand extends PoolCommand {
     Optional<Output> committed =
         record.filter(it -> isProgram || it.hasCompleted()).map(JobRecord::output);
     try (var folder = new OutputFolder(target)) {
-      Path draft = Files.createDirectories(folder.draft());
+      Path draft = Files.createDirectories(folder.draft()).toAbsolutePath();
       String programs = isConfined || runCode ? "programs-too" : "no-programs";
-      List<String> arguments = List.of(local.dir().toString(), job, draft.toString(), programs);
+      List<String> arguments =
+          List.of(local.dir().toAbsolutePath().toString(), job, draft.toString(), programs);
       int status =
           isConfined ? runConfined(arguments, servers, draft) : Child.runSpark(MAIN, arguments);
       if (status == ExitCode.OK) {

@@ -20,6 +20,7 @@ import carpool.node.process.ExitStatus
 import carpool.node.store.StoreClient
 import carpool.shuffle.health.ExclusiveTurns
 import carpool.spark.common.Failures
+import carpool.spark.executors.ExecutorSets
 import carpool.spark.host.{ProgramPlaces, ProgramProcesses}
 import carpool.spark.night.{CrashSuspectQueue, Leader, NightRunner, WarmUp}
 import org.apache.spark.carpool.BlockFolders
@@ -33,7 +34,8 @@ final class Driver(
     val pool: Pool,
     val site: SparkSite,
     val session: SparkSession,
-    val calls: Calls
+    val calls: Calls,
+    private[spark] val executorSets: ExecutorSets
 ) extends Logging {
   private val address = InetAddress.getByName(site.address)
   private val threads = ExecutionContext.fromExecutor(Executors.newCachedThreadPool())
@@ -58,6 +60,7 @@ final class Driver(
   /** Runs the jobs of the pods that it has taken over. Never returns. */
   def serve(attempts: Seq[(Int, Attempt)]): Unit = {
     every(Driver.ScratchCheckMillis)(blockFolders.loss.foreach(endForItsDisk))
+    every(ExecutorSets.TickMillis)(executorSets.tick())
     val url = PinnedCluster.driverUrl(session.sparkContext)
     val clusters = attempts.map { case (pod, attempt) => new PodContext(this, pod, attempt) }
     clusters.foreach(new HealthMonitor(_).start())

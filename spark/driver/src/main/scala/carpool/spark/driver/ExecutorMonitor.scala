@@ -48,10 +48,13 @@ private final class ExecutorMonitor(podContext: PodContext) {
     val ids = ours.map(_.id).toSet
     watched.filterInPlace((id, _) => ids(id))
     for (executor <- ours if !watched.contains(executor.id)) {
-      // A node runs one executor at a time, so an earlier one has ended without our hearing of it.
-      watched.values.filter(_.executor.node == executor.node).foreach(drop(_, "it was replaced"))
+      if (executor.isResident) {
+        // A node has one at a time, so an earlier one has ended without our hearing of it.
+        for (its <- watched.values if its.executor.isResident && its.executor.node == executor.node)
+          drop(its, "it was replaced")
+        replacing -= executor.node
+      }
       watched(executor.id) = new Watched(executor)
-      replacing -= executor.node
     }
     watched.values.filterNot(_.isDropped).foreach(check)
     silent = watched.values.filter(its => its.isSilent && !its.isDropped).map(_.executor.node).toSet
@@ -77,7 +80,7 @@ private final class ExecutorMonitor(podContext: PodContext) {
       its.ticksSinceReturn = if (hasReturned) its.ticksSinceReturn + 1 else 0
       if (its.isSilent && its.ticksSinceReturn >= ReturnTicks && !leases.isGranted(node)) {
         drop(its, "it stayed silent when its node was back")
-        replacing += node
+        if (its.executor.isResident) replacing += node
       }
     }
   }

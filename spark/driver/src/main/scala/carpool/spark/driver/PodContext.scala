@@ -49,7 +49,8 @@ final class PodContext(val driver: Driver, val podId: Int, val attempt: Attempt)
   override implicit val onLoop: ExecutionContext =
     ExecutionContext.fromExecutor(loop, PodContext.abandon)
 
-  override val tasks: TaskLauncher = new SparkTaskLauncher(session.sparkContext)
+  override val tasks: TaskLauncher =
+    new SparkTaskLauncher(session.sparkContext, driver.executorSets, () => nodesWithExecutors)
   override val stageJournal: StageJournal = new FencedStageJournal(attempt, podId)
   override val files: StageFiles = new PoolStageFiles(pool.holdings, store)
 
@@ -75,6 +76,9 @@ final class PodContext(val driver: Driver, val podId: Int, val attempt: Attempt)
   override private[spark] def programPlaces = driver.programPlaces
   override private[spark] def programProcesses = driver.programProcesses
 
+  override private[spark] def endExecutorsOf(run: Long, awaited: Set[String]) =
+    driver.executorSets.end(run, awaited)
+  override private[spark] def waitsForExecutors(run: Long) = driver.executorSets.isWaiting(run)
   override def background[T](body: => T): Future[T] = driver.background(body)
 
   override def every(millis: Long)(body: => Unit): Unit = driver.every(millis)(body)

@@ -2,7 +2,7 @@ package carpool.spark.driver
 
 import scala.collection.mutable
 
-import org.apache.spark.scheduler.carpool.KilledTask
+import org.apache.spark.scheduler.carpool.{KilledTask, PinnedCluster}
 import org.slf4j.LoggerFactory
 
 /**
@@ -35,7 +35,8 @@ private final class TaskReaper(podContext: PodContext, executors: ExecutorMonito
       podContext.background(task.replaceExecutor()).foreach { isEnded =>
         if (isEnded) {
           log.warn(s"The executor of ${pod.name(task.node)} is replaced: a killed task did not end")
-          if (!pod.sharesAnExecutor) executors.expectReplacement(task.node)
+          if (!pod.sharesAnExecutor && PinnedCluster.isResident(task.executorId))
+            executors.expectReplacement(task.node)
         }
       }
     }

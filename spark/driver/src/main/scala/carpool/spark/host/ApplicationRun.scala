@@ -66,6 +66,7 @@ private[spark] final class ApplicationRun(
   private val processes = podContext.programProcesses
   private lazy val kind = ProcessKind.of(record.job)
   @volatile private var mayStay = false
+  @volatile private var hasProcess = false
 
   /** As this try found it. Until it has begun, nothing may ask for [[desk]] or [[launch]]. */
   @volatile private var found = ProgramState.NONE
@@ -124,7 +125,10 @@ private[spark] final class ApplicationRun(
         programService.programReads.orNull
       )
 
-  override def progress: String = obstacle.getOrElse(host.progress)
+  override def progress: String = obstacle.getOrElse {
+    val waits = hasProcess && podContext.waitsForExecutors(programService.executorsWithHooks.id)
+    host.progress + (if (waits) ", and waits until the nodes have room for its executors" else "")
+  }
 
   /** A script says for itself where it went on. */
   override def notes: Seq[String] =
@@ -193,6 +197,7 @@ private[spark] final class ApplicationRun(
     mayStay = remote.isEmpty && kind.nonEmpty && process.runs + 1 < ProgramProcesses.MaxRuns
     try found = tries.begin(record, tryId, remote.nonEmpty)
     catch { case refusal: Throwable => letGo(); throw refusal }
+    var hasEndedWell = false
     try {
       try {
         closeLater.acquire(programService.transcript)
@@ -204,12 +209,13 @@ private[spark] final class ApplicationRun(
         // Its process will not come back, so the next is prepared meanwhile.
         if (ApplicationSpec.of(job).form != ApplicationSpec.Form.SQL)
           kind.foreach(processes.startSpare)
+        hasProcess = true
         process.run(job, programService, unwanted = output.failed)
+        hasEndedWell = true
         repair
       } finally {
         letGo()
-        // Other scripts may still be running the stages that a script has shared with them.
-        if (ApplicationSpec.of(job).form != ApplicationSpec.Form.SQL) endWhatTasksLeft()
+        endWhatTasksLeft(hasEndedWell)
       }
     } finally {
       tries.undoUnfinishedSaves(record.job, tryId)
@@ -224,12 +230,24 @@ private[spark] final class ApplicationRun(
     }
   }
 
-  /** As in Spark, the job does not fail for an executor that was lost with its hooks. */
-  private def endWhatTasksLeft(): Unit = {
-    val known = programService.executorsWithHooks
-    val lines =
-      TaskLeftovers.end(podContext.session.sparkContext, known.id, known.value.asScala.toSet)
-    Try(lines.foreach(host.log)) // That must not hide why the program failed.
+  /** A client that only a shutdown hook flushes has lost its rows if that hook did not run. */
+  private def endWhatTasksLeft(hasEndedWell: Boolean): Unit = {
+    val form = ApplicationSpec.of(job).form
+    // Other scripts may still be running the stages that a script has shared with them.
+    val left = TaskLeftovers.end(
+      podContext,
+      programService,
+      inSharedExecutors = form != ApplicationSpec.Form.SQL
+    )
+    Try(left.lines.foreach(host.log)) // That must not hide why the program failed.
+    for (loss <- left.lostHooks if hasEndedWell) {
+      // A script would only resume at its end.
+      val mayRestart = record.program.restartable && form != ApplicationSpec.Form.SQL
+      throw new StageFailure(
+        if (mayRestart) FailureKind.IRREPRODUCIBLE else FailureKind.FINAL,
+        loss
+      )
+    }
   }
 
   private def confirm(repair: OutputRepair, printed: Option[StoredFile]): Seq[StoredFile] =

@@ -1,5 +1,6 @@
 package carpool.spark.host
 
+import scala.concurrent.Future
 import scala.jdk.OptionConverters._
 
 import java.nio.file.Path
@@ -8,6 +9,7 @@ import carpool.metadata.Pool
 import carpool.metadata.catalog.Table
 import carpool.metadata.journal.Attempt
 import carpool.metadata.spec.PoolSpec
+import carpool.node.process.ExecutorOrders.Status
 import carpool.node.store.StoreClient
 import carpool.spark.stage.context.StageContext
 
@@ -26,6 +28,13 @@ trait HostContext extends StageContext {
 
   private[spark] def programPlaces: ProgramPlaces
   private[spark] def programProcesses: ProgramProcesses
+
+  /** See `ExecutorSets.end`. */
+  private[spark] def endExecutorsOf(run: Long, awaited: Set[String]): Future[Map[String, Status]] =
+    Future.successful(Map.empty)
+
+  /** Whether a stage of that run waits until the nodes have room for its executors. */
+  private[spark] def waitsForExecutors(run: Long): Boolean = false
 
   final override def spec: PoolSpec = pool.spec
 

@@ -9,7 +9,7 @@ import carpool.link.Digest
 import carpool.metadata.jobs.ApplicationSpec.Form
 import carpool.metadata.jobs.{ApplicationSpec, Job, SparkSettings}
 import carpool.metadata.spec.StoredFile
-import carpool.spark.program.protocol.{NodeJars, ProgramChild}
+import carpool.spark.program.protocol.{NodeJars, ProgramChild, Workspace}
 import org.apache.spark.sql.internal.SQLConf
 
 /**
@@ -30,8 +30,6 @@ private[spark] final case class ProcessKind(
 }
 
 private[spark] object ProcessKind {
-  private val OnTheClassPath = """(?i)META-INF/.*|.*\.(jar|class|xml|properties)""".r
-
   private val ReadByEachJob = Set(ProgramChild.HeapKey, SparkSettings.CACHE, SparkSettings.APP_NAME)
 
   def plain(shape: ProgramChild.Shape): ProcessKind =
@@ -39,7 +37,7 @@ private[spark] object ProcessKind {
 
   /** Those of a job's files that may bring classes or settings. */
   def classPathOf(files: Seq[StoredFile]): Seq[(String, Digest)] =
-    files.collect { case file if OnTheClassPath.matches(file.name) => file.name -> file.digest }
+    files.collect { case file if Workspace.isOnClassPath(file.name) => file.name -> file.digest }
 
   /** None if it needs a new process. Only a script can take over another job's classes. */
   def of(job: Job): Option[ProcessKind] = Try {

@@ -1,47 +1,53 @@
 package carpool.spark.host
 
-import scala.concurrent.{Await, ExecutionContext, Future}
+import scala.concurrent.Await
 import scala.concurrent.duration._
-import scala.util.{Failure, Success, Try}
+import scala.jdk.CollectionConverters._
+import scala.util.Try
 
-import org.apache.spark.SparkContext
+import carpool.node.process.ExecutorOrders.State
+import carpool.spark.program.protocol.ProgramService
 import org.apache.spark.carpool.hooks.ProgramEnd
 import org.apache.spark.scheduler.carpool.ExecutorCall
 
-/** Has every executor end what a program's tasks have left there: see [[ProgramEnd]]. */
-private object TaskLeftovers {
-  private implicit val atOnce: ExecutionContext = ExecutionContext.parasitic
+/**
+ * How the processes of a program's tasks have ended.
+ *
+ * @param lostHooks the error, if an executor has ended without the shutdown hooks that tasks had added
+ */
+private final case class TaskLeftovers(lostHooks: Option[String], killedCommands: Int) {
 
-  /** For an executor that is not known to have any work. It may be paused, and does its part later. */
+  /** For the job's log. */
+  def lines: Seq[String] = lostHooks.toSeq ++ Option.when(killedCommands > 0) {
+    s"commands that its tasks had left running were stopped: $killedCommands"
+  }
+}
+
+private object TaskLeftovers {
+
+  /** An executor that is paused does its part later. */
   private val TimeToAnswer = 5.seconds
 
   /**
-   * Blocks for as long as an executor that has work lives. Returns lines for the job's log.
+   * Blocks until the program's own executors have ended, with all that they have started.
    *
-   * @param known the executors whose finished tasks have reported work. Failed tasks report nothing.
+   * @param inSharedExecutors whether the other executors end its Python workers and commands too
    */
-  def end(sc: SparkContext, run: Long, known: Set[String]): Seq[String] = {
-    val asked = ExecutorCall.toEach(sc).map { executor =>
-      val hasWork = executor.run(() => ProgramEnd.hasWorkFor(run))
-      (executor.executorId, hasWork, hasWork.flatMap(_ => executor.run(() => ProgramEnd.end(run))))
-    }
+  def end(pod: HostContext, program: ProgramService, inSharedExecutors: Boolean): TaskLeftovers = {
+    val run = program.executorsWithHooks.id
+    val withHooks = program.executorsWithHooks.value.asScala.toSet
     val deadline = TimeToAnswer.fromNow
-    def isLive(id: String) = ExecutorCall.toEach(sc).exists(_.executorId == id)
-    val outcomes = asked.flatMap { case (id, hasWork, ended) =>
-      waitFor(ended, deadline.timeLeft)
-      Option.when(known(id) || hasWork.value.contains(Success(true))) {
-        while (!ended.isCompleted && isLive(id)) waitFor(ended, 1.second)
-        id -> ended.value
-      }
+    val asked = if (inSharedExecutors) ExecutorCall.toEach(pod.session.sparkContext) else Nil
+    val answers = asked.map(_.run(endOf(run)))
+    val own = Await.result(pod.endExecutorsOf(run, withHooks), Duration.Inf)
+    val killed = answers.flatMap(answer => Try(Await.result(answer, deadline.timeLeft)).toOption)
+    val lost = withHooks.filterNot(own.get(_).exists(_.state == State.STOPPED)).toSeq.sorted
+    val error = Option.when(lost.nonEmpty) {
+      s"its tasks had added shutdown hooks in executor ${lost.mkString(", ")}, which ended " +
+        "without finishing them. Rows that only a hook would have sent are missing: flush clients in the task"
     }
-    (known.map(_ -> None).toMap ++ outcomes).toSeq.collect {
-      case (id, None | Some(Failure(_))) =>
-        s"the shutdown hooks of its tasks may not have run in executor $id, which was lost"
-      case (id, Some(Success(stopped))) if stopped > 0 =>
-        s"commands that its tasks had left running were stopped in executor $id: $stopped"
-    }
+    TaskLeftovers(error, killed.sum + own.values.map(_.killedCommands).sum)
   }
 
-  private def waitFor(answer: Future[_], limit: FiniteDuration): Unit =
-    Try(Await.ready(answer, limit))
+  private def endOf(run: Long): () => Int = () => ProgramEnd.end(run)
 }

@@ -1,6 +1,6 @@
 package carpool.spark.stage
 
-import java.util.concurrent.CompletableFuture
+import java.util.concurrent.{CompletableFuture, ConcurrentHashMap}
 
 import scala.collection.mutable
 import scala.concurrent.{Future, Promise}
@@ -18,7 +18,7 @@ import carpool.spark.columnar.BlockSizeSample
 import carpool.spark.common.Failures
 import carpool.spark.stage.context.{LaunchedTasks, StageContext}
 import carpool.spark.task.{InputWriter, LargestKeyWriter, Outcome, PartWriter, TaskRDD}
-import org.apache.spark.scheduler.carpool.Pins
+import org.apache.spark.scheduler.carpool.{ExecutorNeed, Pins}
 import org.slf4j.LoggerFactory
 
 /**
@@ -119,14 +119,17 @@ private[spark] final class SparkWork[W, R](
     val byNode = all.groupBy(_.node)
     countCodebooks(byNode.size)
     val inputRecovery = byNode.map { case (node, mine) => node -> supply(mine) }
+    val hasExecutor = ConcurrentHashMap.newKeySet[Int]
     def isSupplied(node: Int) =
-      inputRecovery(node).isDone && !inputRecovery(node).isCompletedExceptionally
+      inputRecovery(node).isDone && !inputRecovery(node).isCompletedExceptionally &&
+        (stage.bound.executors.isEmpty || hasExecutor.contains(node))
     val submitted = submit(all, isSupplied)
     for ((node, mine) <- byNode) {
       inputRecovery(node).asScala.onComplete {
         case Failure(e) => mine.foreach(_.failed(StageFailure.of(e, FailureKind.NODE)))
         case _ =>
-          submitted.foreach { job =>
+          for (job <- submitted; _ <- job.executorOn(node)) {
+            hasExecutor.add(node)
             mine.foreach(_.queued())
             job.wake()
           }
@@ -240,6 +243,11 @@ private[spark] final class SparkWork[W, R](
     // A small stage holds up its job for longer than it would hold up anything else.
     override val priority: Int = if (isSmall) -1 else urgency
     override def node(task: Int): Int = tasks(task).node
+    override val executors: Option[ExecutorNeed] = stage.bound.executors
+    override def isWaiting(task: Int): Boolean =
+      !tasks(task).hasStarted && !tasks(task).outcome.isDone
+    override def outlivedItsProgram(task: Int): Unit =
+      tasks(task).failed(new StageFailure(FailureKind.FINAL, "the task's program has ended"))
     override def cores(node: Int): Int = podContext.spec.node(node).cores
     override def isReady(node: Int): Boolean = isSupplied(node)
     override def mayLaunch(task: Int): Boolean = tasks(task).started()
@@ -247,7 +255,7 @@ private[spark] final class SparkWork[W, R](
       tasks(task).isPreemptible || tasks(task).outcome.isDone
     override def preempted(task: Int): Unit = tasks(task).preempted()
     override def exited(task: Int): Unit = {
-      val message = "the job's code called System.exit in a task, which ends the node's executor"
+      val message = "the job's code called System.exit in a task, which ends its executor"
       tasks(task).failed(
         if (stage.reruns != Reruns.NEVER) new StageFailure(FailureKind.JOB, message)
         else new StageFailure(FailureKind.FINAL, s"$message. The task may have written its rows")

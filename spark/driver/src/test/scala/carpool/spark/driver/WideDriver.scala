@@ -16,6 +16,7 @@ import carpool.metadata.spec.{NodeSpec, PoolSpec, StoredFile}
 import carpool.metadata.zookeeper.EmbeddedZooKeeper
 import carpool.planner.Prices
 import carpool.spark.common.Settings
+import carpool.spark.executors.ExecutorSets
 import carpool.spark.plan.jobs.JobPlan
 import org.apache.hadoop.util.ShutdownHookManager
 import org.apache.spark.scheduler.carpool.PinnedCluster
@@ -118,7 +119,14 @@ private[spark] final class WideDriver(
     // Spark's own hook would stop it under the driver, which would then halt with a status of 1.
     ShutdownHookManager.get.addShutdownHook(() => Runtime.getRuntime.halt(0), Int.MaxValue)
     simulated.startExecutors(session.sparkContext)
-    val driver = new Driver(dir, pool, spec.node(0), session, simulated)
+    val driver = new Driver(
+      dir,
+      pool,
+      spec.node(0),
+      session,
+      simulated,
+      ExecutorSets.ofDriver(session.sparkContext, pool, spec.node(0), 0, simulated)
+    )
     val podContext = new PodContext(driver, 0, pool.journal.takeOver(0))
     new HealthMonitor(podContext).start()
     def available =

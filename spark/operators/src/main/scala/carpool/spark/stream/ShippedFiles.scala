@@ -22,6 +22,9 @@ final class ShippedFiles private (files: Seq[(StoredFile, Option[BlockSource])])
 
   def bytes: Long = files.map(_._1.bytes).sum
 
+  def only(isWanted: String => Boolean): ShippedFiles =
+    new ShippedFiles(files.filter(it => isWanted(it._1.name)))
+
   def from(source: StoredFile => BlockSource): ShippedFiles =
     ShippedFiles(files.map(_._1), source)
 

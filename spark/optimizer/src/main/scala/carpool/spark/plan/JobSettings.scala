@@ -22,11 +22,8 @@ import org.apache.spark.sql.internal.SQLConf
 private[spark] final case class JobSettings(values: Map[String, String]) {
   def identity: Seq[(String, String)] = values.toSeq.sorted
 
-  def around(rows: RDD[InternalRow], session: SparkSession): RDD[InternalRow] = {
-    val all =
-      values ++ session.conf.getOption(JobSettings.CallerKey).map(JobSettings.CallerKey -> _)
-    if (all.isEmpty) rows else new JobSettings.InForce(rows, all)
-  }
+  def around(rows: RDD[InternalRow]): RDD[InternalRow] =
+    if (values.isEmpty) rows else new JobSettings.InForce(rows, values)
 }
 
 private[spark] object JobSettings {

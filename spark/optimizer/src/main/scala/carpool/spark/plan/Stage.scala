@@ -19,7 +19,9 @@ import carpool.spark.task._
 import org.apache.spark.broadcast.Broadcast
 import org.apache.spark.carpool.core.Internals
 import org.apache.spark.rdd.RDD
+import org.apache.spark.scheduler.carpool.ExecutorNeed
 import org.apache.spark.sql.catalyst.InternalRow
+import org.apache.spark.sql.catalyst.expressions.CallMethodViaReflection
 import org.apache.spark.sql.catalyst.expressions.{
   Attribute,
   BindReferences,
@@ -252,13 +254,22 @@ class Stage(
       }
     }
     Stage.Bound(
-      Stage.withAnInput(settings.around(rows, plan.session)),
+      Stage.withAnInput(settings.around(rows)),
       route,
       broadcasts.result(),
       tables.result(),
-      cuts
+      cuts,
+      executors
     )
   }
+
+  /** A Java method that a job calls may change anything in its JVM. */
+  private def executors: Option[ExecutorNeed] =
+    plan.session.conf.getOption(JobSettings.CallerKey).map(ExecutorNeed.forJavaCalls).filter { _ =>
+      val keys = partitioning.collect { case expression: Expression => expression }
+      (plan.flatMap(_.expressions) ++ keys)
+        .exists(_.exists(_.isInstanceOf[CallMethodViaReflection]))
+    }
 
   private def router(keys: Option[Partitioning], samples: Option[Array[InternalRow]]): Router =
     keys match {
@@ -294,13 +305,15 @@ object Stage {
    * The partitions of `rows` are the stage's inputs.
    *
    * @param joinTables the broadcasts that were made for this stage alone
+   * @param executors none if its tasks run in the resident executors
    */
   final case class Bound(
       rows: RDD[InternalRow],
       router: Router,
       broadcasts: Seq[BroadcastCost] = Nil,
       joinTables: Seq[Broadcast[_]] = Nil,
-      cuts: FileCuts = FileCuts.OneForEachInput
+      cuts: FileCuts = FileCuts.OneForEachInput,
+      executors: Option[ExecutorNeed] = None
   ) {
 
     /** Frees the executors' copies. A task that is still running can fetch them again. */

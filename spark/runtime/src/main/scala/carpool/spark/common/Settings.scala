@@ -136,9 +136,12 @@ object Settings {
     "spark.port.maxRetries" -> "0"
   )
 
-  /** The driver must not set this key: its value would replace every executor's own. */
-  def executorAddresses(site: SparkSite): Map[String, String] =
-    Map("spark.blockManager.port" -> site.freeExecutorBlocksPort.toString)
+  /**
+   * The driver must not set this key: its value would replace every executor's own. A program's
+   * executor takes any free port, since it passes no broadcast on.
+   */
+  def executorAddresses(site: SparkSite, isResident: Boolean): Map[String, String] =
+    Map("spark.blockManager.port" -> (if (isResident) s"${site.freeExecutorBlocksPort}" else "0"))
 
   /** TransportGuard lets no connection into a server that lacks these. */
   private val Authentication = Map(

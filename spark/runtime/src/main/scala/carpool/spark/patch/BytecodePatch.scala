@@ -4,7 +4,7 @@ import java.lang.reflect.{Executable, Method, Modifier}
 
 import scala.collection.mutable
 
-import javassist.expr.{ExprEditor, FieldAccess, MethodCall}
+import javassist.expr.{ExprEditor, MethodCall}
 import javassist.{CtBehavior, CtClass}
 import org.apache.spark.sql.catalyst.catalog.ExternalCatalog
 
@@ -12,19 +12,15 @@ import org.apache.spark.sql.catalyst.catalog.ExternalCatalog
  * Methods of one class that [[Interception]] changes. All patches are listed in the companion.
  *
  * @param reason what would go wrong without the patch
- * @param isStatic whether it changes static methods, and not those of instances
  * @param loaded the class, if it is not on Spark's own class path
- * @param fields if there are any, it changes all that use them in the class, and has no `members`
- * @param callee the same for all that call a method of this name
+ * @param callee if present, it changes all that call a method of this name, and has no `members`
  */
 final class BytecodePatch private (
     val className: String,
     val reason: String,
     isPatched: Method => Boolean,
     withConstructors: Boolean,
-    isStatic: Boolean,
     loaded: Option[Class[_]] = None,
-    val fields: Seq[String] = Nil,
     callee: Option[String] = None
 ) {
   def owner: Class[_] = loaded.getOrElse(Class.forName(className, false, getClass.getClassLoader))
@@ -32,21 +28,18 @@ final class BytecodePatch private (
   /** The methods and constructors that are changed. */
   def members: Seq[Executable] = {
     val methods =
-      owner.getDeclaredMethods.filter(it =>
-        Modifier.isStatic(it.getModifiers) == isStatic && isPatched(it)
-      )
+      owner.getDeclaredMethods.filter(it => !Modifier.isStatic(it.getModifiers) && isPatched(it))
     methods.toSeq ++ (if (withConstructors) owner.getDeclaredConstructors.toSeq else Nil)
   }
 
   /** The code that is changed. */
   def codeIn(code: CtClass): Seq[CtBehavior] =
-    if (fields.isEmpty && callee.isEmpty) members.map(Interception.codeOf(_, code))
+    if (callee.isEmpty) members.map(Interception.codeOf(_, code))
     else (code.getDeclaredMethods.toSeq ++ code.getDeclaredConstructors).filter(isAUser)
 
   private def isAUser(member: CtBehavior): Boolean = {
     var isUsed = false
     member.instrument(new ExprEditor {
-      override def edit(use: FieldAccess): Unit = isUsed |= fields.contains(use.getFieldName)
       override def edit(call: MethodCall): Unit = isUsed |= callee.contains(call.getMethodName)
     })
     isUsed
@@ -59,9 +52,7 @@ final class BytecodePatch private (
       reason,
       isPatched,
       withConstructors,
-      isStatic,
       Some(kind),
-      fields,
       callee
     )
 }
@@ -76,7 +67,6 @@ final class BytecodePatch private (
 object BytecodePatch {
   private val listed = mutable.Buffer.empty[BytecodePatch]
   private val Sql = "org.apache.spark.sql"
-  private val Security = "org.apache.hadoop.security"
   private val Constructor = "<init>"
 
   def all: Seq[BytecodePatch] = listed.toSeq
@@ -251,242 +241,22 @@ object BytecodePatch {
   val FileSystemCache: BytecodePatch = patch(
     "org.apache.hadoop.fs.FileSystem$Cache",
     "get",
-    "getUnique",
-    "closeAll"
+    "getUnique"
   )(
-    "A task would reach a file system with the address and the credentials of an earlier program, " +
-      "and would close those of other programs along with its own."
+    "A task would reach a file system with the address and the credentials of an earlier program."
   )
-
-  val StorageStatistics: BytecodePatch =
-    patch("org.apache.hadoop.fs.GlobalStorageStatistics", "put")(
-      "A program's S3 file system would get the counters of another's classes, and fail to cast them."
-    )
-
-  val JdbcDrivers: BytecodePatch =
-    patch(s"$Sql.execution.datasources.jdbc.DriverRegistry$$", "get")(
-      "A task would connect with an earlier program's version of its JDBC driver."
-    )
-
-  val JdbcDialects: BytecodePatch =
-    patch(s"$Sql.jdbc.JdbcDialects$$", "get", "registerDialect", "unregisterDialect")(
-      "A task would read or write a database with the dialect that another program has registered."
-    )
-
-  val JdbcConnectionProviders: BytecodePatch =
-    patch(s"$Sql.execution.datasources.jdbc.connection.ConnectionProviderBase", "providers")(
-      "A task would connect to a database through the provider in an earlier program's jar."
-    )
-
-  val FileSystemServices: BytecodePatch =
-    patchStatic("org.apache.hadoop.fs.FileSystem", "getFileSystemClass")(
-      "A task would find the file systems that the executor's first program offers, and not its own."
-    )
-
-  val CodecServices: BytecodePatch =
-    patchStatic("org.apache.hadoop.io.compress.CompressionCodecFactory", "getCodecClasses")(
-      "A task would decompress a file with an earlier program's codec, or not at all."
-    )
-
-  val XmlSchemas: BytecodePatch = patch(s"$Sql.catalyst.xml.ValidatorUtil$$", "cache")(
-    "A task would check its rows against an earlier program's XSD file of the same name."
-  )
-
-  val OrcKeyProviders: BytecodePatch =
-    patchStatic("org.apache.orc.impl.CryptoUtils", "getKeyProvider")(
-      "A task would encrypt or decrypt columns with an earlier program's keys."
-    )
-
-  val ParquetKeys: BytecodePatch = patch(
-    "org.apache.parquet.crypto.keytools.TwoLevelCacheWithExpiration",
-    "getOrCreateInternalCache"
-  )(OrcKeyProviders.reason)
-
-  val RegisteredJdbcDrivers: BytecodePatch =
-    patchWhere("java.sql.DriverManager", isStatic = true)(!_.isSynthetic)(
-      "The JDK would keep each program's JDBC drivers, and so all its classes, for ever."
-    )
-
-  val ScalaThreads: BytecodePatch = patch("scala.concurrent.ExecutionContext$", "global")(
-    "A Future would run on a thread that has another program's class loader, and so its resources."
-  )
-
-  val ParallelCollections: BytecodePatch =
-    patch("scala.collection.parallel.package$", "defaultTaskSupport")(ScalaThreads.reason)
-
-  val AvroClasses: BytecodePatch = patch("org.apache.avro.specific.SpecificData", "getClass")(
-    "A record would be read into an earlier program's class of the same name."
-  )
-
-  val Json4sClasses: BytecodePatch =
-    patch("org.json4s.reflect.ScalaSigReader$", "resolveClass")(AvroClasses.reason)
-
-  val Json4sTypes: BytecodePatch =
-    patch("org.json4s.reflect.Reflector$", "scalaTypeOf")(AvroClasses.reason)
-
-  val JodaZone: BytecodePatch =
-    patchStatic("org.joda.time.DateTimeZone", "getDefault", "setDefault")(
-      "Joda-Time would keep the default time zone of the first program that used it."
-    )
-
-  val DefaultTimeZone: BytecodePatch =
-    patchStatic("java.util.TimeZone", "getDefaultRef", "setDefault", "setDefaultZone")(
-      "One program's default time zone would shift the timestamps of other jobs."
-    )
-
-  val DefaultLocale: BytecodePatch = patchStatic("java.util.Locale", "getDefault", "setDefault")(
-    "One program's default locale would change how other jobs format numbers and compare text."
-  )
-
-  val SystemProperties: BytecodePatch =
-    patchWhere("java.lang.System", isStatic = true)(_.getName.matches("(get|set|clear)Propert.*"))(
-      "The system properties that one program sets, which may be credentials, would reach other jobs."
-    )
 
   val TaskFiles: BytecodePatch = patch("org.apache.spark.SparkFiles$", "get", "getRootDirectory")(
     "A task and its TRANSFORM would look for the program's files in the folder of the shared executor."
   )
 
-  val CommandFolder: BytecodePatch = patch("java.lang.ProcessBuilder", "start")(
-    "A task's command, such as that of pipe, would not start among the program's files."
+  val PipeFolder: BytecodePatch = patch("org.apache.spark.rdd.PipedRDD", "compute")(
+    "The command of pipe would not start among the program's files."
   )
-
-  /** The field that holds the file system has another name in later JDKs. */
-  val RelativeFiles: BytecodePatch = patchUsers("java.io.File", "fs", "FS")(
-    "A relative path in a task would miss the program's files, and find those that other jobs wrote."
-  )
-
-  val RelativePaths: BytecodePatch = patchWhere("sun.nio.fs.UnixPath") { method =>
-    Set("getByteArrayForSysCalls", "toAbsolutePath", "register")(method.getName) && !method.isBridge
-  }(RelativeFiles.reason)
-
-  val ScalaPipelines: BytecodePatch =
-    patch("scala.sys.process.ProcessImpl$Spawn$$anon$1", Constructor)(
-      "Scala starts the parts of a pipeline from threads of its own, which would belong to no program."
-    )
-
-  val ShutdownHooks: BytecodePatch =
-    patchStatic("java.lang.ApplicationShutdownHooks", "add", "remove")(
-      "A client that a task's shutdown hook flushes would keep its rows until the executor ended."
-    )
-
-  val TimerTasks: BytecodePatch = patch("java.util.Timer", "sched")(
-    "A timer that a task has started would go on after its job, and could write over later results."
-  )
-
-  val ScheduledTasks: BytecodePatch =
-    patchWhere("java.util.concurrent.ScheduledThreadPoolExecutor")(
-      _.getName.startsWith("schedule")
-    )(TimerTasks.reason)
-
-  val StartedCommands: BytecodePatch = patchStatic("java.lang.ProcessImpl", "start")(
-    "A command that a task has started would go on after its job."
-  )
-
-  val ChildProcesses: BytecodePatch =
-    patch("java.lang.ProcessHandleImpl", "children", "descendants")(
-      "A program that ends all its commands would end those of other jobs and of the executor."
-    )
-
-  val FileStreams: Seq[BytecodePatch] =
-    Seq("FileInputStream", "FileOutputStream", "RandomAccessFile")
-      .map(name => patch(s"java.io.$name", "open")(RelativeFiles.reason))
-
-  val UserTypes: BytecodePatch = patchUsers(s"$Sql.types.UDTRegistration$$", "udtMap")(
-    "A task would find the class that another program has registered under the same name."
-  )
-
-  val NamedClasses: Seq[BytecodePatch] = Seq(
-    patchUsers("org.apache.hadoop.io.WritableName", "NAME_TO_CLASS", "CLASS_TO_NAME") _,
-    patchUsers("net.razorvine.pickle.Pickler", "customPicklers", "customDeconstructors") _,
-    patchUsers("net.razorvine.pickle.Unpickler", "objectConstructors") _
-  ).map(_(UserTypes.reason))
-
-  val LibraryDefaults: Seq[BytecodePatch] = Seq(
-    patchUsers("org.joda.time.DateTimeUtils", "cMillisProvider") _,
-    patchUsers("org.apache.commons.lang3.builder.ToStringBuilder", "defaultStyle") _,
-    patchUsers("org.apache.commons.lang.builder.ToStringBuilder", "defaultStyle") _,
-    patchUsers("com.fasterxml.jackson.core.StreamReadConstraints", "DEFAULT") _,
-    patchUsers("com.fasterxml.jackson.core.StreamWriteConstraints", "DEFAULT") _
-  ).map(
-    _("A task would get the clock, the style of text or the limits that another program has set.")
-  )
-
-  val IcuLocale: BytecodePatch = patchUsers(
-    "com.ibm.icu.util.ULocale",
-    "defaultULocale",
-    "defaultCategoryLocales",
-    "defaultCategoryULocales"
-  )("ICU would use the locale or the calendar that another program has set.")
-
-  val IcuZone: BytecodePatch = patchUsers("com.ibm.icu.util.TimeZone", "defaultZone", "TZ_IMPL")(
-    "ICU would keep the time zone of the first program that used it."
-  )
-
   val JavaCalls: BytecodePatch =
     patch(s"$Sql.catalyst.expressions.CallMethodViaReflection", "evalInternal")(
-      "A setter that an SQL job calls would change the executor or the driver for all jobs."
+      "A setter that an SQL job calls would change the driver for all jobs."
     )
-
-  val HadoopSerializations: BytecodePatch =
-    patchUsers("org.apache.hadoop.util.ReflectionUtils", "serialFactory")(
-      "A record would be copied with an earlier program's io.serializations."
-    )
-
-  val HiveInputContexts: BytecodePatch =
-    patchUsers("org.apache.hadoop.hive.ql.io.IOContextMap", "globalMap", "attemptMap")(
-      "A Hive function would be told of the file that another program was reading."
-    )
-
-  val CurrentUser: BytecodePatch = patchStatic("javax.security.auth.Subject", "getSubject")(
-    "The tokens and keys that a task adds to Hadoop's current user would reach other jobs."
-  )
-
-  val SecurityState: Seq[BytecodePatch] = Seq(
-    patchUsers(s"$Security.UserGroupInformation", "loginUserRef", "conf", "authenticationMethod") _,
-    patchUsers(
-      s"$Security.authentication.util.KerberosName",
-      "rules",
-      "ruleMechanism",
-      "defaultRealm"
-    ) _,
-    patchUsers(
-      s"$Security.SecurityUtil",
-      "useIpForTokenService",
-      "hostResolver",
-      "domainNameResolver",
-      "securityInfoProviders"
-    ) _,
-    patchUsers(s"$Security.token.Token", "tokenKindMap", "renewers") _,
-    patchUsers(s"$Security.ssl.DelegatingSSLSocketFactory", "instance") _,
-    patchUsers("javax.security.auth.login.Configuration", "configuration") _,
-    patchUsers("sun.security.krb5.Config", "singleton") _,
-    patchUsers("java.security.Security", "props") _,
-    patchUsers("sun.security.jca.Providers", "providerList") _,
-    patchUsers("javax.net.ssl.SSLContext", "defaultContext") _,
-    patchUsers(
-      "sun.security.ssl.SSLContextImpl$DefaultSSLContext",
-      "reservedException",
-      "keyManagers",
-      "trustManagers"
-    ) _,
-    patchUsers("sun.security.ssl.TrustStoreManager", "tam") _,
-    patchUsers(
-      "javax.net.ssl.HttpsURLConnection",
-      "defaultSSLSocketFactory",
-      "defaultHostnameVerifier"
-    ) _,
-    patchUsers("java.net.HttpURLConnection", "followRedirects") _,
-    patchUsers("java.net.Authenticator", "theAuthenticator") _,
-    patchUsers("java.net.ProxySelector", "theProxySelector") _,
-    patchUsers("java.net.CookieHandler", "cookieHandler") _,
-    patchUsers("java.net.ResponseCache", "theResponseCache") _,
-    patchUsers("java.net.URL", "factory", "handlers") _
-  ).map(
-    _(
-      "A task would log in or connect with another program's credentials, certificates or handlers."
-    )
-  )
 
   val TimeOfDay: BytecodePatch =
     patch(s"$Sql.catalyst.util.SparkDateTimeUtils", "stringToTimestamp")(
@@ -508,23 +278,13 @@ object BytecodePatch {
   private def patch(className: String, names: String*)(reason: String) =
     patchWhere(className, names.contains(Constructor))(it => names.contains(it.getName))(reason)
 
-  private def patchStatic(className: String, names: String*)(reason: String) =
-    patchWhere(className, isStatic = true)(it => names.contains(it.getName))(reason)
-
-  private def patchUsers(className: String, fields: String*)(reason: String) =
-    listed.addOne(new BytecodePatch(className, reason, _ => false, false, false, None, fields)).last
-
   private def patchCallers(className: String, callee: String)(reason: String) =
     listed
-      .addOne(new BytecodePatch(className, reason, _ => false, false, false, callee = Some(callee)))
+      .addOne(new BytecodePatch(className, reason, _ => false, false, callee = Some(callee)))
       .last
 
-  private def patchWhere(
-      className: String,
-      withConstructors: Boolean = false,
-      isStatic: Boolean = false
-  )(
+  private def patchWhere(className: String, withConstructors: Boolean = false)(
       isPatched: Method => Boolean
   )(reason: String) =
-    listed.addOne(new BytecodePatch(className, reason, isPatched, withConstructors, isStatic)).last
+    listed.addOne(new BytecodePatch(className, reason, isPatched, withConstructors)).last
 }

@@ -15,7 +15,10 @@ private[spark] object PrivateSockets {
   private val real = Files.createTempDirectory("sockets").toRealPath()
   private val descriptor = FileChannel.open(real)
 
-  sys.addShutdownHook {
+  // Not with Scala's wrapper, whose class would not tell this hook from one that a task has added.
+  Runtime.getRuntime.addShutdownHook(new Thread(() => cleanUp()))
+
+  private def cleanUp(): Unit = {
     descriptor.close()
     Folders.delete(real)
   }

@@ -23,6 +23,9 @@ trait LaunchedTasks {
   /** Succeeds when every task has given its result. Fails if they were all given up or cancelled. */
   def completion: Future[Unit]
 
+  /** Completes when the node has an executor for the tasks, which may first have to be started. */
+  def executorOn(node: Int): Future[Unit] = Future.unit
+
   /** Makes the launcher ask `Pins.isReady` again. Does not block. */
   def wake(): Unit
 

@@ -220,6 +220,7 @@ private final class Shipper(host: HostLine, job: Job, standIns: () => RDD[_] => 
       isAction,
       holdsFunctions || lineage.outsideRdds.nonEmpty,
       pack.holdsUserCode,
+      pack.jvmState,
       TodaysDate.mayBeInAStage,
       reruns(pack),
       code,

@@ -2,20 +2,17 @@ package carpool.spark.program.compat
 
 import java.util.concurrent.atomic.AtomicLong
 
-import scala.jdk.CollectionConverters._
 import scala.util.Try
 
 import carpool.spark.patch.{BytecodePatch, Interception}
 import com.google.common.collect.MapMaker
-import javassist.expr.{ExprEditor, MethodCall}
 import org.apache.commons.lang3.reflect.FieldUtils
 import org.apache.hadoop.conf.Configuration
 import org.apache.hadoop.fs.{FileSystem, FilterFileSystem}
 import org.apache.hadoop.metrics2.lib.DefaultMetricsSystem
-import org.apache.hadoop.util.ReflectionUtils
 
 /** The file systems that one program's tasks have opened in this process. Thread-safe. */
-final class OwnFileSystems(loader: ClassLoader) {
+final class OwnFileSystems {
 
   /** Hadoop's own numbers, for file systems that it does not share, are positive. */
   private val number = OwnFileSystems.numbers.decrementAndGet()
@@ -29,12 +26,7 @@ final class OwnFileSystems(loader: ClassLoader) {
    * It may be long since the program ended, and a later job may have written to the paths that were
    * given to `deleteOnExit`. So those are left as they are.
    */
-  def close(): Unit = {
-    opened.forEach(fs => Try { cancelDeletions(fs); fs.close() })
-    // Hadoop never empties these two, which would keep the program's classes in memory.
-    classOf[FileSystem].synchronized(removeOwnClasses(classOf[FileSystem], "statisticsTable"))
-    removeOwnClasses(classOf[ReflectionUtils], "CONSTRUCTOR_CACHE")
-  }
+  def close(): Unit = opened.forEach(fs => Try { cancelDeletions(fs); fs.close() })
 
   /** Hadoop has no list of them. S3A keeps its own, in a second field of the same name. */
   private def cancelDeletions(fs: FileSystem): Unit = {
@@ -48,12 +40,6 @@ final class OwnFileSystems(loader: ClassLoader) {
       .flatten
       .foreach(cancelDeletions)
   }
-
-  private def removeOwnClasses(owner: Class[_], field: String): Unit = FieldUtils
-    .readStaticField(owner, field, true)
-    .asInstanceOf[java.util.Map[Class[_], _]]
-    .keySet
-    .removeIf(_.getClassLoader eq loader)
 }
 
 /**
@@ -67,7 +53,7 @@ object OwnFileSystems {
 
   /** For a process that runs tasks. The JVM must have the agent of [[Interception]]. */
   lazy val inTasks: Unit = {
-    // Each program's S3 classes number their metrics from 1, and Hadoop would refuse a name twice.
+    // Several programs may open one bucket, and Hadoop would refuse the name of its metrics twice.
     DefaultMetricsSystem.setMiniClusterMode(true)
     Interception.change(BytecodePatch.FileSystemCache) { method =>
       method.getName match {
@@ -77,15 +63,8 @@ object OwnFileSystems {
             s"{ long number = $Self.numberOf($$2); " +
               s"if (number != 0L) return $Self.noted($$2, getInternal($$1, $$2, $key)); }"
           )
-        case "getUnique" => method.insertAfter(s"$Self.noted($$2, $$_);")
-        case _ => method.instrument(ListingOnlyOwn)
+        case _ => method.insertAfter(s"$Self.noted($$2, $$_);")
       }
-    }
-    Interception.change(BytecodePatch.StorageStatistics) {
-      val ofAProgram = classOf[ProgramClassLoader].getName
-      _.insertBefore(
-        s"if ($$2.getClass().getClassLoader() instanceof $ofAProgram) return $$2.provide();"
-      )
     }
   }
 
@@ -96,20 +75,6 @@ object OwnFileSystems {
   def noted(settings: Configuration, fs: FileSystem): FileSystem = {
     of(settings).foreach(_.opened.add(fs))
     fs
-  }
-
-  /** For the intercepted methods: the entries of Hadoop's cache that the calling code may close. */
-  def closable(cache: java.util.Map[AnyRef, FileSystem]): java.util.Map[AnyRef, FileSystem] =
-    ProgramClassLoader.current match {
-      case Some(loader: ProgramClassLoader) =>
-        cache.asScala.filter { case (_, fs) => loader.fileSystems.opened.contains(fs) }.asJava
-      case _ => cache
-    }
-
-  private object ListingOnlyOwn extends ExprEditor {
-    override def edit(call: MethodCall): Unit =
-      if (Set("keySet", "entrySet")(call.getMethodName))
-        call.replace(s"$$_ = $Self.closable($$0).${call.getMethodName}();")
   }
 
   private def of(settings: Configuration): Option[OwnFileSystems] =

@@ -2,14 +2,13 @@ package carpool.spark.program.compat
 
 import java.io.InputStream
 import java.lang.ProcessBuilder.Redirect
-import java.util.concurrent.TimeUnit
 
 import scala.concurrent.duration.FiniteDuration
 import scala.jdk.CollectionConverters._
 import scala.util.Try
 
 import carpool.link.Threads
-import carpool.node.process.ProcessTag
+import carpool.node.process.{ProcessTag, TagGuard}
 
 /**
  * Kills a program and every process that it has started, when this is closed or when the process
@@ -23,10 +22,7 @@ final class ProcessTreeGuard extends AutoCloseable {
 
   private val tag = ProcessTag.random()
 
-  private val guard = new ProcessBuilder("/bin/sh", "-c", Start, KillAtEndOfInput, tag.value)
-    .redirectOutput(Redirect.DISCARD)
-    .redirectError(Redirect.DISCARD)
-    .start()
+  private val guard = new TagGuard(tag)
 
   /** The watchdog prints a line before it kills. */
   @volatile private var verdicts = Option.empty[InputStream]
@@ -60,7 +56,7 @@ final class ProcessTreeGuard extends AutoCloseable {
     val beats = watchdog.getOutputStream
     def keepBeating(): Unit = {
       Try {
-        while (!guard.waitFor(beat.toMillis, TimeUnit.MILLISECONDS)) {
+        while (!guard.awaitEnd(beat.toMillis)) {
           beats.write('.')
           beats.flush()
         }
@@ -71,15 +67,10 @@ final class ProcessTreeGuard extends AutoCloseable {
   }
 
   /** Returns when each of them has been sent SIGKILL. From any thread, any number of times. */
-  override def close(): Unit = {
-    guard.getOutputStream.close()
-    guard.waitFor()
-  }
+  override def close(): Unit = guard.close()
 }
 
 private object ProcessTreeGuard {
-
-  private val KillAtEndOfInput = s"read _\n${ProcessTag.KILL}"
 
   /** `timeout` exits with 124 when the time is up. At the end of the input, the others do the job. */
   private val KillAfterSilence =
@@ -87,14 +78,4 @@ private object ProcessTreeGuard {
       |[ "$status" = 124 ] || exit 0
       |(echo killing)
       |""".stripMargin + ProcessTag.KILL
-
-  /**
-   * Runs `KillAtEndOfInput` twice. One copy is our child, which `close` can wait for. The other has no
-   * parent and a session of its own, so it survives a kill of our descendants or of our group.
-   */
-  private val Start =
-    """exec 3<&0
-      |(setsid /bin/sh -c "$0" "$1" <&3 &)
-      |exec /bin/sh -c "$0" "$1"
-      |""".stripMargin
 }

@@ -6,9 +6,9 @@ import java.nio.file.Path
 
 import scala.util.Using
 
-import org.apache.spark.carpool.{ProgramEnvironment, SettingsRegistry}
+import org.apache.spark.carpool.ProgramEnvironment
 
-/** Loads one program's classes, and notices those that declare Spark settings: see [[SettingsTurns]]. */
+/** Loads one program's classes, or the libraries that several share. */
 final class ProgramClassLoader(
     path: Seq[URL],
     parent: ClassLoader,
@@ -18,26 +18,17 @@ final class ProgramClassLoader(
 
   val environment = new ProgramEnvironment(taskSettings, this, folder)
 
-  val fileSystems = new OwnFileSystems(this)
-
-  /**
-   * None until it loads such a class, and then the settings that were taken out of the registry when
-   * its last turn ended. Guarded by [[SettingsTurns]].
-   */
-  private[compat] var settings = Option.empty[SettingsRegistry.Entries]
+  val fileSystems = new OwnFileSystems
 
   private[compat] val constants = new Constants
 
   def add(jar: Path): Unit = addURL(jar.toUri.toURL)
 
   override protected def findClass(name: String): Class[_] = {
-    // A class file names its own methods, and every class whose methods it calls.
+    // A class file names its own methods.
     val classFile = Option(getResourceAsStream(name.replace('.', '/') + ".class")).fold("") {
       stream => new String(Using.resource(stream)(_.readAllBytes()), ISO_8859_1)
     }
-    // Only this class declares a setting.
-    if (classFile.contains("org/apache/spark/internal/config/ConfigBuilder"))
-      SettingsTurns.beforeDeclaring(this)
     val found = super.findClass(name)
     if (classFile.contains("<clinit>")) constants.watch(found)
     found

@@ -53,6 +53,7 @@ object Channel {
   val MaxBytes: Int = 96 << 20
 
   private val Classes = "carpool.spark.program.protocol.*;carpool.link.Digest;" +
+    "org.apache.spark.carpool.JvmState;" +
     "carpool.spark.plan.portable.PortableStage;carpool.spark.plan.portable.ForeseenScan;" +
     "carpool.metadata.spec.StoredFile;carpool.metadata.jobs.FencingToken;carpool.shuffle.tasks.Reruns;" +
     "scala.*;scala.util.*;scala.runtime.*;scala.collection.**;java.lang.*;java.util.*;java.net.*"

@@ -12,6 +12,7 @@ import scala.jdk.CollectionConverters._
 import scala.util.Using
 
 import carpool.link.Digest
+import carpool.node.process.Jvm
 import carpool.shuffle.worker.storage.Folders
 
 /**
@@ -65,7 +66,8 @@ private object EnvironmentCache {
   /** In the folder for temporary files of this process, or of its parent if that outlives it. */
   def ofThisProcess: EnvironmentCache = {
     val temp = Path.of(sys.props("java.io.tmpdir"))
-    val isChild = sys.props.contains(LocalChild.SpareProperty)
+    val isChild =
+      Seq(LocalChild.SpareProperty, Jvm.PROGRAM_EXECUTOR_PROPERTY).exists(sys.props.contains)
     new EnvironmentCache((if (isChild) temp.getParent else temp).resolve("environments"))
   }
 

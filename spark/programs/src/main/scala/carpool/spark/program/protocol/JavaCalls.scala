@@ -1,37 +1,37 @@
 package carpool.spark.program.protocol
 
-import java.lang.ref.Reference
+import java.util.UUID
 
-import carpool.metadata.jobs.Redactor
 import carpool.spark.patch.{BytecodePatch, Interception}
 import carpool.spark.plan.JobSettings
-import carpool.spark.stream.ShippedFiles
-import com.google.common.cache.CacheBuilder
-import org.apache.spark.carpool.ProgramEnvironment
+import org.apache.spark.scheduler.carpool.ExecutorNeed
+import org.apache.spark.sql.catalyst.InternalRow
+import org.apache.spark.sql.catalyst.expressions.{CallMethodViaReflection, Literal}
 import org.apache.spark.sql.internal.SQLConf
 
 /**
- * Runs the methods that an SQL job calls through `java_method`, `reflect` and `try_reflect` in an
- * empty [[Workspace]] of that job. They then have their own system properties, defaults and working
- * folder, as a program's code has.
+ * The methods that SQL calls through `java_method`, `reflect` and `try_reflect` may change anything in
+ * their JVM, so they never run in one that serves other jobs.
  */
 private[spark] object JavaCalls {
 
-  /** An executor is not told when a job ends. */
-  private val MaxJobs = 256L
-
-  private lazy val byJob =
-    CacheBuilder.newBuilder.concurrencyLevel(1).maximumSize(MaxJobs).build[String, Workspace]()
-
-  /** For an executor, and for a driver, which evaluates variables and queries of constants. */
-  def install(): Unit = Interception.around(BytecodePatch.JavaCalls) { call =>
-    if (ProgramEnvironment.current.nonEmpty) call.proceed()
-    else {
-      val job = Option(SQLConf.get.getConfString(JobSettings.CallerKey, null))
-      val workspace = job.fold(newWorkspace())(byJob.get(_, () => newWorkspace()))
-      try workspace.classLoader.environment.within(call.proceed())
-      finally Reference.reachabilityFence(workspace)
+  /**
+   * For a driver, which evaluates variables and queries of constants.
+   *
+   * @param executor runs a call in one of those executors, and throws what that throws
+   */
+  def runIn(executor: (ExecutorNeed, () => AnyRef) => AnyRef): Unit =
+    Interception.around(BytecodePatch.JavaCalls) { call =>
+      val function = call.receiver.asInstanceOf[CallMethodViaReflection]
+      val row = call.arguments.head.asInstanceOf[InternalRow]
+      val arguments = function.children.map(it => Literal(it.eval(row), it.dataType))
+      val caller = SQLConf.get.getConfString(JobSettings.CallerKey, s"${UUID.randomUUID}")
+      executor(ExecutorNeed.forJavaCalls(caller), evaluation(function.copy(children = arguments)))
     }
+
+  private def evaluation(function: CallMethodViaReflection): () => AnyRef = () => {
+    function.initialize(0)
+    function.eval(InternalRow.empty).asInstanceOf[AnyRef]
   }
 
   @volatile private var isAnyMade = false
@@ -43,9 +43,4 @@ private[spark] object JavaCalls {
   }
 
   def wereMade: Boolean = isAnyMade
-
-  private def newWorkspace(): Workspace = {
-    ProgramEnvironment.separatePrograms
-    new Workspace(ShippedFiles(Nil), NodeJars(Nil), Map.empty, Nil, interpreter = "", Redactor.NONE)
-  }
 }

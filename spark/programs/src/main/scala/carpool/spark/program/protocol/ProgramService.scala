@@ -73,6 +73,8 @@ final class ProgramService(
   /** Its id names this run in the executors. An executor is in it once for each of its inputs. */
   val executorsWithHooks: CollectionAccumulator[String] = sc.collectionAccumulator[String]
 
+  private val executors = new ExecutorChoice(job, executorsWithHooks.id)
+
   val transcript = new Transcript(host.log, redactor, keepsOutput = !ApplicationSpec.isServer(job))
 
   def answer(request: Request[_], cancelled: Future[Unit]): Any = request match {
@@ -222,6 +224,8 @@ final class ProgramService(
       once(s"cost ${broadcast.id}")(new BroadcastCost(Internals.sentBytes(broadcast) + stowedBytes))
     }
     val sent = workspaces.of(spec)
+    val need =
+      executors.of(ExecutorChoice.factsOf(spec), sent.workspace.id).filterNot(_ => isForReference)
     val earlier = spec.earlier.map(number => number -> stages.get(number)).toMap
     val keys = spec.broadcasts.map(value => AttachedBroadcast.keyOf(value.digests))
     val inherited =
@@ -246,7 +250,14 @@ final class ProgramService(
         packed,
         tables,
         earlier,
-        Cargo(sent.workspace, sent.additions, inherited ++ keys.zip(values), executorsWithHooks),
+        Cargo(
+          sent.workspace,
+          sent.additions,
+          inherited ++ keys.zip(values),
+          executorsWithHooks,
+          Cargo.Place.of(need)
+        ),
+        need,
         costs,
         saltOf(spec),
         Option.when(spec.mayReadTheDate)(Digest.of(launch.functionSalt.getBytes).low),
@@ -312,7 +323,7 @@ private object ProgramService {
 
   /** In the cache of the executor that opens it. */
   private def cached(file: StoredFile, origin: BlockSource): BlockSource =
-    () => ShippedFileCache.ofThisProcess.source(file, origin).open()
+    () => ShippedFileCache.ofThisExecutor.source(file, origin).open()
 
   private def sourceOf(bytes: Array[Byte]): BlockSource = () => new ByteArrayInputStream(bytes)
 }

@@ -11,6 +11,7 @@ import carpool.metadata.jobs.{FencingToken, JobRecord, ProgramReads}
 import carpool.metadata.spec.StoredFile
 import carpool.shuffle.tasks.Reruns
 import carpool.spark.plan.portable.{ForeseenScan, PortableStage}
+import org.apache.spark.carpool.JvmState
 
 /** What an application asks of its host. `A` is the answer. */
 sealed trait Request[A] extends Serializable
@@ -219,6 +220,7 @@ final case class StageSpec(
     isAction: Boolean,
     holdsFunctions: Boolean,
     runsUserCode: Boolean,
+    jvmState: JvmState,
     mayReadTheDate: Boolean,
     reruns: Reruns,
     code: Array[Byte],

@@ -11,6 +11,7 @@ import scala.jdk.CollectionConverters._
 import scala.util.Using
 
 import carpool.link.Digest
+import carpool.node.process.Jvm
 import carpool.shuffle.worker.storage.Folders
 import carpool.metadata.spec.StoredFile
 import carpool.spark.task.BlockSource
@@ -69,8 +70,10 @@ object ShippedFileCache {
   private val FolderName = "shipped-files"
   private val LockName = "lock"
 
-  /** In this process's folder for temporary files. */
-  def ofThisProcess = new ShippedFileCache(Path.of(sys.props("java.io.tmpdir"), FolderName))
+  /** The executors of programs come and go, so they share one beside their own folders. */
+  def ofThisExecutor: ShippedFileCache =
+    if (sys.props.contains(Jvm.PROGRAM_EXECUTOR_PROPERTY)) ofParent
+    else new ShippedFileCache(Path.of(sys.props("java.io.tmpdir"), FolderName))
 
   /** For a [[LocalChild]], whose folder for temporary files is in its parent's. */
   def ofParent = new ShippedFileCache(

@@ -1,5 +1,7 @@
 package carpool.spark.program.protocol
 
+import java.nio.file.Path
+
 import scala.jdk.CollectionConverters._
 
 import carpool.shuffle.health.StageFailure
@@ -8,13 +10,7 @@ import carpool.shuffle.worker.MissingPieceException
 import carpool.spark.columnar.ColumnRouter
 import carpool.spark.commit.SyncOnClose
 import carpool.spark.common.Failures
-import carpool.spark.program.compat.{
-  LocalProperties,
-  OwnFileSystems,
-  OwnJdbcDrivers,
-  RemoteConstants,
-  SettingsTurns
-}
+import carpool.spark.program.compat.{LocalProperties, OwnFileSystems, RemoteConstants}
 import carpool.spark.program.sinks.{LeftFiles, StrandedFiles}
 import carpool.spark.scratch.DamagedFileException
 import carpool.spark.task.{
@@ -26,6 +22,7 @@ import carpool.spark.task.{
   RowsWithMemo,
   TaskNotes
 }
+import org.apache.spark.scheduler.carpool.ExecutorNeed
 import org.apache.spark.{Partition, SparkContext, SparkEnv, TaskContext, TaskKilledException}
 import org.apache.spark.broadcast.Broadcast
 import org.apache.spark.carpool.{
@@ -36,7 +33,7 @@ import org.apache.spark.carpool.{
   Unpacker
 }
 import org.apache.spark.carpool.core.Internals
-import org.apache.spark.carpool.hooks.ProgramEnd
+import org.apache.spark.carpool.hooks.{ProgramEnd, ShutdownHooks}
 import org.apache.spark.carpool.task.EnterFile
 import org.apache.spark.rdd.RDD
 import org.apache.spark.scheduler.carpool.{ExecutorLease, IdleTasks, InputMetrics, Subtask}
@@ -61,21 +58,39 @@ final case class SplitWithFiles(partition: Partition, files: LocalInputs.Own)
  *
  * @param additions the files that the program added after its workspace was sent
  * @param values by their keys, its own broadcasts and any that the records of earlier stages may hold
- * @param executorsWithHooks those in which the program's tasks have left hooks, timers or commands
+ * @param executorsWithHooks those in which the program's tasks have added shutdown hooks
  */
 final case class Cargo(
     workspace: Broadcast[Workspace],
     additions: Seq[Broadcast[Workspace.Added]],
     values: Map[String, Broadcast[PackedValue]],
-    executorsWithHooks: CollectionAccumulator[String]
+    executorsWithHooks: CollectionAccumulator[String],
+    place: Cargo.Place
 ) {
 
   /** A task keeps to one copy of the program's files, even if another task finds it damaged. */
-  @transient lazy val current: Workspace =
-    workspace.value.intact().including(additions.map(_.value))
+  @transient lazy val current: Workspace = (place match {
+    case Cargo.Resident => workspace.value.intact()
+    case Cargo.OnLibraries => workspace.value.onLibraries.intact()
+    case Cargo.Alone => Workspace.ofThisExecutor(workspace.value)
+  }).including(additions.map(_.value))
 
   def unpacker(sources: Map[String, RowSource]): Unpacker =
     new Unpacker(current, values, sources)
+}
+
+object Cargo {
+
+  /** What the JVM in which its tasks run is shared with. */
+  sealed trait Place
+  case object Resident extends Place
+  case object OnLibraries extends Place
+  case object Alone extends Place
+
+  object Place {
+    def of(need: Option[ExecutorNeed]): Place =
+      need.fold[Place](Resident)(it => if (it.kind.endsWithProgram) Alone else OnLibraries)
+  }
 }
 
 final case class ShippedInput(index: Int, split: HeldBytes, sources: Map[String, RowSource])
@@ -108,19 +123,16 @@ private final class ShippedRDD(
     CheckedRowQueues.install()
     SyncOnClose.inTasks
     val hasReadTheDate = datedRun.fold(() => false)(DateReads.watchFor)
-    OwnFileSystems.inTasks
-    OwnJdbcDrivers.inTasks
+    if (cargo.place != Cargo.Alone) OwnFileSystems.inTasks
     cargo.current.nodeJars.locate()
-    ProgramEnd.expect(cargo.executorsWithHooks.id, cargo.current.classLoader)
+    if (cargo.place != Cargo.Alone)
+      ProgramEnd.expect(cargo.executorsWithHooks.id, cargo.current.classLoader)
     val unpack = cargo.unpacker(input.sources)
     val (thread, before) = (Thread.currentThread, Thread.currentThread.getContextClassLoader)
     task.addTaskCompletionListener[Unit](_ => thread.setContextClassLoader(before))
     thread.setContextClassLoader(cargo.current.classLoader)
     cargo.current.classLoader.environment.enter(task)
     AttachedBroadcast.offer(cargo.values, cargo.current, task)
-    task.addTaskCompletionListener[Unit](_ => SettingsTurns.leave(thread))
-    SettingsTurns.enter(cargo.current.classLoader, thread)
-    cargo.current.classLoader.environment.registerJdbcDrivers
     val program = cargo.executorsWithHooks.id
     RemoteConstants.enter(task, program, cargo.current.classLoader, input.mergesACache)
     EnterFile.reset()
@@ -137,7 +149,9 @@ private final class ShippedRDD(
       // The reference runs its tasks in a job group of its own, which the program must not see.
       LocalProperties.Labels.foreach(Internals.propertiesOf(task).remove)
       Internals.propertiesOf(task).putAll((labels ++ opened.settings).asJava)
-      StrandedFiles.watchIn(own.context, cargo.current.classLoader.environment.folder)
+      // Python's relative paths lie in the first, and the JVM's in the second.
+      for (folder <- Set(cargo.current.folder, Path.of("").toAbsolutePath))
+        StrandedFiles.watchIn(own.context, folder)
       opened.leftFiles.foreach(_.watchIn(own.context, cargo.current.folder))
       if (mayHaveSideEffects) IdleTasks.watch(own.context)
       val mine = unpack[SplitWithFiles](input.split.get)
@@ -162,7 +176,7 @@ private final class ShippedRDD(
         cargo.current.verify()
         cargo.current.nodeJars.locate() // One may have been replaced while the task ran.
         memo.foreach(bytes => reported.add(input.index -> bytes))
-        if (ProgramEnd.hasWorkFor(cargo.executorsWithHooks.id))
+        if (cargo.place == Cargo.Alone && mayHaveSideEffects && ShutdownHooks.mayHoldData)
           cargo.executorsWithHooks.add(SparkEnv.get.executorId)
         // A Python worker's time can't be asked for, but this thread waited that long.
         if (unpack.usesPython) TaskNotes.spentOutside(ShippedRDD.idleNanos - startNanos)

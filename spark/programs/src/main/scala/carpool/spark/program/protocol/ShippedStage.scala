@@ -14,6 +14,7 @@ import org.apache.spark.SparkContext
 import org.apache.spark.broadcast.Broadcast
 import org.apache.spark.carpool.PackedValue
 import org.apache.spark.rdd.RDD
+import org.apache.spark.scheduler.carpool.ExecutorNeed
 import org.apache.spark.scheduler.carpool.InputMetrics
 import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.catalyst.expressions.Attribute
@@ -36,6 +37,7 @@ final class ShippedStage(
     tables: Seq[Snapshot],
     earlier: Map[Long, Stage],
     cargo: Cargo,
+    executors: Option[ExecutorNeed],
     broadcasts: Seq[BroadcastCost],
     salt: String,
     datedRun: Option[Long],
@@ -121,7 +123,8 @@ final class ShippedStage(
         inputs
       ),
       ShippedRDD.router(partitions, packed.router, cargo),
-      broadcasts = broadcasts
+      broadcasts = broadcasts,
+      executors = executors
     )
   }
 

@@ -7,14 +7,17 @@ import java.util.concurrent.atomic.AtomicLong
 
 import scala.collection.mutable
 import scala.util.Using
+import scala.util.control.NonFatal
 
 import carpool.metadata.jobs.{ApplicationSpec, Redactor}
+import carpool.node.process.Jvm
 import carpool.shuffle.worker.storage.Folders
 import carpool.spark.program.compat.{OwnFileSystems, ProgramClassLoader}
 import carpool.spark.scratch.{DamagedFileException, UnpackedFiles}
 import carpool.spark.stream.ShippedFiles
 import carpool.spark.task.BlockSource
 import org.apache.spark.carpool.codegen.CodegenCache
+import org.apache.spark.scheduler.carpool.Retiring
 
 /**
  * An application's files, unpacked once by each process that needs them. They are deleted when that
@@ -25,6 +28,7 @@ import org.apache.spark.carpool.codegen.CodegenCache
  * @param settings those that its tasks see in place of the pool's
  * @param interpreter for its Python functions
  * @param redactor knows the job's passwords
+ * @param libraries holds its jars, if it shares those with other jobs
  */
 final class Workspace(
     files: ShippedFiles,
@@ -32,17 +36,38 @@ final class Workspace(
     added: Workspace.Added,
     settings: Seq[(String, String)],
     interpreter: String,
-    val redactor: Redactor
+    val redactor: Redactor,
+    libraries: Option[Workspace] = None
 ) extends Serializable {
   @transient private var unpacked: UnpackedFiles = _
   @transient private var damage: DamagedFileException = _
   @transient private lazy val addedLater = mutable.Buffer.empty[Workspace.Added]
   @transient private lazy val replacement =
-    new Workspace(files, nodeJars, added, settings, interpreter, redactor)
+    new Workspace(files, nodeJars, added, settings, interpreter, redactor, libraries)
+
+  /** For an executor whose jobs all have the same jars. They share the classes of the first. */
+  @transient lazy val onLibraries: Workspace = {
+    val shared = Workspace.ofThisExecutor(
+      new Workspace(
+        files.only(Workspace.isOnClassPath),
+        nodeJars,
+        Map.empty,
+        Nil,
+        "",
+        Redactor.NONE
+      )
+    )
+    shared.folder // It takes the working folder.
+    val own = files.only(!_.endsWith(".jar"))
+    new Workspace(own, nodeJars, added, settings, interpreter, redactor, Some(shared))
+  }
 
   @transient lazy val folder: Path = {
-    val made = Files.createTempDirectory("application")
-    Workspace.deleteAfter(this, made)
+    val made = Workspace.workingFolderFor(this).getOrElse {
+      val temporary = Files.createTempDirectory("application")
+      Workspace.deleteAfter(this, temporary)
+      temporary
+    }
     unpacked = files.unpackInto(made)
     Archives.unpackIn(made, files.names, made.resolve(interpreter).normalize)
     writeAll(made, added)
@@ -83,6 +108,17 @@ final class Workspace(
    * file, and they outlive a task. A worker reports damage that it finds by making `.damaged`.
    */
   def verify(): Unit = {
+    libraries.foreach(_.verify())
+    try verifyOwnFiles()
+    catch {
+      // Its classes cannot be loaded anew, as they may have registered themselves with the JVM.
+      case NonFatal(e) if Workspace.lasting.contains(this) =>
+        Retiring.announce()
+        throw e
+    }
+  }
+
+  private def verifyOwnFiles(): Unit = {
     try {
       if (Files.exists(folder.resolve(".damaged")))
         throw new DamagedFileException("Python found that one of its temporary files had changed")
@@ -93,7 +129,7 @@ final class Workspace(
 
   /** This one, or after damage another that unpacks the same files afresh. */
   def intact(): Workspace = {
-    try latest.verify()
+    try latest.verifyOwnFiles()
     catch { case _: DamagedFileException => () }
     latest
   }
@@ -101,9 +137,10 @@ final class Workspace(
   private def latest: Workspace = if (synchronized(damage) == null) this else replacement.latest
 
   @transient lazy val classLoader: ProgramClassLoader = {
+    def jars = archivesAmong(firstNames, Seq(".jar")) ++ nodeJars.locate()
     val loader = new ProgramClassLoader(
-      ((folder +: archivesAmong(firstNames, Seq(".jar"))) ++ nodeJars.locate()).map(_.toUri.toURL),
-      getClass.getClassLoader,
+      (folder +: (if (libraries.isEmpty) jars else Nil)).map(_.toUri.toURL),
+      libraries.fold(getClass.getClassLoader)(_.classLoader),
       settings,
       folder
     )
@@ -136,6 +173,35 @@ object Workspace {
 
   /** Files that a program added while it ran, by name. A folder's name ends in a slash. */
   type Added = Map[String, Seq[BlockSource]]
+
+  /** Whether a job's file of this name may bring classes or settings. */
+  def isOnClassPath(name: String): Boolean =
+    name.matches("""(?i)META-INF/.*|.*\.(jar|class|xml|properties)""")
+
+  @volatile private var lasting = Option.empty[Workspace]
+  private var workingFolder = Option.empty[Path]
+  private var inWorkingFolder = Option.empty[Workspace]
+
+  /** For a program's executor, which keeps the first that it is given, and so its classes. */
+  private[protocol] def ofThisExecutor(first: => Workspace): Workspace = synchronized {
+    if (lasting.isEmpty) lasting = Some(first)
+    lasting.get
+  }
+
+  /**
+   * As on a Spark cluster, the first workspace is then unpacked where relative paths lead. It does
+   * nothing unless this process was given a working folder for that.
+   */
+  def useWorkingFolder(): Unit = synchronized {
+    val meant = Path.of(sys.props("java.io.tmpdir"), Jvm.WORK_FOLDER)
+    workingFolder =
+      Some(Path.of("").toAbsolutePath).filter(Files.exists(meant) && Files.isSameFile(meant, _))
+  }
+
+  private def workingFolderFor(workspace: Workspace): Option[Path] = synchronized {
+    if (workingFolder.nonEmpty && inWorkingFolder.isEmpty) inWorkingFolder = Some(workspace)
+    workingFolder.filter(_ => inWorkingFolder.contains(workspace))
+  }
 
   /** Spark starts the first in place of PySpark's own daemon: see `Settings.Applications`. */
   private val Modules =

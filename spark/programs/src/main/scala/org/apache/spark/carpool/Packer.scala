@@ -48,6 +48,7 @@ final class Packer(standIn: RDD[_] => Option[RDD[_]] = _ => None, pythonZone: St
 
   private lazy val codec = new ValueCodec
 
+  private val jvmStateFinder = new JvmState.Finder(Packer.OwnClassLoaders)
   private var hasMetUserCode = false
   private var hasMetForeach = false
 
@@ -56,6 +57,8 @@ final class Packer(standIn: RDD[_] => Option[RDD[_]] = _ => None, pythonZone: St
 
   /** Whether it has packed the function of a `foreach` or a `foreachPartition`. */
   def holdsForeach: Boolean = hasMetForeach
+
+  def jvmState: JvmState = jvmStateFinder.found
 
   /** The values of the broadcasts that it met, each in stretches. */
   def broadcasts: Seq[Seq[Array[Byte]]] = values.values.toSeq
@@ -132,6 +135,7 @@ final class Packer(standIn: RDD[_] => Option[RDD[_]] = _ => None, pythonZone: St
 
   private def indexOf(broadcast: TorrentBroadcast[_]): Int = {
     keyOf(broadcast)
+    Option(broadcast.value).foreach(value => jvmStateFinder.meet(value.asInstanceOf[AnyRef]))
     Some(broadcast.value).collect { case settings: SerializableConfiguration =>
       hadoopSettings.getOrElseUpdate(broadcast.id, Packer.digestOf(settings))
     }
@@ -167,6 +171,7 @@ final class Packer(standIn: RDD[_] => Option[RDD[_]] = _ => None, pythonZone: St
       override def replaceObject(part: AnyRef): AnyRef = {
         hasMetUserCode ||= Packer.isUserCode(part)
         hasMetForeach ||= Packer.isForeach(part)
+        jvmStateFinder.meet(part)
         val other = Some(part).collect { case rdd: RDD[_] => rdd }.flatMap(standIn)
         other.getOrElse(replace.applyOrElse(part, identity[AnyRef]))
       }

@@ -29,8 +29,6 @@ final class ProgramEnvironment(
 ) {
   import ProgramEnvironment._
 
-  val statics = new OwnStatics
-
   if (runsTasks) separatePrograms
 
   private lazy val conf: SparkConf = choosing(None)(SparkEnv.get.conf).clone.setAll(settings)
@@ -41,10 +39,7 @@ final class ProgramEnvironment(
       .setDefaultClassLoader(loader)
   }
 
-  /** The JDK looks for JDBC drivers only once, and so not in this program's jars. */
-  lazy val registerJdbcDrivers: Unit = OwnRegistries.offeredBy(loader, classOf[java.sql.Driver])
-
-  /** [[OwnStatics]] keeps the zone from other programs. */
+  /** Such a program shares an executor only with those that have the same zone. */
   private lazy val timeZoneIsSet: Unit = if (runsTasks) setTimeZone(settings)
 
   def within[T](body: => T): T = choosing(Some(this))(Utils.withContextClassLoader(loader)(body))
@@ -55,7 +50,6 @@ final class ProgramEnvironment(
     task.addTaskCompletionListener[Unit](_ => chosen.set(before))
     chosen.set(Some(this))
     timeZoneIsSet
-    OwnRegistries.forgetStateOfThread()
     val id = task.taskAttemptId()
     if (ofTask.putIfAbsent(id, this).isEmpty)
       task.addTaskCompletionListener[Unit](_ => ofTask -= id)
@@ -92,15 +86,9 @@ object ProgramEnvironment {
   }
 
   /** These patches wait for the first program, since plain SQL jobs need none of them. */
-  lazy val separatePrograms: Unit = Utils.withContextClassLoader(getClass.getClassLoader) {
-    // The JDK will soon call this while it holds locks, and it must then have no classes to load.
-    ofCallingCode
-    // No program's code runs in a driver, which need never search its stack for it.
-    hasHadProgram = runsTasks
-    OwnStatics.install()
-    OwnRegistries.install()
-    OwnSecurity.install()
-    OwnFolder.install()
+  private lazy val separatePrograms: Unit = {
+    hasHadProgram = true
+    Utils.withContextClassLoader(getClass.getClassLoader)(OwnFolder.install())
   }
 
   /** Gives the calling program the default time zone that its settings name, if any. */

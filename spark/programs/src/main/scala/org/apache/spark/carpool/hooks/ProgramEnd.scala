@@ -1,85 +1,71 @@
 package org.apache.spark.carpool.hooks
 
-import scala.collection.concurrent.TrieMap
-import scala.jdk.CollectionConverters._
-import scala.util.control.NonFatal
+import java.nio.charset.StandardCharsets.UTF_8
+import java.nio.file.{Files, Path}
+import java.util.concurrent.ConcurrentHashMap
 
-import carpool.spark.program.compat.ProgramClassLoader
+import scala.concurrent.duration._
+import scala.jdk.CollectionConverters._
+import scala.jdk.OptionConverters._
+import scala.util.Try
+
+import _root_.carpool.node.process.{Child, ProcessTag}
+import _root_.carpool.spark.program.compat.ProgramClassLoader
 import com.google.common.collect.MapMaker
 import org.apache.commons.lang3.reflect.{FieldUtils, MethodUtils}
 import org.apache.spark.SparkEnv
 import org.apache.spark.api.python.PythonWorkerFactory
+import org.apache.spark.util.ShutdownHookManager
 
 /**
- * Does for one program in a shared executor what the end of its own executors would do on a Spark
- * cluster: its shutdown hooks run, and its timers, commands and Python workers end. Thread-safe.
+ * Ends a program's Python workers and commands in an executor that it shares with other jobs.
+ * Thread-safe.
  */
 object ProgramEnd {
   private val runs = new MapMaker().weakKeys.makeMap[ProgramClassLoader, Long]()
+  private val endedRuns = ConcurrentHashMap.newKeySet[Long]()
 
-  /** By run, whether it had work here when it ended. */
-  private val endedRuns = TrieMap.empty[Long, Boolean]
-  @volatile private var isInExecutor = false
-
-  /** These patches wait for the first program, since plain SQL jobs need none of them. */
-  private lazy val patches: Unit = {
-    OwnTimers.install()
-    OwnCommands.install()
-    containFailuresOfThreads()
-  }
-
-  /** For an executor. */
-  def install(): Unit = {
-    OwnShutdownHooks.install()
-    isInExecutor = true
-  }
+  /** For the workers to end by themselves. */
+  private val TimeToStop = 1.second
 
   /** Call it before a task runs any of the program's code. */
-  def expect(run: Long, loader: ProgramClassLoader): Unit = if (isInExecutor) {
-    patches
-    runs.put(loader, run)
-  }
+  def expect(run: Long, loader: ProgramClassLoader): Unit = runs.put(loader, run)
 
-  /** Whether the run has hooks, timers or commands here, so that its end must be awaited. */
-  def hasWorkFor(run: Long): Boolean = loadersOf(run).exists { loader =>
-    OwnShutdownHooks.hasAny(loader) || OwnTimers.mayHaveAny(loader) ||
-    OwnCommands.running(loader).nonEmpty
+  /**
+   * A task that outlasts its program may have had its command or its client closed, in the program's
+   * own executor by a shutdown hook. It could then end well with a part of its rows, and the program's
+   * next try would reuse those.
+   */
+  def requireRunning(run: Long): Unit =
+    if (endedRuns.contains(run) || ShutdownHookManager.inShutdown())
+      throw new IllegalStateException("the task's program has ended")
+
+  /** Blocks. Returns how many processes had to be killed. */
+  def end(run: Long): Int = {
+    endedRuns.add(run)
+    val loaders = runs.asScala.toSeq.collect { case (loader, `run`) => loader }
+    loaders.foreach(stopPythonWorkers)
+    def left = if (loaders.isEmpty) Nil else processesIn(loaders.map(_.environment.folder))
+    val deadline = TimeToStop.fromNow
+    while (left.nonEmpty && deadline.hasTimeLeft()) Thread.sleep(100)
+    left.count(_.destroyForcibly())
   }
 
   /**
-   * A task that outlasts its program may have had its command or its client closed. It could then end
-   * well with a part of its rows, and the program's next try would reuse those.
+   * Those with this executor's tag that work in one of these folders, or have it in their environment,
+   * as all that a Python worker starts do.
    */
-  def requireRunning(run: Long): Unit =
-    if (endedRuns.contains(run)) throw new IllegalStateException("the task's program has ended")
-
-  /** Blocks. Returns how many commands had to be stopped. */
-  def end(run: Long): Int = {
-    endedRuns(run) = hasWorkFor(run)
-    val loaders = loadersOf(run)
-    OwnShutdownHooks.runAll(loaders)
-    loaders.foreach(OwnTimers.cancelAll)
-    loaders.foreach(stopPythonWorkers)
-    loaders.map(OwnCommands.endAll).sum
-  }
-
-  private def loadersOf(run: Long): Seq[ProgramClassLoader] =
-    runs.asScala.toSeq.collect { case (loader, `run`) => loader }
-
-  /** A thread may fail when its client or its command has gone, and Spark would end the executor. */
-  private def containFailuresOfThreads(): Unit = {
-    val sparks = Option(Thread.getDefaultUncaughtExceptionHandler)
-    Thread.setDefaultUncaughtExceptionHandler { (thread, failure) =>
-      val isContained = NonFatal(failure) && hasEndedWithWork(thread.getContextClassLoader)
-      sparks
-        .filterNot(_ => isContained)
-        .fold(failure.printStackTrace())(_.uncaughtException(thread, failure))
-    }
-  }
-
-  private def hasEndedWithWork(loader: ClassLoader): Boolean = loader match {
-    case own: ProgramClassLoader => runs.asScala.get(own).flatMap(endedRuns.get).contains(true)
-    case _ => false
+  private def processesIn(folders: Seq[Path]): Seq[ProcessHandle] = {
+    val real = folders.flatMap(folder => Try(folder.toRealPath()).toOption)
+    def isThere(process: Path) = Try {
+      val variables = new String(Files.readAllBytes(process.resolve("environ")), UTF_8)
+      real.exists(Files.readSymbolicLink(process.resolve("cwd")).startsWith) ||
+      variables.split("[\u0000=:]").exists(folders.map(_.toString).contains)
+    }.getOrElse(false)
+    for {
+      process <- new ProcessTag(sys.env(Child.MARK)).processes.asScala.toSeq
+      handle <- ProcessHandle.of(s"${process.getFileName}".toLong).toScala if isThere(process)
+    } yield handle
   }
 
   /** Each program has daemons of its own, which end their workers and the workers' commands. */

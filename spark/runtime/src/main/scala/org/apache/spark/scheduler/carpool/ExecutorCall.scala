@@ -26,6 +26,10 @@ object ExecutorCall {
     case _ => Nil
   }
 
+  def to(sc: SparkContext, executorId: String): ExecutorCall = toEach(sc)
+    .find(_.executorId == executorId)
+    .getOrElse(throw new java.io.IOException(s"executor $executorId was lost"))
+
   private[carpool] final case class ToEach(work: () => Any)
 
   /** In an executor: blocks until all of its driver's executors have run it. Throws if one is silent. */

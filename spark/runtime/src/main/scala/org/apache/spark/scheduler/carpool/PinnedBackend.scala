@@ -58,6 +58,9 @@ private class PinnedBackend(scheduler: TaskSchedulerImpl, env: RpcEnv)
         case exiting: ExitingTasks =>
           scheduler.asInstanceOf[PinnedScheduler].recordExit(exiting)
           context.reply(true)
+        case Retiring(executorId) =>
+          scheduler.synchronized(scheduler.asInstanceOf[PinnedScheduler].closed += executorId)
+          context.reply(true)
         case FullHeap(executorId) =>
           scheduler.asInstanceOf[PinnedScheduler].recordFullHeap(executorId)
           context.reply(true)
@@ -78,17 +81,25 @@ private class PinnedBackend(scheduler: TaskSchedulerImpl, env: RpcEnv)
   private def javaOf(executor: RegisterExecutor) =
     executor.attributes.getOrElse(PinnedBackend.JavaAttribute, JavaEdition.OWN)
 
+  /** Without the executors of programs that are being stopped, which may no longer answer. */
+  private def stayingIds =
+    getExecutorIds().filter(id => PinnedCluster.isResident(id) || isExecutorActive(id))
+
   def executors: Seq[NodeExecutor] = for {
-    id <- getExecutorIds()
+    id <- stayingIds
     node <- PinnedCluster.nodeOf(id)
     endpoint <- endpoints.get(id)
   } yield new NodeExecutor(id, node, endpoint, this)
 
   def calls: Seq[ExecutorCall] =
-    getExecutorIds().flatMap(id => endpoints.get(id).map(new ExecutorCall(id, _)))
+    stayingIds.flatMap(id => endpoints.get(id).map(new ExecutorCall(id, _)))
 
   def echo(): Future[Any] =
     driverEndpoint.ask[Any](IsExecutorAlive(""), new RpcTimeout(10.minutes, "the scheduler's echo"))
+
+  /** So that Spark logs no error for its end. */
+  def expectEnd(id: String): Unit =
+    synchronized(if (getExecutorIds().contains(id)) executorsPendingToRemove(id) = true)
 
   def drop(id: String, reason: String): Unit =
     removeExecutor(id, ExecutorProcessLost(reason, causedByApp = false))
@@ -98,13 +109,14 @@ private object PinnedBackend {
   val JavaAttribute = "JAVA_EDITION"
 }
 
-/** A node's own executor, as the driver knows it. No method blocks. */
+/** One of a node's own executors, as the driver knows it. No method blocks. */
 final class NodeExecutor private[carpool] (
     val id: String,
     val node: Int,
     endpoint: RpcEndpointRef,
     backend: PinnedBackend
 ) {
+  def isResident: Boolean = PinnedCluster.isResident(id)
 
   /**
    * Asks about a task that does not exist. The question shares one TCP connection with the tasks and

@@ -17,7 +17,10 @@ trait Pins {
   def priority: Int
   def node(task: Int): Int
 
-  /** How many tasks the node may run at once on an executor that it shares. */
+  /** None if the tasks run in the resident executors. */
+  def executors: Option[ExecutorNeed] = None
+
+  /** How many tasks the node may run at once, in all its executors or in one that it shares. */
   def cores(node: Int): Int
 
   /** A node's tasks wait while this is false. Call [[PinnedJob.wake]] when it has become true. */
@@ -26,7 +29,13 @@ trait Pins {
   /** Asked once, when the task's node has a free core. If not, the task never runs. */
   def mayLaunch(task: Int): Boolean
 
-  /** The task was launched and will give no result. Spark does not try it again. */
+  /** Whether the task is still wanted, and has not been launched. From any thread. */
+  def isWaiting(task: Int): Boolean = false
+
+  /** The task will not be launched, because its executors have ended with their program. */
+  def outlivedItsProgram(task: Int): Unit = ()
+
+  /** The task could not be launched, or will give no result. Spark does not try it again. */
   def lost(task: Int, reason: String): Unit
 
   /** Like [[lost]], where the reason is that the task's executor has ended. */
@@ -60,11 +69,16 @@ object PinnedCluster {
   private val PinsProperty = "carpool.pins"
   private val pending = new ConcurrentHashMap[String, PinnedJob]
 
-  /** Spark wants an int, and a new one for each launch. Its last four digits are the node. */
-  def executorId(node: Option[Int]): String = {
-    val launch = java.util.concurrent.ThreadLocalRandom.current().nextInt(Int.MaxValue / MaxNodes)
-    (launch * MaxNodes + node.getOrElse(AllNodes)).toString
+  /**
+   * Spark wants an int, and a new one for each launch. Its last four digits are the node, and the
+   * digit before those is odd unless it is the resident executor.
+   */
+  def executorId(node: Option[Int], isResident: Boolean = true): String = {
+    val draw = java.util.concurrent.ThreadLocalRandom.current().nextInt(Int.MaxValue / MaxNodes / 2)
+    ((2 * draw + (if (isResident) 0 else 1)) * MaxNodes + node.getOrElse(AllNodes)).toString
   }
+
+  def isResident(executorId: String): Boolean = executorId.toInt / MaxNodes % 2 == 0
 
   /** None for a crew's executor, which serves all of its driver's nodes. */
   private[carpool] def nodeOf(executorId: String): Option[Int] =
@@ -74,7 +88,7 @@ object PinnedCluster {
     RpcEndpointAddress(sc.env.rpcEnv.address, CoarseGrainedSchedulerBackend.ENDPOINT_NAME).toString
 
   def hasExecutor(sc: SparkContext): Int => Boolean = {
-    val served = sc.getExecutorIds().map(nodeOf).toSet
+    val served = sc.getExecutorIds().filter(isResident).map(nodeOf).toSet
     node => served(None) || served(Some(node))
   }
 

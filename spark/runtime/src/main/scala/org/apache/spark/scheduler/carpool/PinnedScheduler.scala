@@ -18,6 +18,29 @@ private class PinnedScheduler(context: SparkContext) extends TaskSchedulerImpl(c
   /** The executors that are being replaced, and must be given no task. */
   val closed = mutable.Set.empty[String]
 
+  /** The set of each executor that a program has asked for, by its id. */
+  private val sets = mutable.Map.empty[String, String]
+
+  /** How many of those each node has, or a crew. */
+  private val programExecutors = mutable.Map.empty[Option[Int], Int]
+
+  def enrol(executorId: String, set: String): Unit = {
+    sets(executorId) = set
+    programExecutors.updateWith(PinnedCluster.nodeOf(executorId))(it => Some(it.fold(1)(_ + 1)))
+  }
+
+  def forget(executorId: String): Unit = for (_ <- sets.remove(executorId)) {
+    programExecutors.updateWith(PinnedCluster.nodeOf(executorId))(_.map(_ - 1).filter(_ > 0))
+    backend.reviveOffers()
+  }
+
+  def serves(executorId: String, need: Option[ExecutorNeed]): Boolean =
+    !closed(executorId) &&
+      need.fold(PinnedCluster.isResident(executorId))(it => sets.get(executorId).contains(it.set))
+
+  /** Whether the node's cores, or with none a crew's, are shared by several executors. */
+  def hasSeveralExecutors(node: Option[Int]): Boolean = programExecutors.contains(node)
+
   /** The nodes whose cores are on offer just now. A shared executor's are those of no one node. */
   var offered: Set[Option[Int]] = Set.empty
 
@@ -30,7 +53,12 @@ private class PinnedScheduler(context: SparkContext) extends TaskSchedulerImpl(c
       offers: IndexedSeq[WorkerOffer],
       isAllFreeResources: Boolean
   ): Seq[Seq[TaskDescription]] = synchronized {
-    val free = offers.filter(_.cores > 0)
+    // Spark offers a finished task's core to the same executor. The node's most urgent task may be
+    // waiting for another, so all are asked.
+    val (contended, free) = offers.filter(_.cores > 0).partition { offer =>
+      !isAllFreeResources && hasSeveralExecutors(PinnedCluster.nodeOf(offer.executorId))
+    }
+    if (contended.nonEmpty) backend.reviveOffers()
     def nodeOf(offer: WorkerOffer) = PinnedCluster.nodeOf(offer.executorId)
     offered = withTasksToStart(free.map(nodeOf).toSet)
     val useful = free.filter(it => offered(nodeOf(it)) || !isExecutorAlive(it.executorId))

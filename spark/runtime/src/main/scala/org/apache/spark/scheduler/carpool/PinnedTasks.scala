@@ -38,7 +38,7 @@ private class PinnedTasks(scheduler: PinnedScheduler, all: TaskSet, val pins: Pi
       resources: Map[String, Map[String, Long]]
   ): (Option[TaskDescription], Boolean, Int) = {
     val next =
-      if (isZombie || scheduler.closed(executorId)) None
+      if (isZombie || !scheduler.serves(executorId, pins.executors)) None
       else takeNext(PinnedCluster.nodeOf(executorId))
     val now = System.currentTimeMillis()
     val launch = next.map { index =>
@@ -53,13 +53,17 @@ private class PinnedTasks(scheduler: PinnedScheduler, all: TaskSet, val pins: Pi
 
   /** @param executorsNode none for an executor that all nodes share */
   @tailrec private def takeNext(executorsNode: Option[Int]): Option[Int] =
-    executorsNode.orElse(leastBusy).filter(n => queues.contains(n) && pins.isReady(n)) match {
+    executorsNode.fold(leastBusy)(Some(_).filter(takesATask)) match {
       case None => None
       case Some(node) =>
         val index = queues(node).dequeue()
         if (queues(node).isEmpty) queues -= node
         if (pins.mayLaunch(index)) Some(index) else takeNext(executorsNode)
     }
+
+  /** Spark counts the free cores of each executor, and not those of its node. */
+  private def takesATask(node: Int): Boolean = queues.contains(node) && pins.isReady(node) &&
+    (!scheduler.hasSeveralExecutors(Some(node)) || running(node) < pins.cores(node))
 
   /** So a node whose daemon is stuck holds no more of a shared executor than its own cores. */
   private def leastBusy: Option[Int] = queues.keysIterator

@@ -1,7 +1,11 @@
 package org.apache.spark.scheduler.carpool
 
+import java.nio.ByteBuffer
+import java.util.concurrent.ConcurrentHashMap
+
 import carpool.node.process.JavaEdition
-import org.apache.spark.{SparkEnv, TaskContext}
+import org.apache.spark.TaskState.TaskState
+import org.apache.spark.{SparkEnv, TaskContext, TaskState}
 import org.apache.spark.executor.CoarseGrainedExecutorBackend
 import org.apache.spark.memory.MemoryMode
 import org.apache.spark.rpc.RpcCallContext
@@ -10,21 +14,20 @@ import org.apache.spark.rpc.RpcCallContext
 object Tasks {
 
   /**
-   * Registers with the driver and runs tasks until it goes away. A crew's has no node.
+   * Registers with the driver and runs tasks until it goes away.
    *
    * @param beforeTasks runs once Spark has read its settings
    * @param awaitThrashing blocks until the executor should end, because its heap is full
    */
   def serve(
       driverUrl: String,
-      node: Option[Int],
+      id: String,
       address: String,
       cores: Int,
       awaitThrashing: () => Unit
   )(
       beforeTasks: => Unit
   ): Unit = {
-    val id = PinnedCluster.executorId(node)
     val options = Array(
       "--driver-url" -> driverUrl,
       "--executor-id" -> id,
@@ -37,6 +40,8 @@ object Tasks {
       CoarseGrainedExecutorBackend.parseArguments(options, getClass.getName),
       (rpc, parsed, env, profile) => {
         beforeTasks
+        if (!PinnedCluster.isResident(id)) UnlistedBroadcasts.install(env)
+        val running = ConcurrentHashMap.newKeySet[Long]()
         val bound = parsed.bindAddress
         val backend = new CoarseGrainedExecutorBackend(
           rpc,
@@ -54,12 +59,18 @@ object Tasks {
           override def extractAttributes: Map[String, String] =
             super.extractAttributes + (PinnedBackend.JavaAttribute -> JavaEdition.OWN)
 
+          override def statusUpdate(task: Long, state: TaskState, data: ByteBuffer): Unit = {
+            if (TaskState.isFinished(state)) running.remove(task) else running.add(task)
+            super.statusUpdate(task, state, data)
+          }
+
           override def receiveAndReply(call: RpcCallContext): PartialFunction[Any, Unit] =
             ExecutorCall.answer(call).orElse(super.receiveAndReply(call))
         }
         ExitingTasks.reportAtShutdown(backend, id)
         ExecutorLease.install(backend, id)
         IdleTasks.reportTo(backend)
+        SharedMemory.start(env, PinnedCluster.isResident(id))(() => running.size)
         FullHeap.endExecutorAfter(backend, id)(awaitThrashing)
         backend
       }

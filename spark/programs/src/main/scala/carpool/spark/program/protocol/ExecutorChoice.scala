@@ -1,0 +1,98 @@
+package carpool.spark.program.protocol
+
+import scala.collection.mutable
+import scala.jdk.CollectionConverters._
+
+import carpool.link.Digest
+import carpool.metadata.common.Json
+import carpool.metadata.jobs.{ApplicationSpec, Job, SparkSettings}
+import carpool.spark.program.compat.ProgramSettings
+import org.apache.spark.carpool.JvmState
+import org.apache.spark.scheduler.carpool.ExecutorNeed
+import org.apache.spark.sql.internal.SQLConf
+
+/**
+ * Chooses the executors for each of a program's stages. Code can change anything in its JVM, so a
+ * stage shares one with other jobs only if all its JVM code is known to be Spark's or a library's.
+ * See journal/program-executors.md. Thread-safe.
+ *
+ * @param run names this try of the program
+ */
+private final class ExecutorChoice(job: Job, run: Long) {
+  import ExecutorChoice._
+
+  private val classPath = job.files.asScala.toSeq.filter(file => Workspace.isOnClassPath(file.name))
+  private val isJar = ApplicationSpec.of(job).form == ApplicationSpec.Form.JAR
+  private val bringsCode = isJar ||
+    classPath.map(_.name).exists(name => holdsClasses(name) && !LibraryJar.matches(name))
+
+  /** A workspace keeps its own executors once it has them, so that it needs room for only one set. */
+  private val withOwnExecutors = mutable.Set.empty[Long]
+
+  /**
+   * None for the resident executors.
+   *
+   * @param workspace its id. Each has its own classes, and so needs its own JVMs.
+   */
+  def of(stage: Facts, workspace: Long): Option[ExecutorNeed] = synchronized {
+    val isServer = ApplicationSpec.isServer(job)
+    val session = if (isServer) stage.context else ""
+    if (bringsCode || stage.jvmState.mayBeAnything || stage.addedFiles.exists(holdsClasses))
+      withOwnExecutors += workspace
+    val hasLibraries = classPath.map(_.name).exists(holdsClasses) || stage.nodeJars.jars.nonEmpty
+    if (withOwnExecutors(workspace)) {
+      val kind = if (isJar) ExecutorNeed.Jar else ExecutorNeed.Script
+      Some(ExecutorNeed(s"job ${job.name} ($run.$workspace)", kind, run, session))
+    } else
+      Option.when(hasLibraries || stage.jvmState.settings.nonEmpty || zoneOf(stage).nonEmpty) {
+        ExecutorNeed(s"libraries ${digestOf(stage).hex}", ExecutorNeed.Libraries, run, session)
+      }
+  }
+
+  /** Of all that a library may go on remembering. */
+  private def digestOf(stage: Facts): Digest = {
+    val sql = new SQLConf
+    val lasting = stage.settings.filterNot { case (key, _) =>
+      sql.isModifiable(key) || ProgramSettings.Labels(key) || OfOneJob.matches(key)
+    }
+    val parts = Seq(
+      classPath.map(file => file.name -> file.digest.hex),
+      stage.nodeJars.jars.map(jar => jar.name -> jar.digest.hex),
+      lasting.sorted,
+      stage.jvmState.settings.toSeq.sorted,
+      zoneOf(stage)
+    )
+    Digest.of(Json.toBytes(parts.map(_.map(pair => Array(pair._1, pair._2)).toArray).toArray))
+  }
+}
+
+private object ExecutorChoice {
+
+  /** What the choice needs of a [[StageSpec]]. */
+  final case class Facts(
+      jvmState: JvmState,
+      addedFiles: Set[String],
+      nodeJars: NodeJars,
+      settings: Seq[(String, String)],
+      context: String
+  )
+
+  def factsOf(spec: StageSpec): Facts =
+    Facts(spec.jvmState, spec.addedFiles.keySet, spec.nodeJars, spec.settings, spec.context)
+
+  /** As they are published, or with their group in front, as `--packages` names them. */
+  private val LibraryJar = Seq(
+    "iceberg-(spark-runtime|(aws|azure|gcp)-bundle)",
+    "delta-(spark|storage)",
+    "hadoop-(aws|azure)",
+    "bundle|aws-java-sdk-bundle|analyticsaccelerator-s3|wildfly-openssl|antlr4-runtime"
+  ).mkString("""([\w.]+_)?(""", "|", """)([-_]\d.*)?\.jar""").r
+
+  private val OfOneJob = """spark\.(app|carpool|executorEnv|python)\..*""".r
+
+  /** It becomes the default of the tasks' JVM. */
+  private def zoneOf(stage: Facts) = stage.settings.filter(_._1 == SparkSettings.JVM_TIME_ZONE)
+
+  private def holdsClasses(name: String): Boolean =
+    name.matches("""(?i)META-INF/.*|.*\.(jar|class)""")
+}
