@@ -64,7 +64,7 @@ Only a failed program that prints over 32 kB in 3 s loses any, and the command s
 ## Variables
 
 In client mode Spark's driver has the submitter's whole environment, and `os.environ.get("DAY", default)` would silently give other rows without it. But ours would pass through the journal, and an Airflow worker's holds the keys to everything.
-So all are passed but the machine's own, Airflow's own and those that look secret, and the warning names the last. That is a guess by name and by value: a password in a variable named `X` is passed. They are not part of a program's identity, since Airflow changes some for each try.
+So all are passed but the machine's own, Airflow's own and those that look secret, and the warning names the last. That is a guess by name and by value: a password in a variable named `X` is passed. Inherited ones are not part of a program's identity, since they differ between a scheduler's tries and workers.
 
 ## Overhead
 
@@ -92,8 +92,19 @@ The nodes do not store a part twice, so the second submission of that environmen
 `tools/airflow-check` runs one DAG with Airflow 3.4.1 on stock Spark and on a pool, from Oslo, with a packed environment and both deploy modes. Airflow kills the first tries of two tasks that append. All 20,215 rows of the five tables were equal.
 It uses `airflow dags test`, not a scheduler, and stock Spark runs in local mode.
 
+## Three silent faults of the first version
+
+- **A changed `spark.yarn.appMasterEnv.DS` under one run id was taken for a retry,** so the second date was never written and the command ended with 0. We had kept all variables out of a program's identity for the sake of Airflow's few.
+  Now those given as settings, except `AIRFLOW_CTX_*`, leave a digest among the job's settings, and the pool's rule for changed settings applies. A new field in the job would have changed a stored format.
+  Comparing inherited variables too would refuse every retry from another pod or service instance. The cost: a job with a run id and such variables does not get the process that is started in advance.
+- **`DATA_HOME`, `SPARK_ENV` and `JOB_OPTS` were dropped without a word,** by patterns such as `\w+_HOME`. The silent list now has real names and a few tools' own prefixes. What would misdirect a node but may be missed, such as `PYTHONPATH`, is named in the warning.
+  We do not pass `PYTHONPATH`, since it often leads to another Spark's PySpark.
+- **`--hiveconf hive.cli.print.header=true` printed no header,** because it became a Hadoop setting, which a script's session does not read. It now sets `spark.sql.cli.print.header`.
+
 ## Left open
 
+- Two commands under one run id that differ only in an inherited variable count as one.
+- A `--hivevar` whose value names another is refused.
 - A retry with a packed environment maps again, because the interpreter's path is in the names of its stages.
 - A `-D` flag other than the time zone is refused. It could be honoured for jobs that have executors of their own.
 - A file on HDFS is fetched by the client each time, in a JVM of its own.

@@ -1,6 +1,8 @@
 package carpool.cli.submit;
 
 import carpool.cli.command.Location;
+import carpool.link.Digest;
+import carpool.metadata.common.Json;
 import carpool.metadata.common.UserError;
 import carpool.metadata.jobs.ApplicationSpec.Form;
 import carpool.metadata.jobs.RestartOptions;
@@ -34,6 +36,7 @@ public final class Translation {
   public static final String RESTARTABLE = "spark.carpool.restartable";
   public static final String FORGET_WRITES = "spark.carpool.forgetWrites";
 
+  private static final String VARIABLES_DIGEST = "spark.carpool.variablesDigest";
   private static final String PYTHON = "PYSPARK_PYTHON";
   private static final String DRIVER_PYTHON = "PYSPARK_DRIVER_PYTHON";
   private static final String DRIVER_MEMORY = "spark.driver.memory";
@@ -51,6 +54,7 @@ public final class Translation {
   private final Map<String, Set<String>> refusedByReason = new LinkedHashMap<>();
   private final Map<String, String> variables = new TreeMap<>();
   private List<String> withheld = List.of();
+  private List<String> leftOut = List.of();
   private final Set<String> files = new LinkedHashSet<>();
   private final List<String> archives;
   private final Map<String, String> packageSettings;
@@ -74,6 +78,7 @@ public final class Translation {
     sql = given.isSql() ? SqlOptions.parse(given.rest()) : null;
     if (sql != null) {
       settings.putAll(sql.settings());
+      takeHeader();
     }
     refuseOptions();
     form = formOfProgram();
@@ -106,12 +111,37 @@ public final class Translation {
     variables.putAll(takeAll("spark.kubernetes.driverEnv."));
     variables.putAll(takeAll("spark.yarn.appMasterEnv."));
     python = takePython();
+    if (form == Form.PYTHON && variables.remove("PYTHONPATH") != null) {
+      ignored.add("the driver's PYTHONPATH (ship modules with --py-files)");
+    }
+    identifyByVariables();
     takeTimeZone(zone);
     inheritVariables();
     settings.computeIfPresent(
         DRIVER_MEMORY, (key, size) -> size.matches("\\d+") ? size + "m" : size);
     List.copyOf(settings.keySet()).forEach(this::classify);
     requireNothingRefused();
+  }
+
+  /** Spark's own setting for a header is the one that reaches a script's session. */
+  private void takeHeader() {
+    if (takeFlag("spark.hadoop.hive.cli.print.header", false)
+        | takeFlag("spark.hive.cli.print.header", false)) {
+      settings.put("spark.sql.cli.print.header", "true");
+    }
+  }
+
+  /**
+   * The pool tells a retry from a changed program by its settings, not its variables. So those that
+   * were given as settings leave a digest among them, except Airflow's, which differ for each try.
+   */
+  private void identifyByVariables() {
+    Map<String, String> lasting = new TreeMap<>(variables);
+    lasting.keySet().removeIf(name -> name.startsWith("AIRFLOW_CTX_"));
+    // Without a run id nothing is compared, and a setting would cost the job its early process.
+    if (runId != null && !lasting.isEmpty()) {
+      settings.put(VARIABLES_DIGEST, Digest.of(Json.toBytes(lasting)).hex());
+    }
   }
 
   private void refuseOptions() {
@@ -239,6 +269,7 @@ public final class Translation {
     if (!isCluster && form != Form.SQL) {
       var inherited = InheritedVariables.of(given.environment());
       withheld = inherited.withheld().stream().filter(it -> !variables.containsKey(it)).toList();
+      leftOut = inherited.leftOut().stream().filter(it -> !variables.containsKey(it)).toList();
       inherited.passed().forEach(variables::putIfAbsent);
     }
   }
@@ -315,12 +346,18 @@ public final class Translation {
     return Optional.empty();
   }
 
-  /** One line, if anything is ignored or withheld. */
+  /** One line, if anything is ignored, left out or withheld. */
   public Optional<String> warning() {
     List<String> sentences = new ArrayList<>();
     if (!ignored.isEmpty()) {
       sentences.add(
           "The pool sizes and tunes jobs itself, and ignores " + String.join(", ", ignored) + ".");
+    }
+    if (!leftOut.isEmpty()) {
+      sentences.add(
+          "The program does not get these variables of this machine: "
+              + String.join(", ", leftOut)
+              + (leftOut.contains("PYTHONPATH") ? ". Ship modules with --py-files." : "."));
     }
     if (!withheld.isEmpty()) {
       sentences.add(

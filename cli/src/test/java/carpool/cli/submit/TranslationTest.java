@@ -8,6 +8,7 @@ import carpool.cli.job.Shipping;
 import carpool.cli.night.JobOrder;
 import carpool.metadata.common.UserError;
 import carpool.metadata.jobs.ApplicationSpec;
+import carpool.metadata.jobs.Job;
 import carpool.metadata.jobs.SparkSettings;
 import carpool.metadata.spec.StoredFile;
 import java.io.IOException;
@@ -149,6 +150,43 @@ class TranslationTest {
   }
 
   @Test
+  void onlyTheMachinesOwnVariablesStayAndThoseThatMayMatterAreNamed() throws IOException {
+    String[] own = {"DATA_HOME", "SPARK_ENV", "JOB_OPTS", "HADOOP_ROOT", "PYTHON_ENV", "SSL_MODE"};
+    List.of(own).forEach(name -> environment.put(name, "1"));
+    List.of("JAVA_HOME", "SPARK_HOME", "SPARK_LOCAL_IP", "HADOOP_CONF_DIR", "PYSPARK_PYTHON")
+        .forEach(name -> environment.put(name, "/none"));
+    assertThat(submit("a.py").variables()).containsKeys(own).hasSize(own.length + 1);
+    assertThat(submit("a.py").warning()).isEmpty();
+
+    environment.putAll(Map.of("PYTHONPATH", "/libs", "https_proxy", "x", "AIRFLOW_VAR_DS", "1"));
+    assertThat(submit("a.py").variables()).hasSize(own.length + 1);
+    assertThat(submit("a.py").warning().orElseThrow())
+        .contains(": AIRFLOW_VAR_DS, PYTHONPATH, https_proxy.");
+  }
+
+  @Test
+  void underARunIdAChangedVariableIsAChangedProgramUnlessItIsAirflows() throws Exception {
+    String line =
+        "-c spark.carpool.runId=r -c spark.yarn.appMasterEnv.DS=%s"
+            + " -c spark.yarn.appMasterEnv.AIRFLOW_CTX_TRY_NUMBER=%d %s";
+    Path script = write("a.py", "");
+    Job first = jobOf(line.formatted("d1", 1, script));
+
+    assertThat(ApplicationSpec.isSameProgram(first, jobOf(line.formatted("d1", 2, script))))
+        .isTrue();
+    assertThat(ApplicationSpec.isSameProgram(first, jobOf(line.formatted("d2", 1, script))))
+        .isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"--hiveconf ", "--conf spark.hadoop.", "--conf spark."})
+  void sparkSqlPrintsAHeaderIfHivesSettingAsksForOne(String start) throws IOException {
+    var words = List.of((start + "hive.cli.print.header=true -e x").split(" "));
+    assertThat(new Translation(new SparkArguments(words, true, environment), zone).settings())
+        .containsEntry("spark.sql.cli.print.header", "true");
+  }
+
+  @Test
   void filesAndArchivesAreShippedUnderTheirNamesAndTheRestIsThePrograms() throws Exception {
     try (var archive = new RandomAccessFile(write("env.tar.gz", "").toFile(), "rw")) {
       archive.setLength((32 << 20) + 1);
@@ -193,6 +231,12 @@ class TranslationTest {
   private Translation submit(String line) throws IOException {
     return new Translation(
         new SparkArguments(List.of(line.strip().split(" ")), false, environment), zone);
+  }
+
+  private Job jobOf(String line) throws Exception {
+    try (var staged = new StagedFiles()) {
+      return new SubmittedProgram(submit(line), staged).order().job();
+    }
   }
 
   private Path write(String name, String text) throws IOException {

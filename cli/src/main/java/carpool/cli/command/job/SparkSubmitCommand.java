@@ -208,6 +208,7 @@ public final class SparkSubmitCommand extends PoolCommand {
   private String inSparksWords(String message) {
     String plain =
         message
+            .replaceFirst("To keep that run, give --keep \\S+\\. ", "")
             .replace("--run-id", Translation.RUN_ID)
             .replace("--restartable", "--conf " + Translation.RESTARTABLE + "=true")
             .replaceAll(
