@@ -31,7 +31,11 @@ It also checked again only when transfers had halved since the last check. It mi
 ## Results
 
 `LinkGaugeTest` runs the driver's and the daemons' code on a simulated link with cards a tenth as fast. The readings are within 25% for 12 nodes at 5 and 800 Mbit/s, 40 at 10 and 800, and 600 at 100 Gbit/s.
-In `LinkRateTest` the figure follows a tenfold change, either way, within 45 s of transfers. `tools/link-rate-check` tries both on twelve real daemons.
+In `LinkRateTest` the figure follows a tenfold change, either way, within 45 s of transfers.
+
+`tools/link-rate-check` tries both on twelve real daemons with cards of 20 Mbit/s. In its one run the driver read 180 Mbit/s of 200 at its start. When the link narrowed to 20 it read 12 within about 35 s, and when it widened again it read 148 within about 20 s.
+**So it follows in time, but those two readings miss the 25%, and the check fails.** Each was the transfers' own rate. The gauge shares the link with them, and the figure is the greater of the two where the link carries their sum.
+Reading the pod's whole traffic during the gauge should mend that, and has not been tried.
 
 ## Limits
 
