@@ -4,6 +4,7 @@ One page for each bug. [The known issues](../../known-bugs/README.md) say how to
 
 ## Open
 
+- [Open: a job waits 90 s for the holders of a chunk](job-waits-90-seconds-for-a-chunks-holders.md)
 - [Open: A program fails if it changes exactly one byte of its copy of an added file](one-changed-byte-of-an-added-file-passes-for-damage.md)
 - [Open: A restarted program maps again after `rand()` or a sample without a seed](restarted-program-maps-again-with-bad-lines-or-rand.md)
 - [Open: Small shuffles send more than 1.5 times their computed load](small-shuffles-exceed-their-load.md)
@@ -32,7 +33,6 @@ One page for each bug. [The known issues](../../known-bugs/README.md) say how to
 - [A sync doubled a renamed day if the table had equal snapshots](renamed-day-among-equal-snapshots-is-loaded-twice.md)
 - [An LZ4 or Snappy file that was cut after a block and a line loaded in part](snappy-file-that-is-cut-after-a-line-loads-in-part.md)
 - [A stuck task that may have side effects was awaited for ever](stuck-task-with-side-effects-is-awaited-for-ever.md)
-- [A job waited 90 s for the holders of a chunk](job-waits-90-seconds-for-a-chunks-holders.md)
 - [A random script or function that ran only once got no note that P1 cannot apply](random-script-that-runs-once-gets-no-note.md)
 - [Python kept its time zone once a script had cached an RDD](python-keeps-its-zone-after-an-rdd-is-cached.md)
 - [A sink lost its files if an option of its own named an unshared folder](sink-with-a-folder-option-of-its-own-loses-files.md)

@@ -1,4 +1,4 @@
-# A job waited 90 s for the holders of a chunk
+# Open: a job waits 90 s for the holders of a chunk
 
 **Found by** the testing of the core.
 
@@ -13,9 +13,11 @@ The 30 s came later (`633b467fc`), for tasks that run and [are denied a file](..
 - After a power cut, the driver may start a minute before two other machines do. Their jobs must resume.
 - An input waits 60 s before it may use a node that is reserved for a stage which is suspected of crashes.
 
-**Fix.** The 30 s count only while none of those three applies (`NetworkHealth.haveAllGoneDown`): every holder is silent, this driver has heard from each before, and ZooKeeper has a quorum.
+**A fix that was not enough.** The 30 s count only while none of those three applies (`NetworkHealth.haveAllGoneDown`): every holder is silent, this driver has heard from each before, and ZooKeeper has a quorum.
 Otherwise the input still waits 90 s. So does one that has a single holder, because one machine's reboot should fail no job.
 
 **Test.** `RerunsTest.anInputWhoseHoldersHaveGoneDownFailsAfterThirtySeconds`.
 
 **Cost.** A job now fails if all holders of a chunk reboot at once and take between 30 and 90 s. That is what the guarantee says.
+
+**What is left.** [The script](../../known-bugs/job-waits-90-seconds-for-a-chunks-holders/README.md) then still saw the job fail after 112 s, in one run on a very busy host. The cause has not been found. One guess is that a sampling run and the stage each wait in turn.
