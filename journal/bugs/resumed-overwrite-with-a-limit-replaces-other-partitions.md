@@ -16,7 +16,7 @@
 
 A repeat that would leave one out fails before its commit, names the partitions, and asks what became of the statement.
 
-**Test.** `InterruptedWriteTest.anOverwriteIsRepeatedOnlyIfItReplacesAllThePartitionsOfItsEarlierTry`, for both kinds of table. It has not been run without the check.
+**Test.** `InterruptedWriteTest.anOverwriteIsRepeatedOnlyIfItReplacesAllThePartitionsOfItsEarlierTry`, for both kinds of table. It was seen to fail without the check.
 
 **Cost.** A dynamic overwrite in a script lists its new files and makes two more transactions in the journal. A refused repeat has already run its tasks.
 

@@ -14,4 +14,4 @@
 
 **Fix.** The program gets the first attempt's time too: see [one clock for a retry](../retry-clock.md), which also has the cost and the limits.
 
-**Test.** `InterruptedWriteTest.aScriptThatFollowsAProgramOfARetryHasTheFirstAttemptsTime`. It has not been run without the fix.
+**Test.** `InterruptedWriteTest.aScriptThatFollowsAProgramOfARetryHasTheFirstAttemptsTime`. It was seen to fail when the script was given the real clock.

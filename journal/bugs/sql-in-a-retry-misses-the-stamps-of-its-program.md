@@ -16,4 +16,4 @@
 
 **Fix.** The program gets the first attempt's time too: see [one clock for a retry](../retry-clock.md), which also has the cost and the limits.
 
-**Test.** `RetriesTest.aProgramAndTheJobThatNeedsItHaveOneClockInARetry` and `aJobFollowsAProgramThatReadsPythonsClockOnlyOnRequest`. They have not been run without the fix.
+**Test.** `RetriesTest.aProgramAndTheJobThatNeedsItHaveOneClockInARetry` and `aJobFollowsAProgramThatReadsPythonsClockOnlyOnRequest`. Both were seen to fail without the fix.
