@@ -208,7 +208,7 @@ public final class SparkSubmitCommand extends PoolCommand {
   private String inSparksWords(String message) {
     String plain =
         message
-            .replaceFirst("To keep that run, give --keep \\S+\\. ", "")
+            .replaceFirst("To keep that run, give --done \\S+\\. ", "")
             .replace("--run-id", Translation.RUN_ID)
             .replace("--restartable", "--conf " + Translation.RESTARTABLE + "=true")
             .replaceAll(
