@@ -8,6 +8,8 @@
 
 **Fix.** The option itself says that the catalog may be old, so the first node that accepts it always fails them (`CatalogAcceptance`). It also records the nodes that have yet to join. One of those that accepts later fails nothing, so the programs that were submitted in between go on.
 
+**A race in the first version.** A node that had joined just before the acceptance stayed on that list, so its acceptance of a later backup failed nothing. The accepting node now strikes off all members, and each node strikes itself off once it is a member, which covers both orders.
+
 **Not chosen.** A record of the nodes that *have* accepted looks simpler. But a backup holds that record too, and a node that had joined without the option would take a second restore for the rest of the first.
 
 **Tests.** `WrongCatalogTest.theProgramsThatAnAcceptedBackupListsAsUnfinishedAreNotRun` was seen to fail without the fix. It used to expect that a catalog with all the node's stamps keeps its programs, which was the bug. `aNodeThatAcceptsLaterFailsNoNewerProgramUnlessItHasJoinedSince` covers the record.

@@ -38,7 +38,7 @@ public final class CatalogAcceptance {
     stopAwaiting(node, awaited -> awaited.contains(node) ? awaited : Set.copyOf(all));
   }
 
-  /** For a node that has found the catalog to fit, and so had nothing to accept. */
+  /** For a node that is a member of the pool, and so has nothing left to accept. */
   public void noteJoined(int node) {
     if (nodesIn(read()).contains(node)) {
       stopAwaiting(node, awaited -> awaited);

@@ -131,6 +131,11 @@ public final class Node implements AutoCloseable {
     }
     resources.add(
         StoreMaintenance.awaitZooKeeper(() -> pool.membership().join(self, JavaEdition.OWN)));
+    StoreMaintenance.awaitZooKeeper(
+        () -> {
+          pool.journal().acceptance().noteJoined(self.id());
+          return null;
+        });
     // Another node may have joined since the check, or may do so while this one is cut off.
     resources.add(
         pool.membership()

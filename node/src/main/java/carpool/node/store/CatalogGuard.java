@@ -139,13 +139,14 @@ public final class CatalogGuard {
         LOG.warn("joining whatever catalog ZooKeeper has, as the operator asked");
         List<Integer> all = pool.spec().nodes().stream().map(NodeSpec::id).toList();
         pool.journal().acceptance().accept(self.id(), all);
+        // Those that become members after this look say so themselves.
+        pool.membership().live().forEach(pool.journal().acceptance()::noteJoined);
         unjudgedBlobs.clear();
         raise(pool, Occasion.ADOPTION);
         Files.deleteIfExists(folder.acceptCatalogFile());
       } else {
         joinIfItFits(pool);
         keepUnlistedBlobs(pool);
-        pool.journal().acceptance().noteJoined(self.id());
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);

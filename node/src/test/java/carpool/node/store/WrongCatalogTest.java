@@ -151,6 +151,23 @@ class WrongCatalogTest {
     assertThat(statesOnceAcceptedBy(2)).containsExactly("FAILED", "QUEUED");
   }
 
+  @Test
+  void aNodeThatWasAMemberAtOneAcceptanceFailsTheProgramsAtTheNext() throws Exception {
+    nodes.start(0, 2);
+    submitInvoiceAndSums("monday");
+    assertThat(statesOnceAcceptedBy(1)).containsExactly("FAILED", "QUEUED");
+    try (Pool pool = Pool.connect(nodes.dir)) {
+      var program =
+          new ApplicationSpec(ApplicationSpec.Form.PYTHON, "p.py", List.of(), "python", "/");
+      pool.journal()
+          .submit(new Night("tuesday", List.of(program.toJob("tax", Map.of())), 0, true, false, 0));
+
+      nodes.stop(2);
+      statesOnceAcceptedBy(2);
+      assertThat(pool.journal().job("tax").orElseThrow().state().name()).isEqualTo("FAILED");
+    }
+  }
+
   private void submitInvoiceAndSums(String night) throws Exception {
     var program =
         new ApplicationSpec(ApplicationSpec.Form.PYTHON, "p.py", List.of(), "python", "/");
