@@ -134,6 +134,23 @@ class OneExecutorTest {
     assertThat(pool.carpool(command).succeeds().out()).isEqualTo("2\n");
   }
 
+  @Test
+  void aCommandOfAPythonTaskHasTimeToFinish() {
+    Path file = pool.folder().root().resolve("uploaded.txt");
+    String program =
+        """
+        import subprocess, sys
+        from pyspark import SparkContext
+        def upload(path):
+            subprocess.Popen(["sh", "-c", 'sleep 6; echo oslo > "$0"', path], start_new_session=True)
+        SparkContext.getOrCreate().parallelize([sys.argv[1]], 1).foreach(upload)
+        """;
+
+    pool.carpool("run", pool.folder().write("uploader.py", program), "--", file).succeeds();
+
+    assertThat(file).hasContent("oslo");
+  }
+
   /** Otherwise the command would last until its worker had been idle for a minute. */
   @Test
   void theCommandsOfPythonTasksEndWithTheirJob() {

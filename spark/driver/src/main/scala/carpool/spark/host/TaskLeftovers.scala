@@ -26,7 +26,7 @@ private final case class TaskLeftovers(lostHooks: Option[String], killedCommands
 private object TaskLeftovers {
 
   /** An executor that is paused does its part later. */
-  private val TimeToAnswer = 5.seconds
+  private val TimeToAnswer = ProgramEnd.TimeToStop + 4.seconds
 
   /**
    * Blocks until the program's own executors have ended, with all that they have started.

@@ -25,8 +25,8 @@ object ProgramEnd {
   private val runs = new MapMaker().weakKeys.makeMap[ProgramClassLoader, Long]()
   private val endedRuns = ConcurrentHashMap.newKeySet[Long]()
 
-  /** For the workers to end by themselves. */
-  private val TimeToStop = 1.second
+  /** For the workers to end by themselves, and for a command to finish with the rows that it was given. */
+  val TimeToStop: FiniteDuration = 10.seconds
 
   /** Call it before a task runs any of the program's code. */
   def expect(run: Long, loader: ProgramClassLoader): Unit = runs.put(loader, run)
