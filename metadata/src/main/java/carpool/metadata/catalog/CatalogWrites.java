@@ -42,8 +42,16 @@ public final class CatalogWrites {
 
   /** The tables that a program has written, dropped or renamed, under all their names. */
   public static Stream<String> changedTables(WriteLog log) {
-    Stream<String> renamed = targets(log, RENAME).flatMap(names -> Stream.of(names.split(" to ")));
-    return Stream.concat(targets(log, CREATE, APPEND, OVERWRITE, DROP), renamed).distinct();
+    return Stream.concat(targets(log, CREATE, APPEND, OVERWRITE, DROP), renamed(log)).distinct();
+  }
+
+  /** The tables that a program has dropped or renamed, under all their names. */
+  public static Stream<String> droppedOrRenamedTables(WriteLog log) {
+    return Stream.concat(targets(log, DROP), renamed(log));
+  }
+
+  private static Stream<String> renamed(WriteLog log) {
+    return targets(log, RENAME).flatMap(names -> Stream.of(names.split(" to ")));
   }
 
   /** Whether a program has overwritten, dropped or renamed that table. */

@@ -127,6 +127,8 @@ final class LateRetry {
     WriteLog writes = restored.program().writes();
     List<String> lost =
         new ArrayList<>(SavedTables.replacedByOthers(documents, restored, List.of()));
+    // The log does not say what it left under these names, and a later run may have reused them.
+    CatalogWrites.droppedOrRenamedTables(writes).forEach(lost::add);
     if (writes.isEmpty() || !CatalogWrites.areAllOf(writes)) {
       lost.add("places outside the pool's tables");
     }

@@ -59,6 +59,17 @@ class LateRetryTest extends OneKeeper {
   }
 
   @Test
+  void soDoesATableThatEachNightDropsAndCreates() {
+    assertIsInDoubtAfter(new Write("drop table", "staging"), new Write("create table", "staging"));
+  }
+
+  @Test
+  void soDoesATableThatEachNightRenamesIntoPlace() {
+    assertIsInDoubtAfter(
+        new Write("create table", "tmp"), new Write("rename table", "tmp to staging"));
+  }
+
+  @Test
   void soDoAnEditAPathAndAnOutputThatAJobReads() {
     failMondayAndRunTuesday();
     assertIsInDoubt(edited(billing), after);
@@ -100,6 +111,30 @@ class LateRetryTest extends OneKeeper {
     nights.fail(after);
     nights.run("tuesday").submit(billing, after);
     List.of(billing, after).forEach(nights::writeAndComplete);
+  }
+
+  /** Billing makes these writes on both days, so staging is left with none of Monday's rows. */
+  private void assertIsInDoubtAfter(Write... writes) {
+    for (String day : List.of("monday", "tuesday")) {
+      nights.run(day).submit(billing, after);
+      nights.write(billing);
+      for (Write write : writes) {
+        nights.update(
+            billing,
+            now -> now.withProgram(now.program().withWrites(it -> it.begin(write).confirm(write))));
+      }
+      nights.complete(billing);
+      pool.catalog().commit(Samples.table("staging", 1));
+      if (day.equals("monday")) {
+        nights.fail(after);
+      } else {
+        nights.writeAndComplete(after);
+      }
+    }
+
+    assertIsInDoubt(billing, after);
+    assertThat(nights.run("monday").done("billing").submit(billing, after))
+        .containsExactly(COMPLETE, QUEUED);
   }
 
   private void assertIsInDoubt(Job... jobs) {
