@@ -21,25 +21,31 @@ private object ReplacedPartitions {
       )
 
   /** The option that has a script's write checked just before its commit. */
-  def check(): Option[(String, String)] =
+  def check(target: String): Option[(String, String)] =
     for (recorder <- WriteRecorder.current if recorder.statementMark.nonEmpty)
-      yield StagedCommitProtocol.checkedBy(requireAndRecord(recorder, _))
+      yield StagedCommitProtocol.checkedBy(requireAndRecord(recorder, target, _))
 
   /**
    * The statement's confirmation forgets the record, and so does a try that knows of no effect.
+   * A multi-insert has several writes, so the record names each one's target and try.
    *
+   * @param target the table's name, or else the path
    * @param written the folders with new files, relative to the target
    */
-  def requireAndRecord(recorder: WriteRecorder, written: Seq[String]): Unit = {
+  def requireAndRecord(recorder: WriteRecorder, target: String, written: Seq[String]): Unit = {
+    val place = Script.digestOf(target).take(32) // A path may hold a password.
     val folders = written.filter(_.nonEmpty).sorted
     val digest = s"${folders.size} partitions (${Script.digestOf(folders.mkString("\n")).take(32)})"
     for (progress <- Option(recorder.state.script)) {
       val earlier = Memo.decode(progress.memos).collect {
-        case Memo(at, Memo.Replaced, partitions) if at == progress.confirmed => partitions
+        case Memo(at, Memo.Replaced, `place` +: mark +: partitions)
+            if at == progress.confirmed && mark != recorder.fileMark =>
+          partitions
       }
       val leftOut = earlier.flatten.distinct.diff(digest +: folders)
       if (leftOut.nonEmpty) throw new LeftOut(leftOut.take(5).mkString(", "))
-      Memo.add(recorder, Memo.Replaced, if (folders.size > MaxListed) Seq(digest) else folders)
+      val listed = if (folders.size > MaxListed) Seq(digest) else folders
+      Memo.add(recorder, Memo.Replaced, place +: recorder.fileMark +: listed)
     }
   }
 }

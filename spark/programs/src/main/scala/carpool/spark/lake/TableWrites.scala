@@ -35,7 +35,10 @@ object TableWrites {
           files.catalogTable.foreach(InterruptedWrite.expect(_, files.mode == SaveMode.Append))
           val check =
             if (files.mode == SaveMode.Append) files.catalogTable.flatMap(checkOfAppend(_, Nil))
-            else if (overwritesDynamically(files)) ReplacedPartitions.check()
+            else if (overwritesDynamically(files))
+              ReplacedPartitions.check(
+                files.catalogTable.fold(s"${files.outputPath}")(_.qualifiedName)
+              )
             else None
           StagedCommitProtocol.withIntent(files.copy(options = files.options ++ check))
         case withHiveSerDe: InsertIntoHiveTable =>
@@ -43,7 +46,8 @@ object TableWrites {
           val check =
             if (!withHiveSerDe.overwrite)
               checkOfAppend(withHiveSerDe.table, staticFolders(withHiveSerDe))
-            else if (withHiveSerDe.partition.values.exists(_.isEmpty)) ReplacedPartitions.check()
+            else if (withHiveSerDe.partition.values.exists(_.isEmpty))
+              ReplacedPartitions.check(withHiveSerDe.table.qualifiedName)
             else None
           for ((key, value) <- check) withHiveSerDe.hiveTmpPath.hadoopConf.set(key, value)
           write
