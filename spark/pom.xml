@@ -12,7 +12,7 @@
 
   <dependencies>
     <dependency>
-      <!-- The command line lends its copy to the loader alone, so that a job can bring its own. -->
+      <!-- Only the loader and the resident executor get it, from lib/node, so that a job can bring its own. -->
       <groupId>net.java.dev.jna</groupId>
       <artifactId>jna</artifactId>
       <version>5.17.0</version>

@@ -38,4 +38,6 @@ That misses a SIGKILL from `/bin/kill`, or from a parent that was busy a moment 
 **Cost.** These are single runs on a host with twice as many busy threads as cores, where each stop waits for a core. 20 million lines through `awk` took 4.0 s against 3.2, and through Python to a child 5 million took 2.8 s against 2.4.
 A loop that starts 1,000 processes took 11 s against 3.8. A traced script cannot gain privileges with `sudo`, or run a debugger. `--env SCRIPT_TRACE=0` switches the tracing off.
 
+**The fix was briefly lost.** Another change took JNA out of Spark's jars, and each change had passed its tests alone. Executors then ran every script untraced, and said so only in the job's log. `StreamTest` found it. The resident executor now gets that jar as the loader does.
+
 **Limits.** An exit status inside a script is still the script's own business. Where `ptrace` is forbidden, the job runs untraced and its log says so.

@@ -3,12 +3,9 @@ package carpool.cli.command;
 import carpool.cli.host.Folders;
 import carpool.node.process.Jvm;
 import carpool.node.process.ParentCommand;
-import com.sun.jna.Platform;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
-import java.net.URI;
-import java.net.URL;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -114,11 +111,10 @@ public final class Child {
     return runSpark(Jvm.installed().withHadoop(), mainClass, SPARK_HEAP_BYTES, arguments);
   }
 
-  /** The same with JNA, which is kept out of Spark's jars, where it would hide a job's own. */
+  /** The same with JNA. */
   public static int runLoader(String mainClass, long extraHeapBytes, List<String> arguments)
       throws IOException, InterruptedException {
-    URL jna = Platform.class.getProtectionDomain().getCodeSource().getLocation();
-    Jvm jvm = Jvm.installed().withHadoop().withJar(Path.of(URI.create(jna.toString())));
+    Jvm jvm = Jvm.installed().withHadoop().withJna();
     return runSpark(jvm, mainClass, SPARK_HEAP_BYTES + extraHeapBytes, arguments);
   }
 

@@ -6,10 +6,13 @@ import carpool.metadata.spec.NodeSpec;
 import carpool.metadata.spec.SharedExecutor;
 import carpool.metadata.spec.SparkSite;
 import carpool.planner.Limits;
+import com.sun.jna.Platform;
 import com.sun.management.HotSpotDiagnosticMXBean;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
+import java.net.URI;
+import java.net.URL;
 import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -102,7 +105,10 @@ public final class Jvm {
     return new Jvm(home, environment, Stream.concat(settings.stream(), jars.stream()).toList());
   }
 
-  public Jvm withJar(Path jar) {
+  /** JNA is kept out of Spark's jars, where it would hide the version that a job brings. */
+  public Jvm withJna() {
+    URL location = Platform.class.getProtectionDomain().getCodeSource().getLocation();
+    Path jar = Path.of(URI.create(location.toString()));
     return new Jvm(
         home, environment, Stream.concat(Stream.of(jar.toString()), moreClasses.stream()).toList());
   }
@@ -204,8 +210,9 @@ public final class Jvm {
   /** The resident executor, which runs all tasks but those that need a JVM of their own. */
   public List<String> executor(
       Path poolDir, SparkSite site, String driverUrl, ExecutorFiles files) {
-    return executor(
-        sparkFlags(residentHeapBytes(site, driverUrl)), poolDir, site, driverUrl, files);
+    // It traces the scripts of streaming jobs through JNA, and runs no job's jars.
+    return withJna()
+        .executor(sparkFlags(residentHeapBytes(site, driverUrl)), poolDir, site, driverUrl, files);
   }
 
   /** It may grow to the resident's heap, less what the site's other executors take while idle. */
