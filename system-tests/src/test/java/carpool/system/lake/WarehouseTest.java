@@ -46,7 +46,14 @@ class WarehouseTest {
       pool.export(
           "HADOOP_CONF_DIR",
           team.resolve("conf").write("hive-site.xml", metastore.hiveSite()).getParent());
-      List<String> commands = blocksOf(guide, "sh");
+      team.write("rules.py", "RATE = 7\n");
+      team.write("billing.py", "import rules\nprint(rules.RATE)\n");
+      type(pool, team, "python3 -m zipfile -c rules.zip rules.py; rm rules.py");
+      // `type` sets the PATH itself, and tools/airflow-check tries a packed environment.
+      List<String> commands =
+          blocksOf(guide, "sh").stream()
+              .filter(block -> !block.contains("export PATH=") && !block.contains("--archives"))
+              .toList();
       commands.forEach(command -> type(pool, team, command));
       assertThat(pool.report().job("silences").json().findValues("shared_by"))
           .anyMatch(sharers -> sharers.asInt() == 2);
@@ -74,7 +81,9 @@ class WarehouseTest {
 
   private static void type(TestPool pool, FileTree folder, String commands) {
     String shell = "cd \"$0\"; launcher=(\"$@\"); carpool() { \"${launcher[@]}\" \"$@\"; }\n";
-    pool.carpoolUnder(List.of("bash", "-ec", shell + commands, "" + folder.root())).succeeds();
+    String path = "PATH='%s/bin':$PATH\n".formatted(Host.ROOT);
+    pool.carpoolUnder(List.of("bash", "-ec", shell + path + commands, "" + folder.root()))
+        .succeeds();
   }
 
   private static CompletableFuture<Outcome> stock(
