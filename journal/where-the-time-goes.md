@@ -90,6 +90,32 @@ In simulation the copy was launched 728 times in 150 s, and now once (`ExcludedH
 2. **"Much slower than its peers" excludes sound nodes** on unequal machines with slow disks, and a lost machine lifts the cap on moved tasks for the whole pod. Together they probably explain the extra bytes.
 3. Only then can the two idle minutes and the real tails be measured.
 
+## The coded night, on one host
+
+This is the only complete night here, and the only coded one: 30 million rows on 15 nodes, which share 32 cores and a link of 294 Mbit/s. It is one run of `4f11e4c7`, and all 40 outputs of the next night equalled DuckDB's.
+Its limit is the processor time that it used, divided by the cores. That is the limit for this code, and not for the best possible code.
+
+| | The cold night | The next night |
+|---|--:|--:|
+| Seconds | 75 | 35 |
+| The limit, which the cores set | 59 | 26 |
+| Seconds that the link needed | 29 | 9 |
+| Processor seconds of executors, daemons and the driver | 1,574, 263, 50 | 687, 104, 34 |
+| The cores' time: computing | 72% | 68% |
+| In a task, but not computing | 11% | 12% |
+| Free with no task, while the link had room | 11% | 18% |
+| Free with no task, while the link was over 80% full | 6% | 0% |
+| The tail of a stage: typical, and the longest | 0.5 s, 9 s | 0.2 s, 24 s |
+
+| Phase | Cold: half, 90% and all of the nodes | A typical task, and the slowest 1% | Next: half, 90% and all | A typical task, and the slowest 1% |
+|---|--:|--:|--:|--:|
+| Samples | 38, 39, 39 | 0.16, 1.0 | 13, 14, 14 | 0.05, 0.1 |
+| Maps of tables | 70, 70, 70 | 0.28, 1.5 | 31, 31, 31 | 0.08, 0.3 |
+| Later maps | 74, 74, 74 | 0.31, 1.3 | 35, 35, 35 | 0.23, 0.7 |
+| Writing outputs | 73, 74, 75 | 0.36, 4.9 | 34, 35, 35 | 0.30, 2.4 |
+
+**At this size the machines are busy, and the night has no tail.** Both nights are within 1.4 times their limit, so only less work will shorten them. The cold night's last task took its usual 0.3 s, and was last because its job's earlier stages ended at 74 s.
+
 ## Repeating this
 
 On one host, `benchmarks/bin/night carpool WORK --link 294 --timeline` prints these figures for the coded night. On many machines, follow [the guide](../docs/many-machines.md) with `--coding auto` for `run`,
