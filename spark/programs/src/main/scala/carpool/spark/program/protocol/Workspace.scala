@@ -29,6 +29,7 @@ import org.apache.spark.scheduler.carpool.Retiring
  * @param interpreter for its Python functions
  * @param redactor knows the job's passwords
  * @param libraries holds its jars, if it shares those with other jobs
+ * @param isShared whether it is such a holder of jars
  */
 final class Workspace(
     files: ShippedFiles,
@@ -37,13 +38,14 @@ final class Workspace(
     settings: Seq[(String, String)],
     interpreter: String,
     val redactor: Redactor,
-    libraries: Option[Workspace] = None
+    libraries: Option[Workspace] = None,
+    isShared: Boolean = false
 ) extends Serializable {
   @transient private var unpacked: UnpackedFiles = _
   @transient private var damage: DamagedFileException = _
   @transient private lazy val addedLater = mutable.Buffer.empty[Workspace.Added]
   @transient private lazy val replacement =
-    new Workspace(files, nodeJars, added, settings, interpreter, redactor, libraries)
+    new Workspace(files, nodeJars, added, settings, interpreter, redactor, libraries, isShared)
 
   /** For an executor whose jobs all have the same jars. They share the classes of the first. */
   @transient lazy val onLibraries: Workspace = {
@@ -54,7 +56,8 @@ final class Workspace(
         Map.empty,
         Nil,
         "",
-        Redactor.NONE
+        Redactor.NONE,
+        isShared = true
       )
     )
     shared.folder // It takes the working folder.
@@ -71,7 +74,9 @@ final class Workspace(
     unpacked = files.unpackInto(made)
     Archives.unpackIn(made, files.names, made.resolve(interpreter).normalize)
     writeAll(made, added)
-    Workspace.Modules.foreach { case (name, bytes) => write(made.resolve(name), () => bytes) }
+    // Python looks in the executor's working folder first, and its workers work where their module lies.
+    if (!isShared)
+      Workspace.Modules.foreach { case (name, bytes) => write(made.resolve(name), () => bytes) }
     Workspace.collectNowAndThen(files.bytes)
     made
   }
