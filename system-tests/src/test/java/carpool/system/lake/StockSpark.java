@@ -26,7 +26,8 @@ public final class StockSpark {
             .toList();
     Map<String, String> variables =
         Map.of(
-            // With only the first compiler the code cache is 48 MB, and the JVM reports on stdout when it is full.
+            // With only the first compiler the code cache is 48 MB, and the JVM reports on stdout
+            // when it is full.
             "SPARK_SUBMIT_OPTS",
             "-XX:ReservedCodeCacheSize=240m",
             "TZ",
