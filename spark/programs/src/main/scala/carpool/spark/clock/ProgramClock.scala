@@ -50,7 +50,8 @@ object ProgramClock {
 
   /** Spark's own function is usually called as `F.now()` or `functions.now()`. */
   private val OtherClock =
-    ("""\b(?!(?:s?[fF]|functions\$?)\.)[\w$]+\.(?:now|utcnow|today)\b|Timestamp\(['"]now""" +
+    ("""\b(?!(?:s?[fF]|functions\$?)\.)[\w$]+\.(?:now|utcnow|today)\b""" +
+      """|(?:Timestamp|to_datetime|datetime64)\(['"](?:now|today)""" +
       """|\btime(?:_ns)?\(\)|\btime\.(?:strftime|gmtime|localtime|ctime)\b""" +
       """|System\.currentTimeMillis|Calendar\.getInstance|util\.Date\.<init>\(\)""").r
 

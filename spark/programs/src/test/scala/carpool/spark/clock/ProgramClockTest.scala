@@ -18,6 +18,8 @@ class ProgramClockTest {
       "datetime.now(timezone.utc)",
       "dt.date.today()",
       "pd.Timestamp('now')",
+      "pd.to_datetime('now', utc=True)",
+      "np.datetime64('today')",
       "int(time.time())",
       "time.strftime('%F')",
       "while spark.sql('SELECT now()').first()[0] < end: time.sleep(5)",
