@@ -58,7 +58,7 @@ suspected, and retried all the partitions that shared a task when one of them th
 | A list of the sinks that are unsafe | Any sink that is not on it silently doubles rows |
 | **No repeats within a recorded write, unless the sink is known to be safe** | A sink with a sound commit protocol that we do not know fails needlessly when a node is lost |
 
-`SideEffects` chooses a stage's `Reruns`, and `Dispatch` obeys. The known sinks are files and Delta Lake. `foreach` is not a recorded write,
+`SideEffects` chooses a stage's `Reruns`, and `Dispatch` obeys. The known sinks are files, Delta Lake and Iceberg. Iceberg's tasks are started by Spark's own code, so `KnownSinks` knows them by the class of the write, where Delta Lake is known by its callers. `foreach` is not a recorded write,
 so it gets only what Spark gives it: no speculation, but a rerun after a loss. A task's result is stored on its node like a map output, so
 losing it before it is fetched also fails the write, although the rows were written.
 

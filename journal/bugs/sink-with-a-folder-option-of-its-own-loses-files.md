@@ -21,4 +21,9 @@ Letting only an executor's last running task report would save sending a neighbo
 **Cost.** Each task lists those paths twice, which was not timed. The files pass through the driver, so a write may leave 64 MiB, in equal shares for its tasks. Beyond that it fails, after its rows have been delivered.
 So does a program whose own folder is temporary, like any that leaves files there. Both can strike a sound sink that leaves a log in a folder which one of its options names.
 
-**Not covered.** A folder that no option names, or that begins with `..`.
+**It was not enough.** An option such as `prefix=b/part` names no file and no folder, so nothing was watched, and the files were lost as before. Matching the beginnings of names would have been the next guess of the same kind:
+a sink can as well use `out/%05d.csv`, or a folder that no option names. So a task now lists its whole working folder, and the JVM's where that is another. It leaves out a shipped Python environment, which has tens of thousands of files.
+The sinks that are known to save elsewhere (`KnownSinks`: Iceberg, Delta Lake, JDBC and Kafka) are not watched at all, so that a function which downloads a model into its working folder cannot fail them.
+Options now matter only where they lead out of that folder. One that begins with `..` fails the write if files appear there, and an absolute one is matched by the beginnings of names.
+
+Equal shares failed a write of 40 tasks of which one left 2 MB. Each node now has a reserve as well, which is 64 MiB divided among the nodes. Giving every task the whole 64 MiB would let a thousand tasks fill the driver's heap.

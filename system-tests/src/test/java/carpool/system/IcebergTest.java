@@ -30,6 +30,12 @@ class IcebergTest {
           .contains("copy-on-write MERGE rewrote 2 of 9 files")
           .contains("merge-on-read MERGE rewrote 0 of 10 files")
           .contains("shuffled by partition values: True");
+
+      Path losing = PROGRAM.resolveSibling("iceberg_lost_task.py");
+      Outcome survived =
+          pool.carpool("run", Iceberg.options("hadoop"), losing, "--", folder.resolve("losing"));
+      assertThat(survived.succeeds().out().lines())
+          .containsExactly("create lost a task: 4000 4000", "append lost a task: 8000 8000");
     }
   }
 }

@@ -37,6 +37,24 @@ class TouchWriter(DataSourceWriter):
         return WriterCommitMessage()
 
 
+class Prefixed(DataSource):
+    def writer(self, schema, overwrite):
+        return PrefixedWriter(self.options.get("prefix", "unnamed/part"))
+
+
+class PrefixedWriter(DataSourceWriter):
+    """The first row's file is larger than an equal share of what a write can bring back."""
+
+    def __init__(self, prefix: str):
+        self.prefix = prefix
+
+    def write(self, iterator):
+        Path(self.prefix).parent.mkdir(parents=True, exist_ok=True)
+        for row in iterator:
+            Path(f"{self.prefix}-{row.id}").write_bytes(bytes(0 if row.id else 17 << 20))
+        return WriterCommitMessage()
+
+
 def python(path: str) -> None:
     rows.write.format("Touch").mode("append").save(f"{path}/python")
 
@@ -69,3 +87,16 @@ except Exception as refusal:
 for folder in "kept", f"{unshared}/left":
     rows.write.format("Touch").option("folder", folder).mode("append").save()
 print("kept", *sorted(file.name for file in Path("kept").iterdir()))
+
+spark.dataSource.register(Prefixed)
+prefixed = rows.write.format("Prefixed").mode("append")
+prefixed.save()
+for prefix in "begun/part", f"{unshared}/begun/part":
+    prefixed.option("prefix", prefix).save()
+for folder in "unnamed", "begun":
+    print(folder, sum(file.stat().st_size for file in Path(folder).glob("part-0")) >> 20, len(list(Path(folder).glob("*"))))
+try:
+    prefixed.option("prefix", "../above/part").save()
+except Exception as refusal:
+    assert "outside their working folder" in str(refusal), refusal
+    print("above was refused")

@@ -55,8 +55,10 @@ class UnsharedSinksTest {
       assertThat(run.succeeds().out())
           .isEqualTo(
               "python was refused\ncreate was refused\nupdate was refused\nrelative was refused\n"
-                  + "kept 0 1 2 3 4 5 6 7\n");
-      assertThat(run.err()).contains("left files in " + own.resolve("left") + " on ");
+                  + "kept 0 1 2 3 4 5 6 7\nunnamed 17 8\nbegun 17 8\nabove was refused\n");
+      assertThat(run.err())
+          .contains("left files in " + own.resolve("left") + " on ")
+          .contains("left files in " + own.resolve("begun/part") + " on ");
     }
   }
 }

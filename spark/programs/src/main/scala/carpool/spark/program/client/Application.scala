@@ -102,6 +102,7 @@ private final class Application(inherited: Option[(Job, Workspace)]) {
   TodaysDate.setRun(launch.functionSalt, job.name, ApplicationSpec.isServer(job))
 
   KeptFiles.note = text => host(Request.Note(text))
+  KeptFiles.countNodes = () => pool.spec.nodes.size
   LocalSaves.current = Some(
     new LocalSaves(Path.of(sys.props("java.io.tmpdir")), Path.of("").toAbsolutePath, isShared)
   )

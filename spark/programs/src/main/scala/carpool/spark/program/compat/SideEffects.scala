@@ -11,6 +11,12 @@ object SideEffects {
   /** Delta Lake's tasks write files that count only once its log names them. */
   private val DeltaLake = "org.apache.spark.sql.delta."
 
+  private val isRepeatableSink = new ThreadScope(false)
+
+  /** @param isRepeatable whether a task of that sink has no effect until the write commits its result */
+  def inSink[T](isRepeatable: Boolean)(write: => T): T =
+    isRepeatableSink.withValue(isRepeatable)(write)
+
   /**
    * @param callSite such as "foreachPartition at billing.py:12"
    * @param hasForeachFunction whether the tasks hold one of the [[ForeachFunctions]]
@@ -20,7 +26,7 @@ object SideEffects {
 
   /** Tasks that write to a sink or run a `foreach` are repeated only in a restartable program. */
   def rerunsOfAction(isForeach: Boolean): Reruns =
-    recorderIf(isForeach || _.isWithinAWrite) match {
+    recorderIf(isForeach || _.isWithinAWrite && !isRepeatableSink.value) match {
       case Some(recorder) => if (recorder.isRestartable) Reruns.IF_LOST else Reruns.NEVER
       case None => if (isForeach) Reruns.IF_LOST else Reruns.FREELY
     }

@@ -150,9 +150,11 @@ private final class ShippedRDD(
       LocalProperties.Labels.foreach(Internals.propertiesOf(task).remove)
       Internals.propertiesOf(task).putAll((labels ++ opened.settings).asJava)
       // Python's relative paths lie in the first, and the JVM's in the second.
-      for (folder <- Set(cargo.current.folder, Path.of("").toAbsolutePath))
-        StrandedFiles.watchIn(own.context, folder)
-      opened.leftFiles.foreach(_.watchIn(own.context, cargo.current.folder))
+      val folders = Set(cargo.current.folder, Path.of("").toAbsolutePath)
+      folders.foreach(StrandedFiles.watchIn(own.context, _))
+      // No sink's JVM code runs in a resident executor, whose working folder is not a job's.
+      val ofJobs = if (cargo.place == Cargo.Resident) Set(cargo.current.folder) else folders
+      opened.leftFiles.foreach(_.watchIn(own.context, ofJobs, cargo.current.isUnwatched))
       if (mayHaveSideEffects) IdleTasks.watch(own.context)
       val mine = unpack[SplitWithFiles](input.split.get)
       opened.files.requireReachable(mine.files)

@@ -154,6 +154,16 @@ final class Workspace(
     loader
   }
 
+  /**
+   * Whether a file in the folder cannot be what a sink has left: the program has added it, perhaps
+   * while the sink ran, or it is the program's Python environment, which is long to list.
+   */
+  def isUnwatched(file: File): Boolean = file.toPath.startsWith(folder) && {
+    val name = s"${folder.relativize(file.toPath)}"
+    hasOwnPython && name == s"${Path.of(interpreter).normalize.getName(0)}" ||
+    synchronized(addedLater.exists(_.contains(name)))
+  }
+
   def hasOwnPython: Boolean = ApplicationSpec.isShipped(interpreter)
 
   def python: String =

@@ -7,6 +7,7 @@ import scala.collection.mutable
 import scala.jdk.CollectionConverters._
 
 import carpool.metadata.common.{DurableFiles, UserError}
+import carpool.spark.program.compat.ThreadScope
 import carpool.spark.program.sinks.LeftFiles.{Found, Report}
 import org.apache.spark.SparkContext
 
@@ -15,24 +16,27 @@ import org.apache.spark.SparkContext
  * sink has left in them is copied to the program's own, as if its tasks had run there.
  */
 object KeptFiles {
-  private val watching = ThreadLocal.withInitial(() => Option.empty[LeftFiles])
+  private val watching = new ThreadScope(Option.empty[LeftFiles])
 
   /** Adds a line to the job's report. */
   @volatile var note: String => Unit = _ => ()
 
-  /** For the action that this thread is starting. */
-  def request: Option[LeftFiles] = watching.get
+  /** How many nodes the pool has. */
+  @volatile var countNodes: () => Int = () => 1
 
-  /** @param isShared whether all nodes see the same files at an absolute path */
-  def around[T](context: SparkContext, paths: Seq[String], isShared: Path => Boolean)(
+  /** For the action that this thread is starting. */
+  def request: Option[LeftFiles] = watching.value
+
+  /**
+   * @param outerPaths see [[LeftFiles]]
+   * @param isShared whether all nodes see the same files at an absolute path
+   */
+  def around[T](context: SparkContext, outerPaths: Seq[String], isShared: Path => Boolean)(
       write: => T
-  ): T = if (paths.isEmpty) write
-  else {
-    val (outer, reports) = (watching.get, context.collectionAccumulator[Report])
-    watching.set(Some(new LeftFiles(s"${UUID.randomUUID}", paths, reports)))
-    val result =
-      try write
-      finally watching.set(outer)
+  ): T = {
+    val reports = context.collectionAccumulator[Report]
+    val request = new LeftFiles(s"${UUID.randomUUID}", outerPaths, countNodes(), reports)
+    val result = watching.withValue(Some(request))(write)
     val all = reports.value.asScala.toSeq
     for (
       (path, nodes) <- all.flatMap(it => it.touchedOutside.map(_ -> it.node)).groupMap(_._1)(_._2)
@@ -47,9 +51,13 @@ object KeptFiles {
     result
   }
 
+  /** For a sink that is known to leave no files. It may be a part of a command that is watched. */
+  def unwatched[T](write: => T): T = watching.withValue(None)(write)
+
   /** Returns what the report should say. No version of a file is lost, not even an earlier run's. */
   private[sinks] def keep(reports: Seq[Report], folder: Path): Option[String] = {
-    val left = reports.groupBy(_.executor).values.flatMap(remaining).toSeq.sortBy(_.version.bytes)
+    val all = reports.groupBy(_.executor).values.flatMap(remaining).toSeq.sortBy(_.version.bytes)
+    val (above, left) = all.partition(_.name.startsWith("../"))
     var setAside = 0
     for (file <- left; bytes <- file.content) {
       val target = folder.resolve(file.name)
@@ -67,10 +75,15 @@ object KeptFiles {
         DurableFiles.sync(target.getParent)
       }
     }
+    for (lost <- above.headOption)
+      throw new UserError(
+        s"the sink's tasks left ${lost.name} outside their working folder, where it does not " +
+          "outlast the job. Give the full path of a folder that all nodes share."
+      )
     for (lost <- left.find(_.content.isEmpty))
       throw new UserError(
         s"the sink's tasks left ./${lost.name} in their working folder, which does not outlast the " +
-          s"job, and a write can bring back only ${LeftFiles.MaxBytes >> 20} MiB in equal shares. Give " +
+          s"job, and a write can bring back only ${LeftFiles.MaxBytes >> 20} MiB, shared among the nodes. Give " +
           "the full path of a folder that all nodes share, or have the sink delete its scratch files."
       )
     left.headOption.map { first =>

@@ -12,47 +12,55 @@ import org.apache.spark.{SparkEnv, TaskContext}
 import org.apache.spark.util.CollectionAccumulator
 
 /**
- * Has a sink's tasks report the files that they leave where the sink's options point. Nothing tells
- * results from scratch files there, so [[KeptFiles]] keeps them all.
+ * Has a sink's tasks report the files that they leave in their working folders, or where the sink's
+ * options point. Nothing tells results from scratch files there, so [[KeptFiles]] keeps them all.
  *
  * @param write is different for each write
- * @param paths the values of options that could be paths
+ * @param outerPaths the options that could be paths, or their beginnings, outside a working folder
+ * @param nodes how many the pool has
  */
 final class LeftFiles(
     write: String,
-    paths: Seq[String],
+    outerPaths: Seq[String],
+    nodes: Int,
     reports: CollectionAccumulator[LeftFiles.Report]
 ) extends Serializable {
   import LeftFiles._
 
-  /** Call it before a task runs the program's code. The task's completion then reports. */
-  def watchIn(task: TaskContext, workingFolder: Path): Unit = {
-    val (absolute, relative) = paths.partition(_.startsWith("/"))
-    def inside = relative.iterator
-      .flatMap(path => StrandedFiles.filesAt(workingFolder.resolve(path).normalize.toFile))
-      .map { case (file, bytes, millis) =>
-        s"${workingFolder.relativize(file.toPath)}" -> Version(bytes, millis)
-      }
-      .toMap
+  /**
+   * Call it before a task runs the program's code. The task's completion then reports.
+   *
+   * @param isOurs whether the pool has put that file or folder into a working folder
+   */
+  def watchIn(task: TaskContext, workingFolders: Set[Path], isOurs: File => Boolean): Unit = {
+    val (absolute, above) = outerPaths.partition(_.startsWith("/"))
+    def inside = (for {
+      folder <- workingFolders.iterator
+      (file, bytes, millis) <- StrandedFiles.filesAt(folder.toFile, isOurs) ++
+        above.iterator.flatMap(path => filesThatBeginWith(folder.resolve(path).normalize.toFile))
+    } yield s"${folder.relativize(file.toPath)}" -> (file, Version(bytes, millis))).toMap
     def outside(path: String) = {
       val top = new File(path)
-      top.lastModified -> StrandedFiles.filesAt(top).take(MaxListedOutside).toSet
+      top.lastModified -> filesThatBeginWith(top).take(MaxListedOutside).toSet
     }
     val (before, outsideBefore) = (inside, absolute.map(outside))
 
     task.addTaskCompletionListener[Unit] { _ =>
-      val told = toldByWrite.get(write, () => mutable.Set.empty[String])
+      val told = toldByWrite.get(write, () => new Told(MaxBytes / nodes.max(1)))
       told.synchronized {
         val now = inside
-        var roomBytes = MaxBytes / task.numPartitions().max(1)
+        var shareBytes = MaxBytes / task.numPartitions().max(1)
         val changed = now.toSeq.filterNot { case (name, it) => before.get(name).contains(it) }
-        val found = changed.sortBy(_._2.bytes).map { case (name, version) =>
-          roomBytes -= version.bytes
-          def read = Try(Files.readAllBytes(workingFolder.resolve(name))).toOption
-          Found(name, version, Option.when(roomBytes >= 0)(read).flatten)
+        val found = changed.sortBy(_._2._2.bytes).map { case (name, (file, version)) =>
+          val hasRoom = version.bytes <= shareBytes + told.reserveBytes
+          if (hasRoom) {
+            told.reserveBytes -= (version.bytes - shareBytes).max(0)
+            shareBytes = (shareBytes - version.bytes).max(0)
+          }
+          Found(name, version, if (hasRoom) Try(Files.readAllBytes(file.toPath)).toOption else None)
         }
-        val gone = told.filterNot(now.contains).toSeq
-        told ++= found.map(_.name)
+        val gone = told.names.filterNot(now.contains).toSeq
+        told.names ++= found.map(_.name)
         val touched = absolute.zip(outsideBefore).collect {
           case (path, earlier)
               if Some(outside(path)).exists(it => it != earlier && it._2.nonEmpty) =>
@@ -71,7 +79,10 @@ final class LeftFiles(
 
 object LeftFiles {
 
-  /** Of a whole write. They travel with the tasks' results, through the pod's driver. */
+  /**
+   * The files travel with the tasks' results, through the pod's driver. A write's tasks share this
+   * much equally, and each node has its share of as much again, for tasks that leave more than others.
+   */
   private[sinks] val MaxBytes = 64L << 20
 
   private val MaxListedOutside = 1000
@@ -95,8 +106,21 @@ object LeftFiles {
       touchedOutside: Seq[String]
   )
 
+  /** What one executor has reported of one write. */
+  private final class Told(var reserveBytes: Long) {
+    val names = mutable.Set.empty[String]
+  }
+
+  /** An option such as `prefix=out/part` names only the beginning of its files' names. */
+  private def filesThatBeginWith(path: File) =
+    if (path.exists) StrandedFiles.filesAt(path)
+    else
+      Option(path.getParentFile).iterator
+        .flatMap(parent => Option(parent.listFiles((_, name) => name.startsWith(path.getName))))
+        .flatMap(_.iterator.flatMap(StrandedFiles.filesAt(_)))
+
   private val toldByWrite = CacheBuilder.newBuilder
     .expireAfterAccess(1, TimeUnit.DAYS)
     .maximumSize(1000)
-    .build[String, mutable.Set[String]]()
+    .build[String, Told]()
 }

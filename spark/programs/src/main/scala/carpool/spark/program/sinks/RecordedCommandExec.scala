@@ -7,6 +7,7 @@ import scala.util.Try
 
 import carpool.metadata.jobs.WriteLog.Write
 import carpool.spark.commit.{LocalSaves, WriteRecorder}
+import carpool.spark.program.compat.SideEffects
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.catalyst.analysis.{ResolvedIdentifier, ResolvedNamespace, ResolvedTable}
@@ -41,12 +42,14 @@ final case class RecordedCommandExec(write: Write, localPaths: Seq[String], chil
         LocalSaves.current.forall(it =>
           Try(it.checkSinkPath(path, recorder.stagingPrefix)).isSuccess
         )
-      val otherPaths = SinkPaths.inOptionsOf(child)
+      def run() = SideEffects.inSink(KnownSinks.countsOnlyOnceCommitted(child)) {
+        StrandedFiles.watching(sparkContext, relative)(child.executeCollect())
+      }
       checkPaths()
       recorder.record(write) {
-        val rows = KeptFiles.around(sparkContext, otherPaths, isShared) {
-          StrandedFiles.watching(sparkContext, relative)(child.executeCollect())
-        }
+        val rows =
+          if (!KnownSinks.mayLeaveFiles(child)) KeptFiles.unwatched(run())
+          else KeptFiles.around(sparkContext, SinkPaths.outerOf(child), isShared)(run())
         checkPaths() // The tasks may have made the path's first folder.
         rows
       }

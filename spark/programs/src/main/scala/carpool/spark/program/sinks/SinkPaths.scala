@@ -43,8 +43,8 @@ private object SinkPaths {
     }
   }
 
-  /** The values of a write's other options that could be local paths, as `fast` or `/data` could. */
-  def inOptionsOf(command: SparkPlan): Seq[String] = {
+  /** The values of a write's other options that could be paths outside a task's working folder. */
+  def outerOf(command: SparkPlan): Seq[String] = {
     val options = (command, command.logicalLink) match {
       case (ExecutedCommandExec(save: SaveIntoDataSourceCommand), _) => save.options
       case (_, Some(write: V2WriteCommand)) =>
@@ -57,14 +57,12 @@ private object SinkPaths {
     val paths = for {
       (key, value) <- options.toSeq if value != null && !key.equalsIgnoreCase("path")
       // A dot or a slash is more often a separator.
-      if value.exists(_.isLetterOrDigit) || value.nonEmpty && NamesAFolder.matches(key)
+      if value.exists(_.isLetterOrDigit)
       path <- Try(java.nio.file.Path.of(value.stripPrefix("file:")).normalize).toOption
-      if !path.startsWith("..")
+      if path.isAbsolute || path.startsWith("..")
     } yield s"$path"
     paths.distinct.sorted
   }
-
-  private val NamesAFolder = "(?i).*(dir|folder|path|location|out).*".r
 
   private def ifLocal(location: String, defaultScheme: => String): Option[String] =
     for {

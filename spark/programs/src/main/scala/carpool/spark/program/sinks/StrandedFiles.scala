@@ -65,13 +65,17 @@ object StrandedFiles {
     }
 
   /** Each with its length and its time. */
-  private[sinks] def filesAt(file: File): Iterator[(File, Long, Long)] =
-    if (file.isFile) Iterator((file, file.length, file.lastModified))
+  private[sinks] def filesAt(
+      file: File,
+      isSkipped: File => Boolean = _ => false
+  ): Iterator[(File, Long, Long)] =
+    if (isSkipped(file)) Iterator.empty
+    else if (file.isFile) Iterator((file, file.length, file.lastModified))
     else
       Option(file.listFiles).iterator
         .flatMap(_.iterator)
         .filterNot(child => child.getName == "__pycache__" || Files.isSymbolicLink(child.toPath))
-        .flatMap(filesAt)
+        .flatMap(filesAt(_, isSkipped))
 
   private def refusal(path: String): UserError = new UserError(
     s"cannot save to ./$path: a task's relative path lies in its working folder, which does not " +
