@@ -19,6 +19,7 @@ import carpool.metadata.client.Writer;
 import carpool.metadata.common.UnavailableException;
 import carpool.metadata.common.UserError;
 import carpool.metadata.common.ZnodePaths;
+import carpool.metadata.index.IndexRegister;
 import carpool.metadata.jobs.JobStore;
 import carpool.metadata.journal.Journal;
 import carpool.metadata.membership.Membership;
@@ -74,6 +75,7 @@ public final class Pool implements Closeable {
   private final BlobReferences holdings;
   private final PoolSpecStore specStore;
   private final StandIns standIns;
+  private final IndexRegister indexes;
 
   Pool(KnownSpec spec, PoolSecret secret, Session session) {
     this.spec = spec;
@@ -96,6 +98,7 @@ public final class Pool implements Closeable {
     membership = new Membership(session, documents, watches);
     specStore = new PoolSpecStore(session, documents, watches, spec);
     standIns = new StandIns(documents);
+    indexes = new IndexRegister(session, documents);
     holdings = new BlobReferences(session, documents, store, tables, snapshots);
   }
 
@@ -168,6 +171,10 @@ public final class Pool implements Closeable {
 
   public Catalog catalog() {
     return catalog;
+  }
+
+  public IndexRegister indexes() {
+    return indexes;
   }
 
   public TableSnapshots snapshots() {

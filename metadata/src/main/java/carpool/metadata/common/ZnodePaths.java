@@ -24,6 +24,9 @@ public final class ZnodePaths {
   /** By table: a {@link Table}. */
   public static final String TABLES = "/tables";
 
+  /** By table: its indexes, and the demands of the last days. */
+  public static final String INDEXES = "/indexes";
+
   /** By a random id: a {@link TableSnapshot}. */
   public static final String SNAPSHOTS = "/snapshots";
 
@@ -186,6 +189,7 @@ public final class ZnodePaths {
           HEALTH,
           SHARDED_LOADS,
           SHARDS,
+          INDEXES,
           STAMPS);
 
   private ZnodePaths() {}

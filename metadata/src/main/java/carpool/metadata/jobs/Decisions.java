@@ -16,6 +16,7 @@ import java.util.Map;
  *     keep, and in what an earlier release wrote.
  * @param stripedKey null unless the job shuffles a key by stripes, so that a sort can share the
  *     shuffle
+ * @param withoutReply whether it reads an index, where it would otherwise send a request
  */
 public record Decisions(
     int partitions,
@@ -23,8 +24,14 @@ public record Decisions(
     Map<String, List<String>> tableSegments,
     Clock clock,
     ProgramReads programReads,
-    @JsonInclude(JsonInclude.Include.NON_NULL) StripedKey stripedKey) {
-  public record StripedKey(String table, String column) {}
+    @JsonInclude(JsonInclude.Include.NON_NULL) StripedKey stripedKey,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean withoutReply) {
+
+  /**
+   * @param shift the width of an index's stripes, or null if the table's keys are to give one
+   */
+  public record StripedKey(
+      String table, String column, @JsonInclude(JsonInclude.Include.NON_NULL) Integer shift) {}
 
   /** The time that the job's query sees in every attempt of this night, since the epoch. */
   public record Clock(String night, long micros) {
@@ -52,20 +59,26 @@ public record Decisions(
       Map<String, List<String>> tableSegments,
       Clock clock,
       ProgramReads programReads) {
-    this(partitions, salt, tableSegments, clock, programReads, null);
+    this(partitions, salt, tableSegments, clock, programReads, null, false);
   }
 
   public Decisions withClock(Clock time) {
-    return new Decisions(partitions, salt, tableSegments, time, programReads, stripedKey);
+    return new Decisions(
+        partitions, salt, tableSegments, time, programReads, stripedKey, withoutReply);
   }
 
   public Decisions withStripedKey(StripedKey key) {
-    return new Decisions(partitions, salt, tableSegments, clock, programReads, key);
+    return new Decisions(partitions, salt, tableSegments, clock, programReads, key, withoutReply);
+  }
+
+  public Decisions withoutReply(boolean isGivenUp) {
+    return new Decisions(
+        partitions, salt, tableSegments, clock, programReads, stripedKey, isGivenUp);
   }
 
   /** For a run that gives the same files, but reuses no stage and reads the clock again. */
   public Decisions afresh(String newSalt) {
-    return new Decisions(partitions, newSalt, tableSegments, null, null, stripedKey);
+    return new Decisions(partitions, newSalt, tableSegments, null, null, stripedKey, withoutReply);
   }
 
   /** Without the tables that the program changed, whose {@link #programReads} say more. */
@@ -74,6 +87,7 @@ public record Decisions(
     if (programReads != null) {
       unchanged.keySet().removeAll(programReads.tables().keySet());
     }
-    return new Decisions(partitions, salt, unchanged, clock, programReads, stripedKey);
+    return new Decisions(
+        partitions, salt, unchanged, clock, programReads, stripedKey, withoutReply);
   }
 }

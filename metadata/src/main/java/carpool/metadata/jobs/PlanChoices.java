@@ -38,6 +38,7 @@ public record PlanChoices(
           "broadcasts", "broadcast a small side of",
           "emptySides", "found an empty side of",
           "prunedScans", "read only some folders of",
+          "indexForReply", "read an index for",
           "disabledRules", "turned off");
 
   /**

@@ -7,6 +7,7 @@ import java.nio.file.Path
 
 import carpool.metadata.Pool
 import carpool.metadata.catalog.Table
+import carpool.metadata.index.TableIndex
 import carpool.metadata.journal.Attempt
 import carpool.metadata.spec.PoolSpec
 import carpool.node.process.ExecutorOrders.Status
@@ -39,4 +40,7 @@ trait HostContext extends StageContext {
   final override def spec: PoolSpec = pool.spec
 
   final override def latestTable(name: String): Option[Table] = pool.catalog.table(name).toScala
+
+  final override def freezeStripes(index: TableIndex, shift: Int): Unit =
+    pool.indexes.freeze(index, shift)
 }

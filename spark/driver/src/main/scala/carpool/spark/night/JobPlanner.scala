@@ -12,6 +12,7 @@ import scala.util.chaining._
 import carpool.link.Digest
 import carpool.metadata.Pool
 import carpool.metadata.catalog.Table
+import carpool.metadata.index.TableIndex
 import carpool.metadata.jobs.{Decisions, Job, JobRecord, Night, Output, Redactor, SharedStages}
 import carpool.metadata.journal.CrashMarkers.Phase
 import carpool.metadata.journal.RetryClock
@@ -20,7 +21,7 @@ import carpool.spark.clock.ClockGap
 import carpool.spark.common.RedactedConsole
 import carpool.spark.plan.Snapshot
 import carpool.spark.plan.jobs.JobPlan
-import carpool.spark.plan.sharing.SharedSorts
+import carpool.spark.plan.sharing.{Indexes, SharedSorts}
 import carpool.spark.stage.UnusedStages
 import org.apache.spark.internal.Logging
 
@@ -31,55 +32,68 @@ private[spark] final class JobPlanner(podContext: NightContext) extends Logging 
   private val journal = podContext.pool.journal
   private val crashLoopGuard = podContext.crashLoopGuard
 
+  private val register = new NightIndexes(podContext.pool)
+
   val lenders = new Lenders
 
   /** A job that can't be planned fails alone. */
   def plan(night: Night, records: Seq[JobRecord]): Future[Seq[Try[JobPlan]]] =
     podContext
       .background(JobPlanner.tablesOfEach(podContext.pool, records)(podContext.viewOf))
-      .flatMap { loaded =>
-        crashLoopGuard.each(Phase.PLANNING, records) { record =>
-          val tables =
-            journal.inputs.tablesOf(record.job, loaded(record.job.name).asJava).asScala.toSeq
-          val firstAttempt = record.identity.firstAttemptOf(night)
-          val seed = Digest.of(s"$firstAttempt ${record.job.name}".getBytes(UTF_8)).low
-          val retry = new RetryClock(journal, night, record)
-          val clock = retry.decide()
-          if (record.job.kind == Job.SQL)
-            ClockGap.of(retry).foreach(_.check(clock.time, record.job, Iterator(record.job.text)))
-          def decisions(read: Seq[Snapshot]) =
-            decide(night, record, JobPlan.segmentsOf(read), read, clock)
-          JobPlan(
-            podContext.session,
-            record.job,
-            tables,
-            decisions,
-            Some(seed),
-            Some(clock),
-            record.program.functionSalt
-          )
-        }
+      .zip(podContext.background(register.listFor(night)))
+      .flatMap { case (loaded, indexes) =>
+        crashLoopGuard
+          .each(Phase.PLANNING, records) { record =>
+            val tables =
+              journal.inputs.tablesOf(record.job, loaded(record.job.name).asJava).asScala.toSeq
+            val firstAttempt = record.identity.firstAttemptOf(night)
+            val seed = Digest.of(s"$firstAttempt ${record.job.name}".getBytes(UTF_8)).low
+            val retry = new RetryClock(journal, night, record)
+            val clock = retry.decide()
+            if (record.job.kind == Job.SQL)
+              ClockGap.of(retry).foreach(_.check(clock.time, record.job, Iterator(record.job.text)))
+            def decisions(read: Seq[Snapshot]) =
+              decide(night, record, JobPlan.segmentsOf(read), read, clock, indexes)
+            JobPlan(
+              podContext.session,
+              record.job,
+              tables,
+              decisions,
+              Some(seed),
+              Some(clock),
+              record.program.functionSalt
+            )
+          }
+          .map(_ -> indexes)
       }
-      .flatMap { tries =>
-        podContext.background(withStripes(records, tries)).recover { failure =>
+      .flatMap { case (tries, indexes) =>
+        podContext.background(withRoutings(records, tries, indexes)).recover { failure =>
           logError(s"The sorts of night ${night.id} can't share other jobs' shuffles", failure)
           tries
         }
       }
 
   /**
-   * Stripes change jobs' files, so they are chosen only among jobs that are planned together whatever
-   * happens. Timing and faults decide that for jobs that need others, and in a pool of several pods.
-   * A job that has run on these tables keeps its files, whichever jobs it runs with now.
+   * Stripes change jobs' files. Any job takes those of an index, but new ones are chosen only among jobs
+   * that are planned together whatever happens. Timing and faults decide that for jobs that need others,
+   * and in a pool of several pods. A job that has run on these tables keeps its files.
    */
-  private def withStripes(records: Seq[JobRecord], tries: Seq[Try[JobPlan]]): Seq[Try[JobPlan]] = {
-    val sound = tries.indices.filter { at =>
-      tries(at).isSuccess && records(at).job.needs.isEmpty && podContext.spec.pods.size == 1
-    }
+  private def withRoutings(
+      records: Seq[JobRecord],
+      tries: Seq[Try[JobPlan]],
+      indexes: Seq[TableIndex]
+  ): Seq[Try[JobPlan]] = {
     def isSettled(at: Int) =
       Option(records(at).decisions).exists(_.tableSegments == tries(at).get.decisions.tableSegments)
-    val chosen = sound.zip(SharedSorts.choose(sound.map(tries(_).get), sound.map(isSettled))).toMap
-    tries.indices.map(at => tries(at).map(chosen.getOrElse(at, _)))
+    val sound = tries.indices.filter(tries(_).isSuccess)
+    val following =
+      sound.zip(SharedSorts.follow(sound.map(tries(_).get), sound.map(isSettled), indexes)).toMap
+    val together =
+      sound.filter(at => records(at).job.needs.isEmpty && podContext.spec.pods.size == 1)
+    val chosen =
+      together.zip(SharedSorts.choose(together.map(following), together.map(isSettled), indexes))
+    val all = following ++ chosen
+    tries.indices.map(at => tries(at).map(_ => all(at)))
   }
 
   /**
@@ -97,10 +111,13 @@ private[spark] final class JobPlanner(podContext: NightContext) extends Logging 
     def apart(isIn: String => Boolean) =
       new NightPlan(night, plans.filter(job => isIn(job._1)), prices, mayShare = false, outputs)
     offersFromJournal(night, jobs, prices)
-      .flatMap { recalled =>
+      .zip(podContext.background(register.demand(night, jobs)))
+      .flatMap { case (recalled, indexes) =>
         crashLoopGuard.all(Phase.ARRANGING, records) {
           val offers = () => recalled ++ lenders.offersTo(plans.map(_._1))
-          new NightPlan(night, plans, prices, night.share, outputs, offers).tap(lenders.add)
+          new NightPlan(night, plans, prices, night.share, outputs, offers, indexes).tap(
+            lenders.add
+          )
         }
       }
       .map(_ -> Map.empty[String, Throwable])
@@ -160,7 +177,16 @@ private[spark] final class JobPlanner(podContext: NightContext) extends Logging 
         plan(past, records).flatMap { tries =>
           val plans = records.zip(tries).collect { case (its, Success(it)) => its.job.name -> it }
           crashLoopGuard.all(Phase.ARRANGING, records) {
-            Some(new NightPlan(past, plans, prices, mayShare = true, Map.empty))
+            Some(
+              new NightPlan(
+                past,
+                plans,
+                prices,
+                mayShare = true,
+                Map.empty,
+                indexes = register.listFor(past)
+              )
+            )
           }
         }
       case _ => Future.successful(None)
@@ -183,7 +209,8 @@ private[spark] final class JobPlanner(podContext: NightContext) extends Logging 
   /** Blocks. Nobody knows which tables an application will read, so it is sized for any. */
   def decideForApplication(night: Night, record: JobRecord): Decisions = {
     val all = podContext.pool.snapshots.read.tablesFor(record).asScala.toSeq.map(new Snapshot(_))
-    decide(night, record, java.util.Map.of(), all, new RetryClock(journal, night, record).decide())
+    val clock = new RetryClock(journal, night, record).decide()
+    decide(night, record, java.util.Map.of(), all, clock, register.listFor(night))
   }
 
   /** Earlier decisions stand while the tables do, so that a second attempt has the same stages. */
@@ -192,7 +219,8 @@ private[spark] final class JobPlanner(podContext: NightContext) extends Logging 
       record: JobRecord,
       segments: java.util.Map[String, java.util.List[String]],
       tables: Seq[Snapshot],
-      clock: Decisions.Clock
+      clock: Decisions.Clock,
+      indexes: Seq[TableIndex]
   ): Decisions = {
     val earlier = Option(record.decisions).filter(_.tableSegments == segments)
     val first =
@@ -200,12 +228,13 @@ private[spark] final class JobPlanner(podContext: NightContext) extends Logging 
     val again = (night +: first.toSeq).find(_.again).map(_.id)
     val salt =
       earlier.map(_.salt).filter(salt => again.forall(salt.startsWith) || salt.startsWith(night.id))
+    val natural = Snapshot.partitionsFor(tables, podContext.cores)
     new Decisions(
-      earlier.fold(Snapshot.partitionsFor(tables, podContext.cores))(_.partitions),
+      earlier.fold(Indexes.partitionsFor(tables, natural, indexes))(_.partitions),
       salt.orElse(again).getOrElse(""),
       segments,
       clock
-    ).withStripedKey(earlier.map(_.stripedKey).orNull)
+    ).withStripedKey(earlier.map(_.stripedKey).orNull).withoutReply(earlier.exists(_.withoutReply))
   }
 
   /** Is the job's last output what this plan would give, and are all its files still safe? */

@@ -4,6 +4,7 @@ import scala.jdk.CollectionConverters._
 import scala.util.control.NonFatal
 
 import carpool.link.Digest
+import carpool.metadata.index.TableIndex
 import carpool.metadata.jobs.{Night, Output, SharedStages}
 import carpool.planner.Prices
 import carpool.spark.plan.Stage
@@ -24,10 +25,14 @@ private[spark] final class NightPlan(
     prices: Prices,
     mayShare: Boolean,
     earlierOutputs: Map[String, Output],
-    lenders: () => Seq[Lenders.Offer] = () => Nil
+    lenders: () => Seq[Lenders.Offer] = () => Nil,
+    indexes: Seq[TableIndex] = Nil
 ) {
   private def sharedWith(others: Seq[(String, JobPlan)]) =
-    try Option.when(mayShare)(new SharedScans((others ++ jobs).map(_._2).filter(_.mayShareStages)))
+    try
+      Option.when(mayShare)(
+        new SharedScans((others ++ jobs).map(_._2).filter(_.mayShareStages), indexes)
+      )
     catch {
       case NonFatal(e) =>
         LoggerFactory.getLogger(getClass).error("Sharing failed, so every job runs by itself", e)

@@ -87,6 +87,8 @@ final class NightRunner(podContext: NightContext) {
       podContext
         .background(podContext.files.tables().map(_.name).toSet)
         .foreach(droppedTables.keepOnly)
+      if (podContext.podId == podContext.spec.pods.get(0))
+        podContext.background(new NightIndexes(podContext.pool).tidy())
     }
   }
 

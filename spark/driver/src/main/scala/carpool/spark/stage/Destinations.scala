@@ -44,16 +44,30 @@ private[spark] object Destinations {
    * @param readers what each stage that reads any of them reads
    * @param settled the other stages that those read, whose destinations cannot be changed
    * @param pinned the turns of the partitions that should go to the holder of some chunks
+   * @param indexes those of `stages` that are indexes. Their runs stay from night to night, so they
+   *   have the usual owners whatever reads them, and the others come to them.
    */
   def choose(
       stages: Map[Digest, Int],
       readers: Seq[Reads],
       settled: Map[Digest, Destinations],
-      pinned: Seq[((Digest, Int), Int)] = Nil
+      pinned: Seq[((Digest, Int), Int)] = Nil,
+      indexes: Set[Digest] = Set.empty
+  ): Map[Digest, Destinations] = {
+    val join = inOrder(settled).flatMap(_._2.joined).headOption.getOrElse(new JoinedStages)
+    val fixed = indexes.map(id => id -> usual(stages(id)).copy(joined = Some(join))).toMap
+    fixed ++ chooseFreely(stages -- indexes, readers, settled ++ fixed, pinned, join)
+  }
+
+  private def chooseFreely(
+      stages: Map[Digest, Int],
+      readers: Seq[Reads],
+      settled: Map[Digest, Destinations],
+      pinned: Seq[((Digest, Int), Int)],
+      join: JoinedStages
   ): Map[Digest, Destinations] = {
     val joinedIds =
       readers.iterator.flatten.map(_.map(_._1).distinct).filter(_.size > 1).flatten.toSet
-    val join = inOrder(settled).flatMap(_._2.joined).headOption.getOrElse(new JoinedStages)
     val turns =
       if (readers.forall(isAligned) && settled.values.forall(_.isUsual) && pinned.isEmpty)
         stages.map { case (id, partitions) => id -> (0 until partitions) }

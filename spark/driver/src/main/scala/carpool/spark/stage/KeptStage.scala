@@ -8,9 +8,10 @@ import scala.jdk.OptionConverters._
 import carpool.link.{Digest, Meter}
 import carpool.metadata.catalog.Table
 import carpool.metadata.common.Variable
+import carpool.metadata.index.IndexPolicy
 import carpool.shuffle.protocol.{KeptRun, Messages}
 import carpool.spark.kept._
-import carpool.spark.plan.{ByStripes, ChunkScan, RunOrder, Stage}
+import carpool.spark.plan.{ByStripes, ChunkScan, IndexStage, RunOrder, Stage}
 import carpool.spark.runs.Slice
 import carpool.spark.stage.context.StageContext
 import carpool.spark.task.RowsBroadcast
@@ -111,9 +112,6 @@ private[spark] object KeptStage {
    */
   final case class Options(scope: String, mayReuse: Boolean)
 
-  /** A smaller table is shuffled again in less time than a stage takes to start. */
-  private def minTableBytes: Long = java.lang.Long.getLong("carpool.kept.min.bytes", 16L << 20)
-
   /** Slices are joined until their runs have about so many rows. */
   private val MinRunRows = 256
 
@@ -121,18 +119,23 @@ private[spark] object KeptStage {
 
   /** Whether it shuffles a table that is large enough for anyone to want its runs kept. */
   def isCandidate(stage: Stage): Boolean =
-    Keepable.applies(stage) && stage.scans.map(_.snapshot.bytes).sum >= minTableBytes.max(1)
+    Keepable.applies(stage) && {
+      val minBytes = if (stage.isInstanceOf[IndexStage]) 1 else IndexPolicy.minTableBytes
+      stage.scans.map(_.snapshot.bytes).sum >= minBytes
+    }
 
   /** For a candidate. It completes "it is not kept because". */
   def whyNot(stage: Stage, options: StageOptions): Option[String] =
     if (!isOn) Some("the driver was started with CARPOOL_KEEP_RUNS=0")
+    else if (stage.isInstanceOf[IndexStage]) None
     else if (options.keeping.isEmpty) Some("it belongs to a program or a recursion")
     else Keepable.whyNot(stage)
 
   /** The columns that the stage's runs are sorted by, if it has these readers. */
   def sortedBy(stage: Stage, readers: Seq[Stage]): Seq[Int] = {
     val order = new RunOrder(stage)
-    if (readers.forall(order.isHarmlessTo) && readers.exists(order.helps)) order.columns else Nil
+    def isWanted = readers.forall(order.isHarmlessTo) && readers.exists(order.helps)
+    if (stage.isInstanceOf[IndexStage] || isWanted) order.columns else Nil
   }
 
   /** Asks the nodes what they keep of the stage, and deletes what no later night will want. */
@@ -150,11 +153,12 @@ private[spark] object KeptStage {
       Future.successful(None)
     else {
       val sortedBy = KeptStage.sortedBy(stage, options.readers)
-      val Options(scope, mayReuse) = options.keeping.get
+      val Options(scope, mayReuse) = options.keeping.getOrElse(Options("", mayReuse = true))
       for {
         family <- podContext.background(
           Family.of(stage, whole.bound.router, whole.fetched, sortedBy, scope)
         )
+        _ = freezeStripes(podContext, whole)
         unfinished <- podContext.background(podContext.stageJournal.stages())
         directory = new RunDirectory(podContext.pod, family.id, control)
         isIgnored = (run: KeptRun) =>
@@ -178,6 +182,16 @@ private[spark] object KeptStage {
       } yield Some(kept)
     }
   }
+
+  /** Later jobs then keep the width that these runs have. It does not wait, and may fail unnoticed. */
+  private def freezeStripes(podContext: StageContext, whole: StageInputs): Unit =
+    whole.stage match {
+      case stage: IndexStage if stage.sample.nonEmpty =>
+        podContext.background(
+          stage.shiftFrom(whole.fetched).foreach(podContext.freezeStripes(stage.index, _))
+        )
+      case _ =>
+    }
 
   /**
    * An earlier try of this very stage has left its map outputs, and the runs of only some partitions.

@@ -4,7 +4,7 @@ import scala.collection.mutable
 import scala.concurrent.Future
 
 import carpool.link.Digest
-import carpool.spark.plan.Stage
+import carpool.spark.plan.{IndexStage, Stage}
 import carpool.spark.stage.context.StageContext
 
 /**
@@ -14,7 +14,7 @@ import carpool.spark.stage.context.StageContext
 private[spark] final class StageReaders(podContext: StageContext) {
   import podContext.onLoop
 
-  private final class Entry(val partitions: Int) {
+  private final class Entry(val partitions: Int, val isIndex: Boolean) {
     val readers = mutable.Map.empty[Digest, Stage]
     var chosen = Option.empty[Future[Destinations]]
   }
@@ -23,7 +23,7 @@ private[spark] final class StageReaders(podContext: StageContext) {
 
   /** @param readers those that are known already. A program's become known as they are added. */
   def add(stage: Stage, readers: Seq[Stage]): Unit = {
-    entries.getOrElseUpdate(stage.id, new Entry(stage.partitions))
+    entries.getOrElseUpdate(stage.id, new Entry(stage.partitions, stage.isInstanceOf[IndexStage]))
     for {
       reader <- stage +: readers
       read <- reader.inputs
@@ -58,6 +58,7 @@ private[spark] final class StageReaders(podContext: StageContext) {
     val (open, settled) = linked.toMap.partition(_._2.chosen.isEmpty)
     val (partitions, all) =
       (open.map { case (id, it) => id -> it.partitions }, readers.values.toSeq.sortBy(_.id.hex))
+    val indexes = open.filter(_._2.isIndex).keySet
     val chosen = Future
       .traverse(settled.toSeq) { case (id, entry) => entry.chosen.get.map(id -> _) }
       .flatMap { fixed =>
@@ -66,7 +67,7 @@ private[spark] final class StageReaders(podContext: StageContext) {
           val pinned = all.zip(reads).filter(_._1.scans.nonEmpty).flatMap { case (reader, read) =>
             Destinations.besideChunks(read, reader.chunksRead, turnsByNode)
           }
-          Destinations.choose(partitions, reads, fixed.toMap, pinned)
+          Destinations.choose(partitions, reads, fixed.toMap, pinned, indexes)
         }
       }
       // A reader that cannot be planned will fail by itself, and must not fail other jobs' stages.

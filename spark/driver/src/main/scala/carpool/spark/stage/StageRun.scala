@@ -59,7 +59,9 @@ private[spark] final class StageRun(
 
   result.completeWith(for {
     (wholeName, whole) <- prepared
-    found <- KeptStage.find(podContext, wholeName, whole, stageOptions, metrics.control)
+    found <-
+      if (isRemake) Future.successful(None)
+      else KeptStage.find(podContext, wholeName, whole, stageOptions, metrics.control)
     _ = kept = found
     (name, inputs) <- found.fold(prepared)(_.fresh)
     _ = if (inputs ne whole) ended.future.foreach(_ => unpersistBroadcasts(inputs))

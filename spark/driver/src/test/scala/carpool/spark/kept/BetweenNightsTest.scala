@@ -4,6 +4,7 @@ import scala.jdk.CollectionConverters._
 import scala.util.Try
 
 import carpool.metadata.common.UserError
+import carpool.metadata.index.Routing
 import carpool.metadata.jobs.{Job, JobRecord, Preparation}
 import carpool.node.TwoNodes
 import carpool.spark.driver.{InProcessDriver, LocalTaskLauncher}
@@ -36,6 +37,14 @@ class BetweenNightsTest extends NightAfterNight {
 
   @Test def aNightOnAnOlderSnapshotLeavesTheRunsOfLaterChunks(): Unit = {
     val log = new Log("growing", days = 3)
+    val routing = Routing.hash(local.pool.spec.nodes.asScala.map(_.cores).sum)
+    local.pool.indexes.declare(
+      "growing",
+      Seq("parcel").asJava,
+      routing,
+      Seq("parcel", "ts").asJava,
+      0
+    )
     def lag(rows: Int) =
       s"SELECT lag(ts, $rows) OVER (PARTITION BY parcel ORDER BY ts) AS x FROM growing"
     val needs = java.util.Map.of("gate", "gate")

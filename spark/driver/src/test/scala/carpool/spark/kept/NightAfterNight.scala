@@ -59,6 +59,11 @@ abstract class NightAfterNight {
       sync()
     }
 
+    def overwrite(): Unit = {
+      (1 to last).filter(day => Files.exists(source.resolve(s"day=$day"))).foreach(write)
+      local.load(table, source, "--chunk-bytes", "8000")
+    }
+
     def dropDay(day: Int): Unit = {
       LoadCommands.drop(local.pool, table, s"day=$day")
       Folders.delete(source.resolve(s"day=$day"))

@@ -21,6 +21,20 @@ final case class Stripes(shift: Int) {
     Cast(Pmod(stripe, Literal(partitions.toLong)), IntegerType)
   }
 
+  /**
+   * Whether they fill the partitions evenly, and are no more than `maxStripes`.
+   *
+   * @param sample the rows of a [[KeySpanExec]]
+   */
+  def suit(sample: Array[InternalRow], partitions: Int, maxStripes: Long): Boolean =
+    Stripes.spanOf(sample).exists(span => (span >> shift) < maxStripes) && {
+      val drawn =
+        sample.filter(_.getBoolean(1)).map(it => if (it.isNullAt(0)) 0L else it.getLong(0))
+      val counts = new Array[Int](partitions)
+      drawn.foreach(key => counts(Math.floorMod(key >> shift, partitions)) += 1)
+      counts.max <= Stripes.MaxOverMeanPartition * drawn.length / partitions
+    }
+
   /** A number for each stripe. The numbers ascend as the sort goes. */
   def positionIn(order: SortOrder): Expression = {
     val stripe = stripeOf(order.child)
@@ -58,16 +72,14 @@ object Stripes {
    *
    * @param sample the rows of a [[KeySpanExec]]
    */
-  def of(sample: Array[InternalRow], partitions: Int, minStripes: Int): Option[Stripes] = {
+  def of(sample: Array[InternalRow], partitions: Int, minStripes: Int): Option[Stripes] =
+    spanOf(sample)
+      .map(span => Stripes(((span / minStripes).bitLength - 1).max(1)))
+      .filter(_.suit(sample, partitions, Long.MaxValue))
+
+  private def spanOf(sample: Array[InternalRow]): Option[BigInt] = {
     val keys = sample.filterNot(_.isNullAt(0)).map(_.getLong(0))
-    Option.when(keys.nonEmpty)(BigInt(keys.max) - keys.min).flatMap { span =>
-      val shift = ((span / minStripes).bitLength - 1).max(1)
-      val drawn =
-        sample.filter(_.getBoolean(1)).map(it => if (it.isNullAt(0)) 0L else it.getLong(0))
-      val counts = new Array[Int](partitions)
-      drawn.foreach(key => counts(Math.floorMod(key >> shift, partitions)) += 1)
-      Option.when(counts.max <= MaxOverMeanPartition * drawn.length / partitions)(Stripes(shift))
-    }
+    Option.when(keys.nonEmpty)(BigInt(keys.max) - keys.min)
   }
 }
 

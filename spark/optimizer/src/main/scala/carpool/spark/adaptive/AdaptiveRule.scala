@@ -79,10 +79,10 @@ final class AdaptiveContext private[spark] (
     else Decision.attempt(decide).map(runner.accepted(rule, before, check))
 
   /** Runs a plan that gives few rows, and that [[Draft.cut]] has cut at its exchanges. */
-  def rowsOf(cut: SparkPlan): Decision[Array[InternalRow]] = {
-    val stage = draft.gather(cut)
+  def rowsOf(cut: SparkPlan): Decision[Array[InternalRow]] = rowsOf(draft.gather(cut))
+
+  def rowsOf(stage: Stage): Decision[Array[InternalRow]] =
     Decision.Pending(Seq(stage), all => Decision.Made(RowsBroadcast.decode(all.head, stage.schema)))
-  }
 
   /** The rows that are shuffled for this child's parent, if a rule may shuffle them otherwise. */
   def shuffledRows(child: SparkPlan): Option[SparkPlan] = PlanFacts.unsorted(child) match {

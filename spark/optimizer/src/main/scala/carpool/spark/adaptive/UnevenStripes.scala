@@ -14,7 +14,7 @@ private[spark] object UnevenStripes {
     // A sample of a few chunks has gaps that the table has not.
     draft.sortsByStripes.filter(_ => context.scaleOf.isEmpty).fold[Decision[Draft]](Made(draft)) {
       column =>
-        context.rowsOf(column.samplePlan).map { sample =>
+        context.rowsOf(context.draft.sampleOf(column)).map { sample =>
           if (column.stripes(sample).nonEmpty) draft else draft.sortingByRanges
         }
     }

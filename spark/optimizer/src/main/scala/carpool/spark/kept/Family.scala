@@ -5,7 +5,8 @@ import scala.jdk.CollectionConverters._
 import carpool.link.Digest
 import carpool.metadata.catalog.Segment
 import carpool.node.checkup.Machine
-import carpool.spark.plan.{ChunkScan, Stage, StageBroadcast, StageScan}
+import carpool.spark.common.Settings
+import carpool.spark.plan.{ChunkScan, IndexStage, Stage, StageBroadcast, StageScan}
 import carpool.spark.task.{Router, RowNumbersExec}
 
 /**
@@ -48,11 +49,15 @@ object Family {
     val scan = stage.scans.head
     val tests = new FolderTests(stage.plan, scan)
     def contents(of: Stage) = s"${of.schema.catalogString} ${Digest.of(fetched(of))}"
-    val name = stage.nameWith(tests.plan, Seq(Build, scope, sortedBy, router)) {
-      case ChunkScan(snapshot, columns, _) =>
-        s"table ${snapshot.table.name} ${snapshot.table.schemaJson} ${columns.mkString(",")}"
-      case StageBroadcast(from, _, _) => s"broadcast ${contents(from)}"
-      case StageScan(from, columns, _) => s"subquery ${contents(from)} ${columns.mkString(",")}"
+    val name = stage match {
+      case index: IndexStage => nameOf(index, fetched)
+      case _ =>
+        stage.nameWith(tests.plan, Seq(Build, scope, sortedBy, router)) {
+          case ChunkScan(snapshot, columns, _) =>
+            s"table ${snapshot.table.name} ${snapshot.table.schemaJson} ${columns.mkString(",")}"
+          case StageBroadcast(from, _, _) => s"broadcast ${contents(from)}"
+          case StageScan(from, columns, _) => s"subquery ${contents(from)} ${columns.mkString(",")}"
+        }
     }
     val id = DroppedTables.tagged(name, scan.snapshot.table.name)
     val all = scan.snapshot.table.segments.asScala.iterator.flatMap(chunksOf(_, tests))
@@ -63,6 +68,17 @@ object Family {
       chunk.copy(name = Digest.hasher.putDigest(chunk.name).putLong(scan.snapshot.tags(at)).finish)
     }
     new Family(id, if (stage.plan.exists(_.isInstanceOf[RowNumbersExec])) withTags else chunks)
+  }
+
+  /** An index computes nothing but its keys' partitions, so its runs outlive jobs, settings and builds. */
+  private def nameOf(stage: IndexStage, fetched: Stage => Array[Byte]): Digest = {
+    val table = stage.scan.snapshot.table
+    val routing = stage.shiftFrom(fetched).fold("hash")(shift => s"stripes $shift")
+    val layout =
+      s"${stage.scan.columns.mkString(",")} by ${stage.keys.mkString(",")} in ${stage.partitions}"
+    Seq(s"index ${Settings.DataGeneration}", table.name, table.schemaJson, layout, routing)
+      .foldLeft(Digest.hasher)(_.putString(_))
+      .finish
   }
 
   private def chunksOf(segment: Segment, tests: FolderTests): Iterator[() => NamedChunk] = {

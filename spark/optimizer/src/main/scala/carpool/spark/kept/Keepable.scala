@@ -1,7 +1,7 @@
 package carpool.spark.kept
 
 import carpool.spark.operators.StableSortExec
-import carpool.spark.plan.{ByStripes, ChunkScan, Stage, StageBroadcast}
+import carpool.spark.plan.{ByStripes, ChunkScan, IndexStage, Stage, StageBroadcast}
 import carpool.spark.plan.rules.UserFunctions
 import carpool.spark.task.RowNumbersExec
 import org.apache.spark.sql.catalyst.plans.InnerLike
@@ -26,8 +26,9 @@ object Keepable {
 
   /** For a stage that it [[applies]] to. The reason completes "it is not kept because". */
   def whyNot(stage: Stage): Option[String] =
+    if (stage.isInstanceOf[IndexStage]) None
     // A subclass may run something else than its plan.
-    if (stage.getClass != classOf[Stage]) Some("a program made it")
+    else if (stage.getClass != classOf[Stage]) Some("a program made it")
     else if (stage.isByRange) Some("it is a sort, whose range bounds change with the table")
     else if (stage.scans.size > 1 || stage.inputs.nonEmpty) Some("it reads more than one table")
     else if (stage.scans.head.snapshot.partFormat.nonEmpty) Some("it reads another job's output")

@@ -32,6 +32,8 @@ final class Draft private[plan] (
   def sortsByStripes: Option[StripedColumn] =
     stripes.map(_ => prepareWhole(executed)).collect { case it: StripeFilesExec => it.of }
 
+  def sampleOf(column: StripedColumn): Stage = column.sampleStage(salt)
+
   def sortingByRanges: Draft =
     new Draft(rules, executed, salt, shortcuts, stripes.map(_.withoutSort), known)
 

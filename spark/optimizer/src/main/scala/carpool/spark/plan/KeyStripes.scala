@@ -1,5 +1,7 @@
 package carpool.spark.plan
 
+import carpool.metadata.catalog.Table
+import carpool.metadata.index.Routing
 import carpool.metadata.jobs.Decisions.StripedKey
 import carpool.spark.common.Identified
 import carpool.spark.operators.StableSortExec
@@ -11,7 +13,8 @@ import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.plans.physical.{
   HashPartitioning,
   Partitioning,
-  RangePartitioning
+  RangePartitioning,
+  SinglePartition
 }
 import org.apache.spark.sql.catalyst.types.DataTypeUtils
 import org.apache.spark.sql.execution.{ProjectExec, SparkPlan, UnaryExecNode}
@@ -42,8 +45,17 @@ object ByStripes {
   }
 }
 
-/** The column whose values give the stripes their width. A stage's sample names the table's chunks. */
-final case class StripedColumn(table: Snapshot, column: Int, partitions: Int) extends Identified {
+/**
+ * The column whose values give the stripes their width. A stage's sample names the table's chunks.
+ *
+ * @param frozen the shift of an index's stripes, which stands for as long as it suits the keys
+ */
+final case class StripedColumn(
+    table: Snapshot,
+    column: Int,
+    partitions: Int,
+    frozen: Option[Int] = None
+) extends Identified {
   import StripedColumn._
 
   /** A chunk of a log has few stripes unless they are narrow, and then codes badly. Each is a file. */
@@ -53,7 +65,16 @@ final case class StripedColumn(table: Snapshot, column: Int, partitions: Int) ex
     .min(MaxStripesPerPartition)
     .toInt
 
-  override def identity: String = s"$minStripes stripes of $table $column in $partitions"
+  override def identity: String =
+    s"$minStripes stripes of $table $column in $partitions" + frozen.fold("")(it => s" at $it")
+
+  def routing: Routing = {
+    val name = table.schema(column).name
+    Routing.striped(
+      partitions,
+      new Routing.Stripes(table.table.name, name, frozen.map(Int.box).orNull)
+    )
+  }
 
   def dataType: DataType = table.schema(column).dataType
 
@@ -64,8 +85,18 @@ final case class StripedColumn(table: Snapshot, column: Int, partitions: Int) ex
     KeySpanExec(Stripes.SamplesPerPartition * partitions, table.chunks.map(_.rows), keys)
   }
 
-  def stripes(sample: Array[InternalRow]): Option[Stripes] =
-    Stripes.of(sample, partitions, minStripes)
+  /** It reads only a column of numbers, so jobs with any settings share it. */
+  def sampleStage(salt: String): Stage = new Stage(samplePlan, Some(SinglePartition), None, salt) {
+    override protected def jobSettings: JobSettings = JobSettings(Map.empty)
+  }
+
+  def stripes(sample: Array[InternalRow]): Option[Stripes] = {
+    val maxStripes = (MaxGrowth * minStripes).min(4 * MaxStripes)
+    frozen
+      .map(Stripes(_))
+      .filter(_.suit(sample, partitions, maxStripes))
+      .orElse(Stripes.of(sample, partitions, minStripes))
+  }
 }
 
 object StripedColumn {
@@ -75,6 +106,25 @@ object StripedColumn {
 
   /** There may be four times as many, and the files' names have five digits. */
   private[plan] val MaxStripes = 20000L
+
+  /** Frozen stripes may become so many times more than new ones would be. */
+  private val MaxGrowth = 8L
+
+  /** None unless the table has such a column, which can have stripes. */
+  private[plan] def of(
+      table: Table,
+      column: String,
+      partitions: Int,
+      frozen: Option[Int]
+  ): Option[StripedColumn] = {
+    val whole = new Snapshot(table)
+    val place = whole.schema.fieldNames.indexOf(column)
+    Option.when(suits(whole, place, partitions))(StripedColumn(whole, place, partitions, frozen))
+  }
+
+  private[plan] def suits(table: Snapshot, column: Int, partitions: Int): Boolean =
+    table.schema.lift(column).map(_.dataType).exists(Set(IntegerType, LongType)) &&
+      table.partFormat.isEmpty && table.chunks.nonEmpty && partitions > 1 && partitions <= MaxStripes
 }
 
 /**
@@ -157,8 +207,7 @@ object KeyStripes {
       table <- plan.collectFirst {
         case scan: ChunkScan if scan.snapshot.table.name == key.table => scan.snapshot.table
       }
-      whole = new Snapshot(table)
-      of <- columnOf(whole, whole.schema.fieldNames.indexOf(key.column), partitions)
+      of <- StripedColumn.of(table, key.column, partitions, Option(key.shift).map(_.toInt))
     } yield {
       val own = ScanUse.in(plan).filter(isOf(of)).map(_.exchange)
       val stages = plan +: plan.collect { case exchange: Exchange => exchange.child }
@@ -166,12 +215,6 @@ object KeyStripes {
         stages.filter(inputsOf(_).exists(it => own.exists(_ eq it))).flatMap(hashKeys(_, of))
       KeyStripes(of, keys.flatMap(_.references).map(_.exprId).toSet, servesSort = true)
     }
-
-  private def columnOf(table: Snapshot, column: Int, partitions: Int) = Option.when(
-    table.schema.lift(column).map(_.dataType).exists(Set(IntegerType, LongType)) &&
-      table.partFormat.isEmpty && table.chunks.nonEmpty &&
-      partitions > 1 && partitions <= StripedColumn.MaxStripes
-  )(StripedColumn(table, column, partitions))
 
   private def isOf(column: StripedColumn)(use: ScanUse) =
     use.scan.snapshot.table.name == column.table.table.name && use.keys == Seq(column.column) &&
@@ -230,7 +273,7 @@ object KeyStripes {
         key <- Some(order.child).collect { case column: Attribute => column }
         byKey = exchange.copy(outputPartitioning = HashPartitioning(Seq(key), range.numPartitions))
         use <- ScanUse.in(byKey).find(_.exchange eq byKey) if use.steps eq exchange.child
-        _ <- columnOf(use.scan.snapshot, use.keys.head, range.numPartitions)
+        if StripedColumn.suits(use.scan.snapshot, use.keys.head, range.numPartitions)
       } yield exchange.child match {
         case ProjectExec(columns, _) => TableSort(exchange, order, copiesIn(columns, Seq(key)), use)
         case _ => TableSort(exchange, order, Seq(key), use)

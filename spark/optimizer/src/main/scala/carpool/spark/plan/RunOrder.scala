@@ -38,16 +38,22 @@ final class RunOrder(shuffle: Stage) {
   def isHarmlessTo(reader: Stage): Boolean =
     columns.nonEmpty && effects(reader).forall(_ != Changes)
 
+  /** The same for all that reads it in a query which has not been cut. */
+  def isHarmlessIn(query: SparkPlan): Boolean =
+    columns.nonEmpty && effectsIn(query).forall(_ != Changes)
+
   /** Whether it also spares the reader most of a sort. */
   def helps(reader: Stage): Boolean = isHarmlessTo(reader) && effects(reader).contains(SavesASort)
 
-  private def effects(reader: Stage): Seq[Effect] = {
+  private def effects(reader: Stage): Seq[Effect] = effectsIn(reader.plan)
+
+  private def effectsIn(reader: SparkPlan): Seq[Effect] = {
     def under(plan: SparkPlan, above: List[SparkPlan]): Seq[Effect] = plan match {
       case StageScan(stage, read, output) if stage.id == shuffle.id =>
         Seq(effect(columns.map(key => output.lift(read.indexOf(key)).toSeq), above))
       case _ => plan.children.flatMap(under(_, plan :: above))
     }
-    under(reader.plan, Nil)
+    under(reader, Nil)
   }
 }
 
@@ -102,7 +108,7 @@ private object RunOrder {
 
   private def ascends(order: SortOrder) = order.isAscending && order.nullOrdering == NullsFirst
 
-  private def isSortedByItsBits(dataType: DataType): Boolean = dataType match {
+  def isSortedByItsBits(dataType: DataType): Boolean = dataType match {
     case BooleanType | ByteType | ShortType | IntegerType | LongType | _: DecimalType => true
     case DateType | TimestampType | TimestampNTZType | BinaryType => true
     case string: StringType => string == StringType

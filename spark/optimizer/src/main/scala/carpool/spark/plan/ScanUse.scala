@@ -46,6 +46,10 @@ private[plan] final case class ScanUse(
       stripes.map(it => s"${it.identity} ${it.table.identity}")
     )
 
+  /** Its condition, on these stand-ins for the table's columns. */
+  def conditionOn(column: Int => Attribute): Option[Expression] =
+    condition.reduceOption(And).map(_.transform { case BoundReference(at, _, _) => column(at) })
+
   def takesNearlyAllRows: Boolean = isPlain && condition.forall(_.isInstanceOf[IsNotNull])
 }
 

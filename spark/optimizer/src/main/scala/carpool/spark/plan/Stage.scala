@@ -76,9 +76,12 @@ class Stage(
 
   /** The date goes with them, so that it is also in the code by which a program's stage is known. */
   private val settings = JobSettings(
-    JobSettings.of(plan.session).values ++
+    jobSettings.values ++
       TodaysDate.ofStage(plan, partitioning).map("carpool.today" -> _)
   )
+
+  /** It is asked while the stage is being made, and so may read no field of a subclass. */
+  protected def jobSettings: JobSettings = JobSettings.of(plan.session)
 
   val id: Digest = name(plan, salt, sample.map(_.id.hex).toSeq, PartialFunction.empty)
 

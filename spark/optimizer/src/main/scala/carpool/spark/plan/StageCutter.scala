@@ -84,7 +84,7 @@ private[plan] final class StageCutter(
           isAsked
         )
       case striped: ByStripes =>
-        new Stage(plan, Some(striped), Some(gather(striped.of.samplePlan)), salt, isAsked)
+        new Stage(plan, Some(striped), Some(striped.of.sampleStage(salt)), salt, isAsked)
       case near: NeighbourPartitioning => new Stage(plan, Some(near.asHash), None, salt, isAsked)
       case other => new Stage(plan, Some(other), None, salt, isAsked)
     }

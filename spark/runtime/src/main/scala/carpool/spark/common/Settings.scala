@@ -14,11 +14,17 @@ object Settings {
   private val FormatVersion = 3
 
   /**
-   * Raise it when a fix makes earlier builds' map outputs, kept runs and outputs unfit for reuse. It
-   * is part of every fingerprint too, but leaves their recorded plans valid. It names the
-   * Java and its time zone rules, since the functions on text and times follow them.
+   * Raise it when a fix makes earlier builds' map outputs, kept runs and outputs unfit for reuse. An
+   * index's runs outlive builds, so that includes any change to the format of a run, the order of its
+   * rows or the partition of a key.
    */
-  val StageGeneration: String = s"generation 3 on Java ${Runtime.version.feature}, " +
+  val DataGeneration = 3
+
+  /**
+   * It is part of every fingerprint, but leaves recorded plans valid. It names the Java and its time
+   * zone rules, since the functions on text and times follow them.
+   */
+  val StageGeneration: String = s"generation $DataGeneration on Java ${Runtime.version.feature}, " +
     ZoneRulesProvider.getVersions("UTC").lastKey
 
   val TimeZoneKey = "spark.sql.session.timeZone"

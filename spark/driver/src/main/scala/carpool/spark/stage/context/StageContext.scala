@@ -1,6 +1,7 @@
 package carpool.spark.stage.context
 
 import carpool.metadata.catalog.Table
+import carpool.metadata.index.TableIndex
 import carpool.metadata.jobs.Redactor
 import carpool.metadata.spec.{NodeSpec, PoolSpec}
 import carpool.shuffle.health.NodeTracker
@@ -38,6 +39,9 @@ trait StageContext extends Timers {
 
   /** Blocks. The table as the catalog has it now, which may be newer than a night's snapshot. */
   def latestTable(name: String): Option[Table]
+
+  /** Blocks. Tells the register the width that an index's stripes have been given. */
+  def freezeStripes(index: TableIndex, shift: Int): Unit = ()
 
   /** Which nodes are available, and calls to their daemons. */
   def pod: NodeTracker

@@ -25,12 +25,19 @@ object Choices {
   def of(plan: JobPlan, stages: Seq[(Stage, Stage.Bound)]): PlanChoices = {
     val made = plan.physical.session.withActive(stages.flatMap((madeBy _).tupled))
     val stripes = Option(plan.decisions.stripedKey).map { key =>
-      Choice(Choice.Stripes, "a key that a sort shares", Seq(key.table, key.column))
+      Choice(
+        Choice.Stripes,
+        "a key that a sort shares",
+        Seq(key.table, key.column) ++ Option(key.shift).map(_.toString)
+      )
+    }
+    val reply = Option.when(plan.decisions.withoutReply) {
+      Choice(Choice.IndexForReply, "its only shuffle", Seq("in place of a request"))
     }
     val disabled = Some(DisabledRules.in(plan.physical.conf)).filter(_.nonEmpty).map {
       Choice(Choice.RulesOff, "some planning rules", _)
     }
-    val byKind = (made ++ stripes ++ disabled)
+    val byKind = (made ++ stripes ++ reply ++ disabled)
       .groupMap(_.kind)(recorded)
       .map { case (kind, choices) => kind -> choices.asJava }
     def ofKind(kind: String) = byKind.getOrElse(kind, java.util.List.of[PlanChoices.Choice]())
@@ -47,9 +54,12 @@ object Choices {
   /** What the pool had decided for a job that made these choices. */
   def decisions(choices: PlanChoices, salt: String): Decisions = {
     val key = choices.ofKind(Choice.Stripes).asScala.map(_.values.asScala.toSeq).collectFirst {
-      case Seq(table, column) => new Decisions.StripedKey(table, column)
+      case Seq(table, column, shift @ _*) =>
+        new Decisions.StripedKey(table, column, shift.headOption.map(Integer.valueOf).orNull)
     }
-    new Decisions(choices.partitions, salt, java.util.Map.of()).withStripedKey(key.orNull)
+    new Decisions(choices.partitions, salt, java.util.Map.of())
+      .withStripedKey(key.orNull)
+      .withoutReply(!choices.ofKind(Choice.IndexForReply).isEmpty)
   }
 
   /** For a user, what was chosen from the rows. */

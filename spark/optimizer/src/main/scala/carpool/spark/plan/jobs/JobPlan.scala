@@ -75,7 +75,7 @@ final class JobPlan private (
   val isRecursive: Boolean = Recursion.isIn(prepared)
 
   /** Stripes change the order of rows, and which of them a task that reads several partitions gets. */
-  private[plan] def mayHaveStripes: Boolean =
+  def mayHaveStripes: Boolean =
     PlanRules.Stripes.isOn(prepared.conf) && isRepeatable && mayShareStages && executed.exists {
       query =>
         new FixedParts(query).allowsNewShuffles && !query.exists {
@@ -93,10 +93,15 @@ final class JobPlan private (
   /** A shuffle that a sort shares has whole rows, and so costs a job less than any request. */
   private[plan] lazy val forStripes: JobPlan = withoutReply.fold(this)(_())
 
-  private[plan] def withStripes(key: Decisions.StripedKey): JobPlan = {
-    val changed = decisions.withStripedKey(key)
+  private[plan] def withStripes(key: Decisions.StripedKey): JobPlan =
+    deciding(decisions.withStripedKey(key))
+
+  /** Present if the job could read an index in place of sending a request. */
+  private[plan] def givingUpItsReply: Option[JobPlan] =
+    withoutReply.map(_ => forStripes.deciding(decisions.withoutReply(true)))
+
+  private def deciding(changed: Decisions) =
     new JobPlan(executed, prepared, changed, isRepeatable, format, codeSalt, statements)
-  }
 
   /** The last of the stages that the job has by itself. */
   val stages: Stage = cut(decisions.salt)
@@ -247,7 +252,8 @@ object JobPlan {
     }
     val shuffles = query.executedPlan.collect { case exchange: ShuffleExchangeExec => exchange }
     if (shuffles.size > 1 || !executed.exists(_.isInstanceOf[AttachExec])) planOf(executed, None)
-    else if (decisions.stripedKey != null) planOf(query.executedPlan, None)
+    else if (decisions.stripedKey != null || decisions.withoutReply)
+      planOf(query.executedPlan, None)
     else planOf(executed, Some(() => planOf(query.executedPlan, None)))
   }
 

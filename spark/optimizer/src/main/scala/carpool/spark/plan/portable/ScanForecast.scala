@@ -48,9 +48,9 @@ object ScanForecast {
         encoded = PlanCodec.Encoded(foreseen.use, Seq(table), Nil)
         use <- Try(PlanCodec.decode[ScanUse](encoded)).toOption
       } yield foreseen.job -> use
-      val shared = new SharedScans(uses.map { case (_, use) => salt -> use })
-      val readers = uses.flatMap { case (job, use) => shared.stageOf(salt, use).map(_.id -> job) }
-      Sharing(shared.shortcutsOf(salt, physical), readers.distinct.groupMap(_._1)(_._2))
+      val shared = new SharedScans(Seq(SharedScans.Query(salt, physical, uses.map(_._2))), Nil)
+      val readers = uses.flatMap { case (job, use) => shared.stageOf(use).map(_.id -> job) }
+      Sharing(shared.shortcutsOf(physical), readers.distinct.groupMap(_._1)(_._2))
     }
 
   private def usesIn(physical: SparkPlan): Seq[ScanUse] =

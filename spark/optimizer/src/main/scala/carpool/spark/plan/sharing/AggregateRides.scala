@@ -71,6 +71,8 @@ private object AggregateRides {
     case ProjectExec(values, all: ChunkScan) if all.snapshot.identity == scan.snapshot.identity =>
       Some(scan.columns.map(all.columns.indexOf))
         .filter(_.forall(at => values.lift(at).exists(_.isInstanceOf[Attribute])))
+    case all: ChunkScan if all.snapshot.identity == scan.snapshot.identity =>
+      Some(scan.columns.map(all.columns.indexOf)).filterNot(_.contains(-1))
     case _ => None
   }
 }

@@ -2,77 +2,131 @@ package carpool.spark.plan.sharing
 
 import scala.collection.mutable
 
-import carpool.spark.plan.{ByStripes, ChunkScan, JobSettings, ScanUse, Shortcuts, Stage, StageScan}
+import carpool.metadata.index.TableIndex
+import carpool.spark.plan.{ByStripes, ChunkScan, IndexStage, JobSettings, ScanUse, Shortcuts, Stage}
 import carpool.spark.plan.jobs.JobPlan
 import org.apache.spark.sql.execution.exchange.ShuffleExchangeExec
 import org.apache.spark.sql.catalyst.expressions._
-import org.apache.spark.sql.catalyst.plans.physical.{HashPartitioning, SinglePartition}
+import org.apache.spark.sql.catalyst.plans.physical.HashPartitioning
 import org.apache.spark.sql.catalyst.types.DataTypeUtils
 import org.apache.spark.sql.execution.{FilterExec, ProjectExec, SparkPlan}
 
 /**
- * Where several jobs shuffle the same table by the same columns, maps and sends their columns once
- * and lets each job filter afterwards. A partition's rows keep their order, so a job's output is
- * byte for byte what it would be alone. See journal/sharing.md.
+ * Has the queries read the indexes that serve them. Where several others shuffle the same table by the
+ * same columns, it maps and sends their columns once and lets each filter afterwards. Either way a job's
+ * output is byte for byte what it would be alone. See journal/indexes.md and journal/sharing.md.
  */
-final class SharedScans private[plan] (usesWithSalts: Iterable[(String, ScanUse)]) {
+final class SharedScans private[plan] (queries: Seq[SharedScans.Query], indexes: Seq[TableIndex]) {
   import SharedScans._
 
-  def this(jobs: Seq[JobPlan]) = this(
-    jobs
-      .filterNot(_.regroupsPartitions)
-      .flatMap(job => ScanUse.in(job.physical).map(job.decisions.salt -> _))
-  )
+  def this(jobs: Seq[JobPlan], indexes: Seq[TableIndex] = Nil)(implicit unused: DummyImplicit) =
+    this(
+      jobs
+        .filterNot(_.regroupsPartitions)
+        .map(job => SharedScans.Query(job.decisions.salt, job.physical, ScanUse.in(job.physical))),
+      indexes
+    )
 
-  private val rides = mutable.Map.empty[(Group, ScanUse.Needs), Ride]
+  /** By the query's position, and by what a use of it needs of which table. */
+  private val scans = mutable.Map.empty[(Int, String, Int, ScanUse.Needs), SharedScan]
 
-  usesWithSalts.toSeq
-    .map { case (salt, use) => groupOf(salt, use) -> use }
-    .groupMap(_._1)(_._2)
-    .foreach { case (group, uses) =>
-      for (riders <- groupByKeys(uses) if riders.size > 1) {
-        val ride = riders.head.exchange.session.withActive(new Ride(riders, group.salt))
-        riders.foreach(use => rides(group -> use.needs) = ride)
+  private def note(query: Int, use: ScanUse, scan: SharedScan): Unit =
+    scans(keyOf(query, use)) = scan
+
+  private def keyOf(query: Int, use: ScanUse) =
+    (query, use.scan.snapshot.identity, use.partitions, use.needs)
+
+  locally {
+    val all = for ((query, at) <- queries.zipWithIndex; use <- query.riders) yield at -> use
+    val indexed = for {
+      (query, at) <- queries.zipWithIndex
+      if query.physical.exists {
+        case scan: ChunkScan => indexes.exists(_.table == scan.snapshot.table.name)
+        case _ => false
       }
+      (use, index) <- query.physical.session.withActive {
+        Indexes
+          .candidatesIn(query.physical)
+          .flatMap(it => Indexes.servingOne(it, indexes).map(it -> _))
+      }
+    } yield {
+      // A use by more keys than the index has takes the stripes that the other jobs have for it.
+      val stripes = (use +: all.map(_._2))
+        .flatMap(_.stripes)
+        .find(_.routing.isLike(index.routing))
+        .orElse(IndexStage.stripesOf(index, use.scan.snapshot).toOption.flatten)
+      (at, use, index, stripes)
     }
-
-  /** The job's last stage. If the job is planned again, the uses that are unchanged still share. */
-  def stagesOf(job: JobPlan): Stage = {
-    val salt = job.decisions.salt
-    val shared = rides.toSeq.collect {
-      case ((group, _), ride) if group.salt == salt => ride.keys -> ride.stage
-    }
-    val own = shortcutsOf(salt, job.physical)
-    job.cut(salt, new AggregateRides(own, job.physical, shared.distinct))
+    indexed
+      .groupBy { case (at, use, index, stripes) =>
+        val table = use.scan.snapshot
+        // Only in an SQL job is a chunk sure to have been left out by a filter that the job still has.
+        val chunks = if (queries(at).riders.isEmpty) Seq(table.identity) else table.segmentIds
+        (queries(at).salt, index, chunks, stripes.map(it => it.identity -> it.table.identity))
+      }
+      .values
+      .foreach { readers =>
+        val (first, use, index, stripes) = readers.head
+        val stage = use.exchange.session.withActive {
+          IndexStage.routed(index, chunksOf(readers.map(_._2)), stripes, queries(first).salt)
+        }
+        for (
+          it <- stage; scan = new SharedScan(it, it.keys, blanksColumns = false); reader <- readers
+        )
+          note(reader._1, reader._2, scan)
+      }
+    all
+      .filter { case (at, use) => !scans.contains(keyOf(at, use)) }
+      .groupBy { case (at, use) => groupOf(queries(at).salt, use) }
+      .foreach { case (group, uses) =>
+        for (riders <- groupByKeys(uses.map(_._2)) if riders.size > 1) {
+          val ride = riders.head.exchange.session.withActive(rideOf(riders, group.salt))
+          for ((at, use) <- uses if riders.exists(_ eq use)) note(at, use, ride)
+        }
+      }
   }
 
-  private[plan] def shortcutsOf(salt: String, physical: SparkPlan): Shortcuts =
-    new OfJob(salt, physical, Nil)
+  /**
+   * The last stage of one of its jobs. If the job is planned again, the uses that are unchanged still
+   * share.
+   */
+  def stagesOf(job: JobPlan): Stage = {
+    val salt = job.decisions.salt
+    val shared = scans.toSeq.collect {
+      case ((query, _, _, _), scan) if queries(query).salt == salt => scan.keys -> scan.stage
+    }
+    job.cut(salt, new AggregateRides(shortcutsOf(job.physical), job.physical, shared.distinct))
+  }
 
-  private[plan] def stageOf(salt: String, use: ScanUse): Option[Stage] =
-    rides.get(groupOf(salt, use) -> use.needs).map(_.stage)
+  private[plan] def shortcutsOf(physical: SparkPlan): Shortcuts =
+    new OfJob(queries.indexWhere(_.physical eq physical), physical, Nil)
 
-  private final class OfJob(salt: String, physical: SparkPlan, avoided: Seq[Shortcuts.Keys])
+  private[plan] def stageOf(use: ScanUse): Option[Stage] = scans.get(keyOf(0, use)).map(_.stage)
+
+  private final class OfJob(query: Int, physical: SparkPlan, avoided: Seq[Shortcuts.Keys])
       extends Shortcuts {
     override def in(plan: SparkPlan): ShuffleExchangeExec => Option[SparkPlan] = {
       val uses = ScanUse.in(plan)
-      exchange => uses.find(_.exchange eq exchange).flatMap(use => rideOf(use).map(_.readBy(use)))
+      exchange => uses.find(_.exchange eq exchange).flatMap(use => scanOf(use).map(_.readBy(use)))
     }
 
     override def byFewerKeys: Seq[Shortcuts.Keys] = ScanUse.in(physical).flatMap { use =>
-      rideOf(use).filter(_.hasFewerKeysThan(use)).map(_.keys)
+      scanOf(use).filter(_.hasFewerKeysThan(use)).map(_.keys)
     }
 
     override def without(more: Seq[Shortcuts.Keys]): Shortcuts =
-      new OfJob(salt, physical, avoided ++ more)
+      new OfJob(query, physical, avoided ++ more)
 
-    private def rideOf(use: ScanUse) = rides
-      .get(groupOf(salt, use) -> use.needs)
-      .filterNot(ride => ride.hasFewerKeysThan(use) && avoided.contains(ride.keys))
+    private def scanOf(use: ScanUse) = scans
+      .get(keyOf(query, use))
+      .filterNot(scan => scan.hasFewerKeysThan(use) && avoided.contains(scan.keys))
   }
 }
 
 private[plan] object SharedScans {
+
+  /** @param riders its uses that may share a shuffle which is no index */
+  final case class Query(salt: String, physical: SparkPlan, riders: Seq[ScanUse])
 
   /** Only uses of the same group can share a stage. */
   private final case class Group(
@@ -123,66 +177,39 @@ private[plan] object SharedScans {
     groups.zipWithIndex.map { case (group, index) => group ++ joiners.getOrElse(index, Nil) }
   }
 
+  /** A chunk that one of the uses had pruned holds no row that passes that use's filter. */
+  private def chunksOf(uses: Seq[ScanUse]) =
+    uses.head.scan.snapshot.only(uses.map(_.scan.snapshot.places).reduce(_ | _))
+
   /** One stage for several uses. The first of them has its keys. */
-  private final class Ride(riders: Seq[ScanUse], salt: String) {
-
-    /** A chunk that one rider had pruned holds no row that passes that rider's filter. */
-    private val snapshot =
-      riders.head.scan.snapshot.only(riders.map(_.scan.snapshot.places).reduce(_ | _))
-    private val table = DataTypeUtils.toAttributes(snapshot.schema)
-    private val columns = riders.flatMap(_.scan.columns).distinct.sorted
-
-    val keys: Shortcuts.Keys = Shortcuts.Keys(snapshot, riders.head.keys, riders.head.partitions)
-
-    def hasFewerKeysThan(use: ScanUse): Boolean = use.exchange.outputPartitioning match {
-      case own: HashPartitioning => own.expressions.size > keys.columns.size
-      case _ => false
-    }
-
-    val stage = {
-      val scan: SparkPlan = ChunkScan(snapshot, columns, columns.map(table))
-      val wanted = wantedBy(riders)
-      val tested = riders.head.keys ++
-        riders
-          .flatMap(_.condition)
-          .flatMap(_.collect { case bound: BoundReference => bound.ordinal })
-      // A column that only some riders read is left empty in the rows that they don't want.
-      val values = columns.map { column =>
-        wantedBy(riders.filter(_.scan.columns.contains(column))) match {
-          case Some(test) if !wanted.contains(test) && !tested.contains(column) =>
-            val blank = Literal(null, table(column).dataType)
-            Alias(If(test, table(column), blank), table(column).name)()
-          case _ => table(column)
-        }
-      }
-      val rows = ProjectExec(values, wanted.fold(scan)(FilterExec(_, scan)))
-      val by = keys.columns.map(table)
-      riders.head.stripes match {
-        case Some(of) =>
-          val sample = new Stage(of.samplePlan, Some(SinglePartition), None, salt)
-          new Stage(rows, Some(ByStripes(by.head, of)), Some(sample), salt)
-        case None => new Stage(rows, Some(HashPartitioning(by, keys.partitions)), None, salt)
-      }
-    }
-
-    private def wantedBy(uses: Seq[ScanUse]): Option[Expression] =
+  private def rideOf(riders: Seq[ScanUse], salt: String): SharedScan = {
+    val snapshot = chunksOf(riders)
+    val table = DataTypeUtils.toAttributes(snapshot.schema)
+    val columns = riders.flatMap(_.scan.columns).distinct.sorted
+    def wantedBy(uses: Seq[ScanUse]): Option[Expression] =
       Option.when(uses.forall(_.condition.nonEmpty)) {
-        uses.flatMap(conditionOf(_, table)).distinct.reduce(Or)
+        uses.flatMap(_.conditionOn(table)).distinct.reduce(Or)
       }
-
-    private def conditionOf(use: ScanUse, column: Int => Attribute): Option[Expression] =
-      use.condition
-        .reduceOption(And)
-        .map(_.transform { case BoundReference(at, _, _) => column(at) })
-
-    /** The job's own steps see only rows that meet its condition, so never a blanked column. */
-    def readBy(use: ScanUse): SparkPlan = use.steps.transformUp { case scan: ChunkScan =>
-      val shared: SparkPlan = StageScan(stage, scan.columns.map(columns.indexOf), scan.output)
-      val own = scan.columns.zip(scan.output).toMap
-      // Tested as a whole, so that Spark goes on treating the columns as nullable.
-      conditionOf(use, own).fold(shared)(test =>
-        FilterExec(EqualNullSafe(test, Literal(true)), shared)
-      )
+    val scan: SparkPlan = ChunkScan(snapshot, columns, columns.map(table))
+    val wanted = wantedBy(riders)
+    val tested = riders.head.keys ++
+      riders.flatMap(_.condition).flatMap(_.collect { case bound: BoundReference => bound.ordinal })
+    // A column that only some riders read is left empty in the rows that they don't want.
+    val values = columns.map { column =>
+      wantedBy(riders.filter(_.scan.columns.contains(column))) match {
+        case Some(test) if !wanted.contains(test) && !tested.contains(column) =>
+          val blank = Literal(null, table(column).dataType)
+          Alias(If(test, table(column), blank), table(column).name)()
+        case _ => table(column)
+      }
     }
+    val rows = ProjectExec(values, wanted.fold(scan)(FilterExec(_, scan)))
+    val by = riders.head.keys.map(table)
+    val stage = riders.head.stripes match {
+      case Some(of) =>
+        new Stage(rows, Some(ByStripes(by.head, of)), Some(of.sampleStage(salt)), salt)
+      case None => new Stage(rows, Some(HashPartitioning(by, riders.head.partitions)), None, salt)
+    }
+    new SharedScan(stage, riders.head.keys, blanksColumns = true)
   }
 }

@@ -1,0 +1,39 @@
+package carpool.spark.night
+
+import scala.jdk.CollectionConverters._
+import scala.util.control.NonFatal
+
+import carpool.metadata.Pool
+import carpool.metadata.index.TableIndex
+import carpool.metadata.jobs.{JobRecord, Night, Preparation}
+import carpool.spark.plan.jobs.JobPlan
+import carpool.spark.plan.sharing.Indexes
+import carpool.spark.stage.KeptStage
+import org.apache.spark.internal.Logging
+
+/** Asks the register for a night's jobs. If it fails, they run without indexes. Every method blocks. */
+private[night] final class NightIndexes(pool: Pool) extends Logging {
+
+  def listFor(night: Night): Seq[TableIndex] = asked(night)(pool.indexes.list)
+
+  /** Notes all the jobs' demands at once, so that a first night already reads the indexes that it pays for. */
+  def demand(night: Night, jobs: Seq[(JobRecord, JobPlan)]): Seq[TableIndex] = asked(night) {
+    val demands = jobs.filter(_._2.mayShareStages).flatMap { case (record, plan) =>
+      Indexes.demands(Preparation.nameServed(record.job), plan.physical, plan.mayHaveStripes)
+    }
+    pool.indexes.demand(demands.asJava, System.currentTimeMillis)
+  }
+
+  def tidy(): Unit = pool.indexes.tidy(
+    () => pool.catalog.tables.asScala.map(_.name).toSet.asJava,
+    System.currentTimeMillis
+  )
+
+  private def asked(night: Night)(ask: => java.util.List[TableIndex]): Seq[TableIndex] =
+    try if (night.share && KeptStage.isOn) ask.asScala.toSeq else Nil
+    catch {
+      case NonFatal(failure) =>
+        logWarning(s"Night ${night.id} reads no index, since the register failed", failure)
+        Nil
+    }
+}

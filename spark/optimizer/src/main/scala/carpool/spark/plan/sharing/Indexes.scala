@@ -1,0 +1,183 @@
+package carpool.spark.plan.sharing
+
+import scala.collection.immutable.ListMap
+import scala.jdk.CollectionConverters._
+
+import carpool.metadata.index.{Demand, Routing, TableIndex}
+import carpool.spark.plan.{ChunkScan, IndexStage, Recursion, RunOrder, ScanUse, Shortcuts, Snapshot}
+import carpool.spark.plan.jobs.JobPlan
+import org.apache.spark.sql.catalyst.expressions.{
+  BoundReference,
+  EqualNullSafe,
+  EqualTo,
+  Expression,
+  In,
+  InSet,
+  IsNotNull,
+  Not
+}
+import org.apache.spark.sql.execution.SparkPlan
+import org.apache.spark.sql.execution.exchange.{Exchange, ShuffleExchangeExec}
+
+/**
+ * Says which of a query's exchanges can become reads of an index. Such a read has the same rows in each
+ * partition as the exchange, so it changes no byte. Every `physical` here has been through
+ * `PlanRules.beforeCutting`. See journal/indexes.md.
+ */
+object Indexes {
+
+  /** @param read the index, or what completes "it reads no index because" */
+  final case class Verdict(table: String, key: Seq[String], read: Either[String, TableIndex])
+
+  /** A table's index keeps its number of partitions until the table has grown or shrunk so many times. */
+  private val MaxDrift = 2
+
+  /** Of the rows, the part that is taken to pass a test which rejects only some values. */
+  private val PartNotEqual = 0.75
+
+  /** What the query asks of the register. */
+  def demands(reader: String, physical: SparkPlan, takesStripes: Boolean = false): Seq[Demand] =
+    physical.session.withActive {
+      candidatesIn(physical).map(demandOf(reader, _, takesStripes)).distinct
+    }
+
+  /** Has each exchange that one of these indexes serves read it. */
+  def shortcuts(physical: SparkPlan, indexes: Seq[TableIndex], salt: String): Shortcuts =
+    new SharedScans(Seq(SharedScans.Query(salt, physical, riders = Nil)), indexes)
+      .shortcutsOf(physical)
+
+  /** One for each exchange whose stage reads a table. */
+  def verdicts(physical: SparkPlan, indexes: Seq[TableIndex]): Seq[Verdict] =
+    physical.session.withActive {
+      val (uses, candidates) = (ScanUse.in(physical), candidatesIn(physical))
+      for {
+        exchange <- physical.collect { case it: ShuffleExchangeExec => it }
+        scan <- scansRightUnder(exchange.child).take(1)
+      } yield uses.find(_.exchange eq exchange) match {
+        case None =>
+          val why = "it does not shuffle the table's own rows by the table's own columns"
+          Verdict(scan.snapshot.table.name, Nil, Left(why))
+        case Some(use) =>
+          val read =
+            if (candidates.exists(_.exchange eq exchange))
+              servingOne(use, indexes).toRight(whyNoneServes(use, indexes))
+            else Left(whyNoCandidate(physical, use).getOrElse(SeesTheOrder))
+          Verdict(scan.snapshot.table.name, keyOf(use), read)
+      }
+    }
+
+  /**
+   * The number of partitions for a job on these tables. It is that of the largest one's index, if that
+   * still suits the table and the pod.
+   *
+   * @param natural what the job would have without indexes
+   */
+  def partitionsFor(tables: Seq[Snapshot], natural: Int, indexes: Seq[TableIndex]): Int =
+    tables.maxByOption(it => (it.bulk, it.cores)).filter(_.cores > 0).fold(natural) { largest =>
+      val own = indexes.filter(_.table == largest.table.name).sortBy(-_.foundedAtMillis)
+      lazy val ofWhole = Snapshot.partitionsFor(Seq(new Snapshot(largest.table)), largest.cores)
+      val counts = own.map(_.routing.partitions).filter { count =>
+        count % largest.cores == 0 && natural <= MaxDrift * count && count <= MaxDrift * ofWhole
+      }
+      if (counts.contains(natural)) natural else counts.headOption.getOrElse(natural)
+    }
+
+  private val SeesTheOrder = "its result depends on the order of the table's rows"
+
+  /** The uses that an index could serve. Those with equal needs get one answer. */
+  private[plan] def candidatesIn(physical: SparkPlan): Seq[ScanUse] = {
+    val uses = ScanUse.in(physical)
+    val refused = uses.filter(whyNoCandidate(physical, _).nonEmpty).map(_.needs).toSet
+    uses.filterNot(use => refused(use.needs))
+  }
+
+  private def whyNoCandidate(physical: SparkPlan, use: ScanUse): Option[String] =
+    if (JobPlan.regroupsPartitions(physical)) Some("the query coalesces or multiplies partitions")
+    else if (Recursion.isIn(physical)) Some("the query is recursive")
+    else {
+      val (table, key) = (use.scan.snapshot, keyOf(use))
+      val own = TableIndex.founded(table.table.name, key.asJava, routingOf(use), columnsOf(use), 0)
+      IndexStage.routed(own, table, use.stripes, "") match {
+        case Left(reason) => Some(reason)
+        case Right(stage) =>
+          val read = new SharedScan(stage, stage.keys, blanksColumns = false).readBy(use)
+          val reader = physical.transformDown { case it if it eq use.exchange => read }
+          Option.unless(new RunOrder(stage).isHarmlessIn(reader))(SeesTheOrder)
+      }
+    }
+
+  /** For a candidate. The index with most keys is the most even. */
+  private[plan] def servingOne(use: ScanUse, indexes: Seq[TableIndex]): Option[TableIndex] = {
+    lazy val demand = demandOf("", use, takesStripes = false)
+    indexes
+      .filter(it => it.table == use.scan.snapshot.table.name && it.serves(demand))
+      .filter { index =>
+        val stripes =
+          if (index.routing.isLike(demand.routing)) Right(use.stripes)
+          else IndexStage.stripesOf(index, use.scan.snapshot)
+        stripes.flatMap(IndexStage.routed(index, use.scan.snapshot, _, "")).isRight
+      }
+      .minByOption(it => (-it.key.size, it.routing.stripes == null, it.key.toString))
+  }
+
+  private def whyNoneServes(use: ScanUse, indexes: Seq[TableIndex]): String = {
+    val demand = demandOf("", use, takesStripes = false)
+    val byKey = indexes.filter(it => it.table == demand.table && it.key == demand.key)
+    indexes
+      .find(_.routesFor(demand))
+      .map(index => demand.columns.asScala.filterNot(index.columns.contains))
+      .filter(_.nonEmpty)
+      .map(lacking => s"the index lacks ${lacking.mkString(", ")}")
+      .orElse(byKey.headOption.map { index =>
+        s"the index goes by ${index.routing}, and the query by ${demand.routing}"
+      })
+      .getOrElse("the table has none by that key")
+  }
+
+  private def scansRightUnder(plan: SparkPlan): Seq[ChunkScan] = plan match {
+    case scan: ChunkScan => Seq(scan)
+    case _: Exchange => Nil
+    case _ => plan.children.flatMap(scansRightUnder)
+  }
+
+  private def keyOf(use: ScanUse): Seq[String] = use.keys.map(use.scan.snapshot.schema(_).name)
+
+  private def columnsOf(use: ScanUse) =
+    use.scan.columns.map(use.scan.snapshot.schema(_).name).asJava
+
+  private[plan] def routingOf(use: ScanUse): Routing =
+    use.stripes.fold(Routing.hash(use.partitions))(_.routing)
+
+  private def demandOf(reader: String, use: ScanUse, takesStripes: Boolean): Demand = {
+    val table = use.scan.snapshot
+    val widths = table.measuredWidths.getOrElse(table.schema.map(_.dataType.defaultSize.toDouble))
+    new Demand(
+      reader,
+      table.table.name,
+      keyOf(use).asJava,
+      use.needsEveryKey,
+      routingOf(use),
+      takesStripes,
+      columnsOf(use),
+      table.plannedRows,
+      table.bytes,
+      (table.plannedRows * partSent(use)).round,
+      ListMap.from(table.schema.fieldNames.zip(widths.map(Double.box))).asJava
+    )
+  }
+
+  /** Nothing is known of a column's values, so a test that may be selective is taken to be. */
+  private def partSent(use: ScanUse): Double = {
+    val table = use.scan.snapshot
+    lazy val folderColumns = table.folderColumns
+    def onlyChoosesFolders(test: Expression) = test
+      .collect { case column: BoundReference => table.schema(column.ordinal).name }
+      .forall(folderColumns)
+    val parts = use.condition.map {
+      case _: IsNotNull => 1.0
+      case Not(_: EqualTo | _: EqualNullSafe | _: In | _: InSet) => PartNotEqual
+      case test => if (onlyChoosesFolders(test)) 1.0 else 0.0
+    }
+    if (use.isPlain) parts.product else 0
+  }
+}
