@@ -42,5 +42,5 @@ def read_report(reports: Path) -> Report:
             if outcome is not None:
                 report.counts[outcome.tag] += 1
                 reason = " ".join((outcome.get("message") or (outcome.text or "").partition("\n")[0]).split())
-                report.problems.append(f"{outcome.tag}: {case.get('name')}: {reason[:200]}")
+                report.problems.append(f"{outcome.tag}: {case.get('name')}: {reason[:1500]}")
     return report

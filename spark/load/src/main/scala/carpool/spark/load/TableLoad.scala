@@ -29,7 +29,7 @@ import carpool.metadata.catalog.{
   TableDefinition,
   Trust
 }
-import carpool.metadata.common.{UnavailableException, UserError}
+import carpool.metadata.common.{Names, UnavailableException, UserError}
 import carpool.metadata.spec.StoredFile
 import carpool.node.client.Uploader
 import carpool.node.process.ParentCommand
@@ -301,8 +301,11 @@ final class TableLoad(
     Committing { use =>
       val uploader = use(new Uploader(pool))
       val drafts = uploadWith(uploader)
-      // Nothing can store these again at the batch's commit, so they must outlive a lost lease.
-      if (catalog.defersWrites) uploader.claimAtCommit(drafts.flatMap(_.uploaded).asJava)
+      // Nothing can store a batch's chunks again at its commit, so they must outlive a lost lease.
+      // No snapshot keeps a cached table's, and they may be evicted before a holder has seen them
+      // committed. It would then take them for a failed load's, and delete them under their readers.
+      if (catalog.defersWrites || request.table.startsWith(Names.CACHED_FILES_PREFIX))
+        uploader.claimAtCommit(drafts.flatMap(_.uploaded).asJava)
       uploader.commitWith { lease =>
         val segments = drafts.map(segmentOf(_, uploader, lease))
         val done =

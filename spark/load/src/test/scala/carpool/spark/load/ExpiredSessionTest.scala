@@ -13,14 +13,14 @@ import org.junit.jupiter.api.Assertions.{assertEquals, assertThrows, assertTrue}
 import org.junit.jupiter.api.io.TempDir
 
 import carpool.metadata.catalog.{Catalog, CatalogBatch, Shard}
-import carpool.metadata.common.UserError
+import carpool.metadata.common.{Names, UserError}
 import carpool.metadata.jobs.{Job, Night}
 import carpool.node.TwoNodes
 import carpool.node.client.Uploader
 import carpool.spark.load.source.Workers
 import carpool.spark.process.Progress
 
-/** A writer's session with ZooKeeper expires between its upload and its commit. */
+/** A load's chunks outlast its lease, even if that expires between the upload and the commit. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 class ExpiredSessionTest {
   private val loads = new Loads
@@ -83,6 +83,22 @@ class ExpiredSessionTest {
       assertThat(refusal.getMessage).contains("no node has")
       assertTrue(pool.catalog.tables.isEmpty)
     }
+
+  @Test def aCopyOfALakesTableThatIsEvictedAtOnceStaysForTheRunningJobs(): Unit = {
+    val job = new Job("reader", "sql", "select 1")
+    pool.journal.submit(new Night("night", java.util.List.of(job), 0, true, false, 0))
+    val stored = (1 to 5).flatMap { copy =>
+      val request = requestFor(s"t$copy").copy(table = s"${Names.LAKE_CACHE_PREFIX}$copy")
+      loadOf(request, pool.catalog, new Progress(None)).runOn(finderOf(request))
+      pool.catalog.drop(request.table)
+      nodes.blobs.asScala
+    }.toSet
+    // Once this blob is gone, both nodes have collected all that no job keeps.
+    Using.resource(new Uploader(pool))(_.upload("other", Array[Byte](1), 1, Both))
+    TwoNodes.await(() => nodes.blobs.asScala.forall(stored))
+
+    assertEquals(10, nodes.blobs.size)
+  }
 
   private val Both = java.util.List.of[Integer](0, 1)
 
