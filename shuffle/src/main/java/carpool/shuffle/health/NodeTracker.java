@@ -245,6 +245,11 @@ public final class NodeTracker {
     return pairs;
   }
 
+  /** The node and its partner, if it has one. */
+  public List<Integer> pairOf(int node) {
+    return pairs.stream().filter(pair -> pair.contains(node)).findAny().orElse(List.of(node));
+  }
+
   /**
    * Says that one process runs the tasks of all nodes.
    *

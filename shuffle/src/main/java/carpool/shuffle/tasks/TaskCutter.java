@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.IntToDoubleFunction;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -49,22 +50,42 @@ final class TaskCutter<R> {
   }
 
   List<Task<R>> cut(Map<Integer, List<Integer>> inputsByNode) {
-    return cut(inputsByNode, Double.POSITIVE_INFINITY);
+    return cut(inputsByNode, node -> Double.POSITIVE_INFINITY);
   }
 
-  /** For inputs that run on one node each. An overloaded node's excess goes last in its queue. */
+  /**
+   * For inputs that run on one node each. If a node stands in for another and is overloaded, its
+   * excess goes last in its queue.
+   */
   List<Task<R>> cutExcessFinely(Map<Integer, List<Integer>> inputsByNode) {
     double[] loads =
         inputsByNode.entrySet().stream()
             .mapToDouble(mine -> bytesOf(mine.getValue()) / pod.capacity(mine.getKey()))
             .sorted()
             .toArray();
-    return cut(inputsByNode, loads.length == 0 ? 0 : loads[(loads.length - 1) / 2]);
+    return cut(
+        inputsByNode,
+        node ->
+            absentees(node, inputsByNode.get(node)).isEmpty()
+                ? Double.POSITIVE_INFINITY
+                : loads[(loads.length - 1) / 2]);
+  }
+
+  /**
+   * The unavailable nodes whose work has fallen to this one: its partner, and those that should
+   * have run these inputs. A wide pod nearly always lacks some node, which is no reason to move the
+   * tasks of all the others.
+   */
+  List<Integer> absentees(int node, List<Integer> inputs) {
+    return Stream.concat(pod.pairOf(node).stream(), inputs.stream().map(work::firstCandidate))
+        .distinct()
+        .filter(it -> !pod.isAvailable(it))
+        .toList();
   }
 
   /** For inputs that come on top of what their nodes have to do. */
   List<Task<R>> cutFinely(Map<Integer, List<Integer>> inputsByNode) {
-    return cut(inputsByNode, 0);
+    return cut(inputsByNode, node -> 0);
   }
 
   /** The tasks that were cut finely and have not started, oldest first. */
@@ -73,7 +94,7 @@ final class TaskCutter<R> {
     return List.copyOf(excessTasks);
   }
 
-  private List<Task<R>> cut(Map<Integer, List<Integer>> inputsByNode, double fairBytesPerCore) {
+  private List<Task<R>> cut(Map<Integer, List<Integer>> inputsByNode, IntToDoubleFunction fairBytesPerCore) {
     double podCores = pod.members().stream().mapToDouble(Member::capacity).sum();
     long maxRounds = (long) Math.ceil(MAX_TASKS / podCores);
     long maxFineTasks =
@@ -82,7 +103,7 @@ final class TaskCutter<R> {
     inputsByNode.forEach(
         (node, inputs) -> {
           List<Integer> sharing = inputs.stream().filter(runsAlone.negate()).toList();
-          int fair = countWithin(sharing, fairBytesPerCore * pod.capacity(node));
+          int fair = countWithin(sharing, fairBytesPerCore.applyAsDouble(node) * pod.capacity(node));
           List<Integer> usual = sharing.subList(0, fair);
           List<Integer> excess = sharing.subList(fair, sharing.size());
           Stream.of(

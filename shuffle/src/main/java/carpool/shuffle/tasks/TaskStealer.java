@@ -26,7 +26,7 @@ final class TaskStealer<R> {
   /** Tasks may wait this long for their launch on a node that has a core for them. */
   private static final long LAUNCH_MILLIS = 1_000;
 
-  /** While all nodes are available, moved tasks may fetch this part of the stage's input. */
+  /** Tasks that stand in for no absent node may fetch this part of the stage's input. */
   private static final double FETCHED_PART = 0.03;
 
   private static final int MAX_MOVES_OF_AN_INPUT = 2;
@@ -190,8 +190,9 @@ final class TaskStealer<R> {
 
   /** A node that only lags is no failure, and many stages may read one shuffle. */
   private boolean mayFetch(Task<R> task, Move move) {
-    return pod.hasFailedMembers()
-        || (move.fetchedBytes <= budgetBytes() || pod.isShortOfNodes())
+    List<Integer> absentees = tasks.cutter.absentees(task.node(), task.inputs());
+    return absentees.stream().anyMatch(pod::hasFailed)
+        || (move.fetchedBytes <= budgetBytes() || !absentees.isEmpty())
             && work.canAffordToDeliver(task.inputs(), move.node);
   }
 

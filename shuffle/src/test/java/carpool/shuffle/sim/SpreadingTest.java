@@ -116,6 +116,27 @@ class SpreadingTest {
         });
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {SMALL, LARGE})
+  void norAreTheyForANodeOfAnotherPairThatHasFailed(long bytes) {
+    inPod(
+        bytes,
+        stage -> {
+          stage.pod.loseVictim();
+          stage.pod.runFor(10_000);
+          int busy = stage.pod.victim < 2 ? 2 : 0;
+          Map<Integer, List<Integer>> onTheirHolders = new TreeMap<>();
+          IntStream.range(0, INPUTS)
+              .filter(input -> input % NODES / 2 != stage.pod.victim / 2)
+              .filter(input -> input % NODES / 2 == busy / 2 || input < NODES)
+              .forEach(input -> onTheirHolders.put(input, List.of(input % NODES)));
+          stage.scheduler.start(onTheirHolders);
+          stage.pod.runFor(EVEN_MILLIS);
+
+          assertThat(stage.fetchedBytes).isLessThanOrEqualTo(INPUTS * bytes * 3 / 100);
+        });
+  }
+
   @Test
   void noTaskMovesIfItsRowsWouldArriveAfterItsTurn() {
     inPod(
