@@ -44,7 +44,7 @@ With a codebook, small sections are cheap, so each partition has its own and a r
 A section is one stream, so a job that reads some columns of a shared scan also decodes those before them.
 
 **Which stages.** Those of SQL jobs that read only tables, on a pod with mirrored pairs, with 200,000 rows or more for each node, and with no nested column or wide decimal. Each node gets the codebook twice, which at that size is 0.7 bytes a row.
-The stage must also [afford it](bugs/codebook-samples-exceed-the-load.md): the sample may take a tenth of the load that the stage would have at its table's highest r, and eight copies for each node a fifth.
+The stage must also [afford it](bugs/codebook-samples-exceed-the-load.md): the sample may take a tenth of the load that the stage would have at its table's highest r, and two copies for each node a fifth (eight, until [each executor fetched it once](driver-at-scale.md)).
 The codebook is dropped unless it saves a tenth of the sample, its own bytes included. Programs and streaming jobs have none, because sampling leaves an input unfinished, which their accumulators and scripts would notice.
 Small pods have none either: their blocks are large, and [their nights are short of processors](earlier-benchmarks.md#where-carpool-does-not-help), not of link. That was reasoned, and not measured.
 

@@ -1,5 +1,6 @@
 package carpool.shuffle.health;
 
+import java.util.Collection;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -16,6 +17,7 @@ public final class ExecutorHealth {
   private final ExclusionPolicy exclusions;
   private final Set<Integer> present = ConcurrentHashMap.newKeySet();
   private final Map<Integer, Long> silentSinceMillis = new ConcurrentHashMap<>();
+  private long sharedDelayMillis;
 
   ExecutorHealth(NodeTracker pod, PodMembership membership) {
     this.pod = pod;
@@ -40,6 +42,19 @@ public final class ExecutorHealth {
     } else {
       silentSinceMillis.remove(node);
     }
+  }
+
+  /**
+   * Takes note of how long each reachable node's executor takes to answer. Tasks and their results
+   * travel the same way, and their times include that.
+   */
+  public void recordDelays(Collection<Long> millisByNode) {
+    sharedDelayMillis = SharedLag.of(millisByNode, pod.members().size());
+  }
+
+  /** The part of their delays that is no executor's own fault. */
+  public long sharedDelayMillis() {
+    return sharedDelayMillis;
   }
 
   boolean isPresent(int node) {

@@ -2,6 +2,7 @@ package carpool.shuffle.tasks;
 
 import carpool.shuffle.health.NodeTracker;
 import carpool.shuffle.health.Setback;
+import carpool.shuffle.health.SharedLag;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -40,7 +41,8 @@ final class Speculator<R> {
                     lagsByNode.merge(task.node(), task.runningMillis() - expected, Math::max));
       }
     }
-    stragglers.recordLags(lagsByNode.values(), pod.members().size());
+    stragglers.excuse(SharedLag.of(lagsByNode.values(), pod.members().size()));
+    stragglers.excuse(pod.executors().sharedDelayMillis());
   }
 
   /** A task that is merely on time so far earns its node no credit until it has finished. */

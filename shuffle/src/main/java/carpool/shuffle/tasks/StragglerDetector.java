@@ -1,9 +1,8 @@
 package carpool.shuffle.tasks;
 
+import carpool.shuffle.health.SharedLag;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
@@ -16,9 +15,6 @@ final class StragglerDetector {
   /** What any task may take while too few have finished for a median. */
   private static final long GRACE_MILLIS = 20_000;
 
-  private static final int MIN_NODES_OF_A_CROWD = 3;
-  private static final long MAX_SHARED_LAG_MILLIS = 30_000;
-
   private final List<Double> millis = new ArrayList<>();
   private final List<Double> millisPerByte = new ArrayList<>();
 
@@ -27,7 +23,7 @@ final class StragglerDetector {
 
   /** One executor for all nodes is as slow as it is for any, so only a task that hangs is late. */
   StragglerDetector(boolean nodesShareAnExecutor) {
-    sharedLagMillis = nodesShareAnExecutor ? MAX_SHARED_LAG_MILLIS : 0;
+    sharedLagMillis = nodesShareAnExecutor ? SharedLag.MAX_MILLIS : 0;
   }
 
   void record(long bytes, long elapsedMillis) {
@@ -39,18 +35,9 @@ final class StragglerDetector {
     return (long) millis.stream().mapToDouble(Double::doubleValue).sum();
   }
 
-  /**
-   * Takes note of how far each node's most overdue task is past {@link #expectedMillis}. When over
-   * a quarter of the pod lags together, it is no node's fault: its host is short of processors,
-   * say. Going on without them would only shrink the groups.
-   */
-  void recordLags(Collection<Long> lagMillisByNode, int podNodes) {
-    lagMillisByNode.stream()
-        .sorted(Comparator.reverseOrder())
-        .skip(Math.max(MIN_NODES_OF_A_CROWD - 1, podNodes / 4))
-        .findFirst()
-        .map(lag -> Math.min(lag, MAX_SHARED_LAG_MILLIS))
-        .ifPresent(lag -> sharedLagMillis = Math.max(sharedLagMillis, lag));
+  /** Takes note of a {@link SharedLag}, which the stage's tasks are then all allowed. */
+  void excuse(long lagMillis) {
+    sharedLagMillis = Math.max(sharedLagMillis, lagMillis);
   }
 
   /** The median task's time, and more for a task that is larger than most. */

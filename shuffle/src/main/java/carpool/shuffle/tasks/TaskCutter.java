@@ -94,7 +94,8 @@ final class TaskCutter<R> {
     return List.copyOf(excessTasks);
   }
 
-  private List<Task<R>> cut(Map<Integer, List<Integer>> inputsByNode, IntToDoubleFunction fairBytesPerCore) {
+  private List<Task<R>> cut(
+      Map<Integer, List<Integer>> inputsByNode, IntToDoubleFunction fairBytesPerCore) {
     double podCores = pod.members().stream().mapToDouble(Member::capacity).sum();
     long maxRounds = (long) Math.ceil(MAX_TASKS / podCores);
     long maxFineTasks =
@@ -103,7 +104,8 @@ final class TaskCutter<R> {
     inputsByNode.forEach(
         (node, inputs) -> {
           List<Integer> sharing = inputs.stream().filter(runsAlone.negate()).toList();
-          int fair = countWithin(sharing, fairBytesPerCore.applyAsDouble(node) * pod.capacity(node));
+          int fair =
+              countWithin(sharing, fairBytesPerCore.applyAsDouble(node) * pod.capacity(node));
           List<Integer> usual = sharing.subList(0, fair);
           List<Integer> excess = sharing.subList(fair, sharing.size());
           Stream.of(

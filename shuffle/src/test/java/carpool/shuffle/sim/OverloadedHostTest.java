@@ -6,6 +6,7 @@ import carpool.shuffle.coordinator.ExtraFetches;
 import carpool.shuffle.coordinator.ShuffleMetrics;
 import carpool.shuffle.tasks.Task;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -60,6 +61,25 @@ class OverloadedHostTest {
 
     assertThat(pod.tracker.faultLog().since(0)).isNotEmpty();
     assertThat(shuffle.pullBytes).isLessThanOrEqualTo(shuffle.computedBytes / 2);
+  }
+
+  /** The driver's messages are queued, and a tenth of the nodes get their tasks last. */
+  @Test
+  void tasksThatAreNoLaterThanTheExecutorsAnswersCountAgainstNoNode() {
+    pod.tracker.executors().recordDelays(Collections.nCopies(NODES / 2, 25_000L));
+
+    runJobs(task -> task.node() % 10 == 0 ? 5 : 1);
+
+    assertThat(pod.tracker.faultLog().since(0)).isEmpty();
+  }
+
+  @Test
+  void theDelaysOfAFewExecutorsExcuseNone() {
+    pod.tracker.executors().recordDelays(Collections.nCopies(NODES / 4, 25_000L));
+
+    runJobs(task -> task.node() % 10 == 0 ? 5 : 1);
+
+    assertThat(pod.tracker.faultLog().since(0)).isNotEmpty();
   }
 
   @Test

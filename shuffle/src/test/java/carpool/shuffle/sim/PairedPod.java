@@ -30,7 +30,8 @@ final class PairedPod {
     this.executors = new Executors(events, node -> 1);
     this.nodes = tracker.members().size();
     this.victim = (home + 2) % nodes;
-    tracker.setPairs(IntStream.range(0, nodes / 2).mapToObj(n -> List.of(2 * n, 2 * n + 1)).toList());
+    tracker.setPairs(
+        IntStream.range(0, nodes / 2).mapToObj(n -> List.of(2 * n, 2 * n + 1)).toList());
     this.step = step;
     this.crash = crash;
   }

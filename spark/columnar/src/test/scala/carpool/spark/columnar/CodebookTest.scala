@@ -34,6 +34,11 @@ class CodebookTest {
     assertSame(trained, SerializationUtils.clone(trained))
   }
 
+  @Test def aTaskCarriesOnlyItsName(): Unit = {
+    assertTrue(trained.bytes > 400)
+    assertTrue(SerializationUtils.serialize(trained).length < 200)
+  }
+
   @Test def anyColumnsCanBeRead(): Unit =
     for (columns <- Seq(Nil, Seq(0), Seq(4, 1, 1), Seq(3)))
       assertEachGetsItsRows(Log, columns, scattered(log(9)), trained)

@@ -1,6 +1,7 @@
 package carpool.spark.driver
 
 import scala.collection.mutable
+import scala.jdk.CollectionConverters._
 
 import org.apache.spark.scheduler.carpool.{LeaseGrants, NodeExecutor}
 import org.slf4j.LoggerFactory
@@ -14,6 +15,8 @@ import carpool.metadata.membership.HealthReport.Ailment
  * After a partition, TCP waits about as long again before it resends, whereas daemons reconnect at
  * once. Spark cannot reconnect, so an executor that stays silent when its node is back is replaced.
  * That waits for the end of its lease, since its tasks are then run again at once.
+ *
+ * A ping waits behind the driver's other messages, so an executor is judged against the others.
  */
 private final class ExecutorMonitor(podContext: PodContext) {
   import ExecutorMonitor._
@@ -27,8 +30,11 @@ private final class ExecutorMonitor(podContext: PodContext) {
     var outages: Int = pod.network.outages(executor.node)
     var ticksSinceReturn = 0
     var isDropped = false
+    var answerTicks = 0
+    var isSilent = false
 
-    def isSilent: Boolean = silentTicks >= SilentTicks
+    def hadOutage: Boolean = pod.network.outages(executor.node) != outages
+    def delayMillis: Long = silentTicks.max(answerTicks) * HealthMonitor.TickMillis
   }
 
   private val leases = LeaseGrants.ofThisDriver
@@ -56,7 +62,11 @@ private final class ExecutorMonitor(podContext: PodContext) {
       }
       watched(executor.id) = new Watched(executor)
     }
-    watched.values.filterNot(_.isDropped).foreach(check)
+    val kept = watched.values.filterNot(_.isDropped)
+    val inTouch = kept.filter(its => pod.isReachable(its.executor.node) && !its.hadOutage)
+    val delays = inTouch.groupMapReduce(_.executor.node)(_.delayMillis)(_ min _)
+    pod.executors.recordDelays(delays.values.map(Long.box).asJavaCollection)
+    kept.foreach(check)
     silent = watched.values.filter(its => its.isSilent && !its.isDropped).map(_.executor.node).toSet
     nodes.foreach(node => pod.executors.setSilent(node, ailment(node).nonEmpty))
   }
@@ -75,8 +85,12 @@ private final class ExecutorMonitor(podContext: PodContext) {
       if (its.restedTicks >= (if (pod.isIdle) IdleRestTicks else RestTicks)) ping(its)
     } else {
       its.silentTicks += 1
-      if (its.silentTicks == SilentTicks) log.warn(s"The executor of ${name(node)} does not answer")
-      val hasReturned = pod.isReachable(node) && pod.network.outages(node) != its.outages
+      val excusedTicks = if (its.hadOutage) 0 else 2 * ticks(pod.executors.sharedDelayMillis)
+      if (!its.isSilent && its.silentTicks >= SilentTicks + excusedTicks) {
+        log.warn(s"The executor of ${name(node)} does not answer")
+        its.isSilent = true
+      }
+      val hasReturned = pod.isReachable(node) && its.hadOutage
       its.ticksSinceReturn = if (hasReturned) its.ticksSinceReturn + 1 else 0
       if (its.isSilent && its.ticksSinceReturn >= ReturnTicks && !leases.isGranted(node)) {
         drop(its, "it stayed silent when its node was back")
@@ -90,6 +104,8 @@ private final class ExecutorMonitor(podContext: PodContext) {
     its.restedTicks = 0
     its.executor.ping().onComplete { _ =>
       its.isPinging = false
+      its.isSilent = false
+      its.answerTicks = if (its.hadOutage) 0 else its.silentTicks
       its.silentTicks = 0
       its.ticksSinceReturn = 0
       its.outages = pod.network.outages(its.executor.node)

@@ -29,9 +29,6 @@ private[spark] object CodebookBudget {
   private val MaxSamplePart = 0.1
   private val MaxCopiesPart = 0.2
 
-  /**
-   * A node gets one for its maps and one for each job that reads the stage. The number of those jobs
-   * must not change the choice, or a rerun of one of them would not find its maps.
-   */
-  private val CopiesPerNode = 8
+  /** One for its resident executor, and one for a program's. */
+  private val CopiesPerNode = 2
 }

@@ -15,6 +15,7 @@ import carpool.shuffle.health.{Setback, StageFailure}
 import carpool.shuffle.health.StageFailure.FailureKind
 import carpool.shuffle.tasks.{Reruns, Task, Work}
 import carpool.spark.columnar.BlockSizeSample
+import carpool.spark.columnar.codebook.Codebook
 import carpool.spark.common.Failures
 import carpool.spark.stage.context.{LaunchedTasks, StageContext}
 import carpool.spark.task.{InputWriter, LargestKeyWriter, Outcome, PartWriter, TaskRDD}
@@ -41,7 +42,7 @@ private[spark] final class SparkWork[W, R](
     read: W => R,
     meter: Meter = new Meter
 ) extends Work[R] {
-  import SparkWork.log
+  import SparkWork.{bytesToSend, log}
   import podContext.onLoop
 
   private val fullDisk = Promise[Unit]()
@@ -117,7 +118,7 @@ private[spark] final class SparkWork[W, R](
     tasks.forEach(follow)
     val all = tasks.asScala.toIndexedSeq
     val byNode = all.groupBy(_.node)
-    countCodebooks(byNode.size)
+    countCodebooks(byNode.keySet)
     val inputRecovery = byNode.map { case (node, mine) => node -> supply(mine) }
     val hasExecutor = ConcurrentHashMap.newKeySet[Int]
     def isSupplied(node: Int) =
@@ -140,11 +141,11 @@ private[spark] final class SparkWork[W, R](
     }
   }
 
-  /** Codebooks travel in a Spark job's code, of which each of its nodes gets one copy. */
-  private def countCodebooks(nodes: Int): Unit = {
-    writer.codebook.foreach(codebook => meter.add(codebook.bytes.toLong * nodes))
+  /** Each node fetches a codebook once, for the first of its tasks that needs it. */
+  private def countCodebooks(nodes: Set[Int]): Unit = {
+    writer.codebook.foreach(codebook => meter.add(bytesToSend(codebook, nodes)))
     for (from <- stage.shufflesRead; codebook <- from.codebook)
-      from.exchange.tally.control.add(codebook.bytes.toLong * nodes)
+      from.exchange.tally.control.add(bytesToSend(codebook, nodes))
   }
 
   /** Succeeds once all these tasks have ended, if one was withdrawn or has failed. */
@@ -292,4 +293,10 @@ private[spark] final class SparkWork[W, R](
 
 private[spark] object SparkWork {
   private val log = LoggerFactory.getLogger(classOf[SparkWork[_, _]])
+  private val codebookHolders = mutable.WeakHashMap.empty[Codebook, mutable.BitSet]
+
+  private def bytesToSend(codebook: Codebook, nodes: Set[Int]): Long = synchronized {
+    val holders = codebookHolders.getOrElseUpdate(codebook, mutable.BitSet.empty)
+    nodes.count(holders.add).toLong * codebook.bytes
+  }
 }

@@ -10,13 +10,15 @@ import java.lang.ref.SoftReference;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongFunction;
 
 /**
  * How every column of one stage's rows is written. A {@link CodebookTrainer} makes it, and a {@link
  * SectionCodec} uses it. Immutable.
  *
  * <p>A block names its codebook by {@link #id}, and a process can read the block for as long as it
- * holds that codebook. Every task of a stage brings a copy, so all copies resolve to one object.
+ * holds that codebook. A serialized codebook is only that id too. It resolves to the one that the
+ * process holds, or else to one that it fetches.
  */
 public final class Codebook implements Serializable {
   /** The most bytes of strings that a column of one section may have. */
@@ -28,8 +30,17 @@ public final class Codebook implements Serializable {
   private static final long serialVersionUID = 1;
   private static final int ZSTD_LEVEL = 9;
   private static final Map<Long, SoftReference<Codebook>> HELD = new HashMap<>();
+  private static final Object FETCHING = new Object();
+  private static volatile LongFunction<byte[]> source = id -> withId(id).toBytes();
 
-  private final byte[] compressed;
+  private record Name(long id) implements Serializable {
+    private Object readResolve() {
+      Codebook held = find(id);
+      return held != null ? held : fetch(id);
+    }
+  }
+
+  private final transient byte[] compressed;
   private final transient Digest digest;
   private final transient List<Column> columns;
   private final transient long ordinaryBitsPerRow;
@@ -68,6 +79,23 @@ public final class Codebook implements Serializable {
       throw new MalformedException("a block needs a codebook that its task was not given");
     }
     return held;
+  }
+
+  /** Says where this process gets the {@link #toBytes} of a codebook that it lacks, by its id. */
+  public static void fetchWith(LongFunction<byte[]> bytesById) {
+    source = bytesById;
+  }
+
+  /** A node's tasks start together, and only the first of them asks. */
+  private static Codebook fetch(long id) {
+    synchronized (FETCHING) {
+      Codebook held = find(id);
+      return held != null ? held : resolve(source.apply(id));
+    }
+  }
+
+  public byte[] toBytes() {
+    return compressed.clone();
   }
 
   public long id() {
@@ -110,12 +138,12 @@ public final class Codebook implements Serializable {
     return held;
   }
 
-  private static Codebook find(long id) {
+  private static synchronized Codebook find(long id) {
     SoftReference<Codebook> reference = HELD.get(id);
     return reference == null ? null : reference.get();
   }
 
-  private Object readResolve() {
-    return resolve(compressed);
+  private Object writeReplace() {
+    return new Name(id());
   }
 }

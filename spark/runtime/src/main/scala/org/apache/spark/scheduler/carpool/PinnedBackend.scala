@@ -28,6 +28,7 @@ private class PinnedBackend(scheduler: TaskSchedulerImpl, env: RpcEnv)
   private lazy val isReviveQueued = new AtomicBoolean
 
   LeaseGrants.serve(env)
+  CodebookService.serve(env)
 
   /** Each revival offers every executor to every job, so those that would pile up are merged. */
   override def reviveOffers(): Unit = if (!isReviveQueued.getAndSet(true)) super.reviveOffers()

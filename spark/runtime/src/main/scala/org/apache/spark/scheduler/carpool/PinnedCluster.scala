@@ -143,6 +143,7 @@ class PinnedClusterManager extends ExternalClusterManager {
   override def initialize(scheduler: TaskScheduler, backend: SchedulerBackend): Unit = {
     val tasks = scheduler.asInstanceOf[TaskSchedulerImpl]
     UncoordinatedCommits.install(tasks.sc.env)
+    InlineBinary.removeQuietly(tasks.sc.env)
     MonotonicHeartbeats.install(tasks.sc)
     tasks.initialize(backend)
   }

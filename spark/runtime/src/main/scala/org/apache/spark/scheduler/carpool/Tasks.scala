@@ -69,6 +69,7 @@ object Tasks {
         }
         ExitingTasks.reportAtShutdown(backend, id)
         ExecutorLease.install(backend, id)
+        CodebookService.use(backend)
         IdleTasks.reportTo(backend)
         SharedMemory.start(env, PinnedCluster.isResident(id))(() => running.size)
         FullHeap.endExecutorAfter(backend, id)(awaitThrashing)

@@ -1,10 +1,6 @@
 package org.apache.spark.scheduler.carpool
 
-import scala.concurrent.Future
-import scala.reflect.ClassTag
-
 import org.apache.spark.SparkEnv
-import org.apache.spark.rpc.{RpcAddress, RpcEndpointRef, RpcTimeout}
 import org.apache.spark.storage.BlockManagerMessages.UpdateBlockInfo
 
 /**
@@ -12,18 +8,7 @@ import org.apache.spark.storage.BlockManagerMessages.UpdateBlockInfo
  * it for them. A program's executor can then listen on any port, even behind a firewall.
  */
 private object UnlistedBroadcasts {
-  def install(env: SparkEnv): Unit = {
-    val master = env.blockManager.master
-    val real = master.driverEndpoint
-    master.driverEndpoint = new RpcEndpointRef(env.conf) {
-      override def address: RpcAddress = real.address
-      override def name: String = real.name
-      override def send(message: Any): Unit = real.send(message)
-      override def ask[T: ClassTag](message: Any, timeout: RpcTimeout): Future[T] = message match {
-        case news: UpdateBlockInfo if news.blockId.isBroadcast =>
-          Future.successful(true.asInstanceOf[T])
-        case _ => real.ask[T](message, timeout)
-      }
-    }
+  def install(env: SparkEnv): Unit = BlockRequests.answerHere(env) {
+    case news: UpdateBlockInfo if news.blockId.isBroadcast => true
   }
 }

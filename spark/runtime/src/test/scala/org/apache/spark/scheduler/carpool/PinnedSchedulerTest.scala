@@ -3,11 +3,14 @@ package org.apache.spark.scheduler.carpool
 import java.util.Properties
 
 import scala.collection.mutable
+import scala.concurrent.Future
 
 import org.apache.spark.{JobArtifactSet, Partition, SparkConf, SparkContext}
 import org.apache.spark.executor.TaskMetrics
 import org.apache.spark.resource.ResourceProfile
 import org.apache.spark.scheduler._
+import org.apache.spark.storage.BlockManagerMessages.RemoveBroadcast
+import org.apache.spark.storage.BroadcastBlockId
 import org.junit.jupiter.api.{AfterEach, Test}
 import org.junit.jupiter.api.Assertions.{assertEquals, assertTrue}
 
@@ -55,6 +58,22 @@ class PinnedSchedulerTest {
     readyJobs ++= Seq(7, nodes + 9)
     assertEquals(Set(offers(7).executorId, offers(9).executorId), launchedOn())
     assertTrue(offersToJobs <= 16, s"$offersToJobs offers for two tasks")
+  }
+
+  @Test def noExecutorIsToldOfTheEndOfAJobWhoseCodeWentWithItsTasks(): Unit = {
+    val removals = mutable.Buffer.empty[Long]
+    BlockRequests.answerHere(sc.env) { case RemoveBroadcast(id, _) =>
+      removals += id
+      Future.successful(Nil)
+    }
+    InlineBinary.removeQuietly(sc.env)
+    assertTrue(InlineBinary.of(oneTask(0).tasks.head).nonEmpty)
+    val other = sc.broadcast("rows")
+
+    Seq(binary, other).foreach(_.destroy())
+
+    assertEquals(Seq(other.id), removals)
+    assertEquals(None, sc.env.blockManager.getStatus(BroadcastBlockId(binary.id, "piece0")))
   }
 
   private def pinsOf(job: Int): Pins = new Pins {
