@@ -14,12 +14,14 @@ import java.util.stream.Stream;
  * @param headings for each heading of a CSV file, the column that its values went to
  * @param durationUnits for the path of each Parquet value that is a duration, its unit
  * @param decimals for each column of numbers in CSV files, how their fractions are written
+ * @param options for some options of the readers, each way in which loads have read their files
  * @param trust what the user has promised about them
  */
 public record FileConventions(
     Map<String, String> headings,
     Map<String, String> durationUnits,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, List<Decimals>> decimals,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, List<String>> options,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Trust> trust) {
   public static final FileConventions NONE = new FileConventions(Map.of(), Map.of());
 
@@ -27,15 +29,27 @@ public record FileConventions(
     headings = Map.copyOf(headings);
     durationUnits = Map.copyOf(durationUnits);
     decimals = decimals == null ? Map.of() : Map.copyOf(decimals);
+    options = options == null ? Map.of() : Map.copyOf(options);
     trust = trust == null ? List.of() : trust.stream().distinct().sorted().toList();
   }
 
   public FileConventions(Map<String, String> headings, Map<String, String> durationUnits) {
-    this(headings, durationUnits, Map.of(), List.of());
+    this(headings, durationUnits, Map.of(), Map.of(), List.of());
   }
 
   public FileConventions withTrust(List<Trust> promises) {
-    return new FileConventions(headings, durationUnits, decimals, promises);
+    return new FileConventions(headings, durationUnits, decimals, options, promises);
+  }
+
+  public FileConventions withDecimals(Map<String, List<Decimals>> ways) {
+    return new FileConventions(headings, durationUnits, ways, options, trust);
+  }
+
+  /** Adds these values to those that the option has had. */
+  public FileConventions withOption(String key, List<String> values) {
+    var all = new TreeMap<>(options);
+    all.merge(key, values, FileConventions::union);
+    return new FileConventions(headings, durationUnits, decimals, all, trust);
   }
 
   /** The 1.50 of a price has two decimals, of which one is significant. */
@@ -85,7 +99,13 @@ public record FileConventions(
                 allDecimals.merge(
                     column, ways, (earlier, own) -> joined(earlier, own, column, files)));
     List<Trust> allTrust = Stream.concat(trust.stream(), next.trust.stream()).toList();
-    return new FileConventions(allHeadings, allUnits, allDecimals, allTrust);
+    var allOptions = new TreeMap<>(options);
+    next.options.forEach((key, values) -> allOptions.merge(key, values, FileConventions::union));
+    return new FileConventions(allHeadings, allUnits, allDecimals, allOptions, allTrust);
+  }
+
+  private static <T> List<T> union(List<T> earlier, List<T> next) {
+    return Stream.concat(earlier.stream(), next.stream()).distinct().toList();
   }
 
   private static List<Decimals> joined(
@@ -97,6 +117,6 @@ public record FileConventions(
                   + " with --schema; if not, load the table anew with that column as a STRING")
               .formatted(files, column));
     }
-    return Stream.concat(earlier.stream(), next.stream()).distinct().toList();
+    return union(earlier, next);
   }
 }

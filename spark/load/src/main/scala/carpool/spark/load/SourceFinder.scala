@@ -20,6 +20,7 @@ import carpool.metadata.common.UserError
 import carpool.spark.hadoop.{LimitedCodec, ReadErrors}
 import carpool.spark.load.format.{
   Columns,
+  EarlierOptions,
   FolderValues,
   CsvSource,
   JsonSource,
@@ -79,10 +80,11 @@ final class SourceFinder(spark: SparkSession, origin: Origin) {
       trust: Set[Trust] = Set.empty
   ): Source =
     SQLConf.withExistingConf(spark.sessionState.conf) {
-      val options = Defaults ++ format.defaults ++ listing.folderOptions(table) ++ chosen
       val loaded = selection.map(_.loaded)
+      val earlier = new EarlierOptions(loaded.flatMap(_.table), format.name)
+      val options = Defaults ++ format.defaults ++ listing.folderOptions(table) ++ chosen
       val conventions = loaded.fold(FileConventions.NONE)(_.conventions)
-      val wanted = Wanted(schema, table, conventions, loaded.toSeq.flatMap(_.earlierLoads))
+      val wanted = Wanted(schema, table, conventions, loaded.toSeq.flatMap(_.earlierLoads), earlier)
       listing.requireSameAsStreamLog(spark)
       val (listed, found) = list(options, wanted)
       if (!Seq("recursivefilelookup", "basepath").exists(chosen.contains))
@@ -100,8 +102,10 @@ final class SourceFinder(spark: SparkSession, origin: Origin) {
         val files = new NewFiles(listed.copy(fileFormat = format.reader)(spark), unread, workers)
         val inFiles = wanted.without(listed.partitionSchema)
         blamingTheSource {
-          if (fresh.nonEmpty) format.examine(files, options, inFiles)
-          else Reading(options, inFiles.columns.getOrElse(format.columnsOfNoFiles))
+          if (fresh.nonEmpty) {
+            val own = format.examine(files, earlier.withLocale(options, inFiles.columns), inFiles)
+            own.copy(conventions = earlier.notingLocale(own.options, own.conventions))
+          } else Reading(options, inFiles.columns.getOrElse(format.columnsOfNoFiles))
         }
       }
       if (Seq(CsvSource, TextSource, JsonSource).contains(format))

@@ -651,6 +651,20 @@ class ExactLoadTest {
     mixed.onto("id INT, ` note` STRING").gives("1| indented", "2|plain")
   }
 
+  @Test def aValuesOwnIndentationIsNotTakenForLayout(): Unit = {
+    folder("a.csv" -> "id, note\n1, top\n2,   below\n")
+      .isRefused("spaces around its heading 'note'", "ignoreLeadingWhiteSpace=true")
+    folder("a.csv" -> "city   , kg\nOslo   ,  5\nBergen , 12\n").gives("Oslo|5", "Bergen|12")
+  }
+
+  @Test def aRowOfNullValuesIsNotAnEmptyRow(): Unit =
+    for (multiLine <- Seq(false, true))
+      folder("a.csv" -> "id,note\n1,x\nNA,NA\n,\n,NA\n2,\n")
+        .option("nullValue=NA")
+        .option(s"multiLine=$multiLine")
+        .option("carpool.csv.skip-empty-rows=true")
+        .gives("1|x", "null|null", "null|null", "2|null")
+
   @Test def aRowOfOnlySeparatorsIsAskedAbout(): Unit = {
     val skip = "carpool.csv.skip-empty-rows"
     for (row <- Seq(",", "\"\",\"\"")) {

@@ -25,7 +25,8 @@ private[load] final case class Wanted(
     schema: Option[StructType],
     table: Option[StructType],
     conventions: FileConventions,
-    earlierLoads: Seq[SourceFiles]
+    earlierLoads: Seq[SourceFiles],
+    earlierOptions: EarlierOptions
 ) {
   def columns: Option[StructType] = schema.orElse(table)
 

@@ -61,9 +61,7 @@ private[load] object CsvSource extends SourceFormat {
     if (firsts.isEmpty) Reading(options, wanted.types.getOrElse(new StructType))
     else if (settings.singleVariantColumn.nonEmpty) Reading(options, files.inferColumns(options))
     else {
-      // With a schema, or a table that has the spaces in its names, the values are taken as they are.
-      val keepsSpaces = wanted.isChosen || wanted.table.exists(_.names.exists(it => it != it.strip))
-      val padding = new CsvPadding(if (header.isEmpty || keepsSpaces) Nil else firsts, chosen)
+      val padding = new CsvPadding(firsts, header.nonEmpty, chosen, wanted)
       val columns = columnsOf(padding.names(firsts.head._2), settings, wanted, files.folderColumns)
       val own = checked.fold(FileConventions.NONE)(first => conventionsOf(first._2, columns))
       known.`with`(own, shown(firsts.head._1))
@@ -88,8 +86,7 @@ private[load] object CsvSource extends SourceFormat {
       spaces.requireNoDoubt()
       dialect.requireNoEmptyRows()
       val typed = if (wanted.columns.isEmpty) values.inferred else values.checked(wanted)
-      val conventions =
-        new FileConventions(own.headings, own.durationUnits, values.decimalsOf(typed), own.trust)
+      val conventions = padding.notedIn(own.withDecimals(values.decimalsOf(typed)))
       wanted.conventions.`with`(conventions, Units.listedPaths(files.paths))
       Reading(options, typed, conventions)
     }

@@ -6,14 +6,14 @@ import org.apache.spark.sql.SparkSession
 import org.apache.spark.sql.catalyst.{InternalRow, ProjectingInternalRow}
 import org.apache.spark.sql.catalyst.csv.{CSVHeaderChecker, CSVOptions, UnivocityParser}
 import org.apache.spark.sql.execution.datasources.PartitionedFile
-import org.apache.spark.sql.execution.datasources.csv.{CSVFileFormat, MultiLineCSVDataSource}
+import org.apache.spark.sql.execution.datasources.csv.{CSVDataSource, CSVFileFormat}
 import org.apache.spark.sql.sources.Filter
-import org.apache.spark.sql.types.{StringType, StructType}
+import org.apache.spark.sql.types.{DataType, StructType}
 
 /**
  * Spark's CSV reader. With the option [[EmptyRowsCsvFormat.KeepLinesKey]], which needs `multiLine`, it takes
  * each empty line for a row with a null. With [[EmptyRowsCsvFormat.SkipRowsKey]], it leaves out the
- * rows that have no value.
+ * rows that have no text.
  */
 private[load] final class EmptyRowsCsvFormat extends CSVFileFormat {
   override def buildReader(
@@ -24,39 +24,60 @@ private[load] final class EmptyRowsCsvFormat extends CSVFileFormat {
       filters: Seq[Filter],
       options: Map[String, String],
       conf: Configuration
-  ): PartitionedFile => Iterator[InternalRow] =
-    if (options.get(EmptyRowsCsvFormat.SkipRowsKey).exists(_.toBoolean)) {
-      // The only value of a row may be in a column that is not asked for.
-      val others = options - EmptyRowsCsvFormat.SkipRowsKey
-      val read = buildReader(spark, dataSchema, partitionSchema, dataSchema, filters, others, conf)
-      val places = requiredSchema.names.map(dataSchema.fieldIndex).toIndexedSeq
-      def isEmpty(row: InternalRow) = dataSchema.indices.forall { i =>
-        row.isNullAt(i) || dataSchema(i).dataType == StringType && row.getString(i).isBlank
-      }
-      file => {
-        val required = ProjectingInternalRow(requiredSchema, places)
-        read(file).filterNot(isEmpty).map { row =>
-          required.project(row)
-          required
-        }
-      }
-    } else if (!EmptyRowsCsvFormat.keepsEmptyLines(options))
+  ): PartitionedFile => Iterator[InternalRow] = {
+    val skipsRows = options.get(EmptyRowsCsvFormat.SkipRowsKey).exists(_.toBoolean)
+    val keepsLines = EmptyRowsCsvFormat.keepsEmptyLines(options)
+    if (!skipsRows && !keepsLines)
       super.buildReader(spark, dataSchema, partitionSchema, requiredSchema, filters, options, conf)
     else
       file => {
         val settings = new CSVOptions(options, false, "UTC") {
           override def asParserSettings: CsvParserSettings = {
             val parsing = super.asParserSettings
-            parsing.setSkipEmptyLines(false)
+            if (keepsLines) parsing.setSkipEmptyLines(false)
+            // Spark has an empty field replaced by the nullValue.
+            if (skipsRows) parsing.setNullValue(null)
             parsing
           }
         }
         def inFile(columns: StructType) =
           StructType(columns.filterNot(_.name == settings.columnNameOfCorruptRecord))
-        val parser = new UnivocityParser(inFile(dataSchema), inFile(requiredSchema), settings)
-        val header = new CSVHeaderChecker(inFile(dataSchema), settings, file.urlEncodedPath, true)
-        MultiLineCSVDataSource.readFile(conf, file, parser, header, requiredSchema)
+        // The only value of a row may be in a column that is not asked for.
+        val parsed = if (skipsRows) dataSchema else requiredSchema
+        val parser = new BlankNotingParser(inFile(dataSchema), inFile(parsed), settings)
+        val header =
+          new CSVHeaderChecker(inFile(dataSchema), settings, file.urlEncodedPath, file.start == 0)
+        val rows = CSVDataSource(settings).readFile(conf, file, parser, header, parsed)
+        if (skipsRows) {
+          val places = requiredSchema.names.map(dataSchema.fieldIndex).toIndexedSeq
+          val required = ProjectingInternalRow(requiredSchema, places)
+          val malformed = dataSchema.names.indexOf(settings.columnNameOfCorruptRecord)
+          def isEmpty(row: InternalRow) =
+            parser.wasBlank && (malformed < 0 || row.isNullAt(malformed))
+          rows.filterNot(isEmpty).map { row =>
+            required.project(row)
+            required
+          }
+        } else rows
       }
+  }
+}
+
+/** Tells a record without text from one whose text was read as nulls. */
+private final class BlankNotingParser(all: StructType, required: StructType, settings: CSVOptions)
+    extends UnivocityParser(all, required, settings) {
+
+  /** Whether the latest record had only white space in its fields. */
+  var wasBlank = false
+
+  override def makeConverter(name: String, kind: DataType, nullable: Boolean): String => Any = {
+    val convert = super.makeConverter(name, kind, nullable)
+    val isFirst = name == required.head.name
+    text => {
+      wasBlank = (isFirst || wasBlank) && (text == null || text.isBlank)
+      convert(text)
+    }
+  }
 }
 
 private[load] object EmptyRowsCsvFormat {
