@@ -64,7 +64,7 @@ Only a failed program that prints over 32 kB in 3 s loses any, and the command s
 ## Variables
 
 In client mode Spark's driver has the submitter's whole environment, and `os.environ.get("DAY", default)` would silently give other rows without it. But ours would pass through the journal, and an Airflow worker's holds the keys to everything.
-So all are passed but the machine's own, Airflow's own and those that look secret, and the warning names the last. That is a guess by name and by value: a password in a variable named `X` is passed. Inherited ones are not part of a program's identity, since they differ between a scheduler's tries and workers.
+So all are passed but the machine's own, Airflow's own and those that look secret, and the warning names the last. That is a guess by name and by value: a password in a variable named `X` is passed. Inherited ones were at first no part of a program's identity, [which skipped work](bugs/inherited-variable-is-taken-for-a-retry.md).
 
 ## Overhead
 
@@ -103,7 +103,6 @@ It uses `airflow dags test`, not a scheduler, and stock Spark runs in local mode
 
 ## Left open
 
-- Two commands under one run id that differ only in an inherited variable count as one.
 - A `--hivevar` whose value names another is refused.
 - A retry with a packed environment maps again, because the interpreter's path is in the names of its stages.
 - A `-D` flag other than the time zone is refused. It could be honoured for jobs that have executors of their own.

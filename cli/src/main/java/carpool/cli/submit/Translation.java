@@ -4,7 +4,9 @@ import carpool.cli.command.Location;
 import carpool.link.Digest;
 import carpool.metadata.common.Json;
 import carpool.metadata.common.UserError;
+import carpool.metadata.jobs.ApplicationSpec;
 import carpool.metadata.jobs.ApplicationSpec.Form;
+import carpool.metadata.jobs.Job;
 import carpool.metadata.jobs.RestartOptions;
 import carpool.metadata.jobs.SparkSettings;
 import java.io.IOException;
@@ -18,6 +20,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
@@ -36,7 +39,7 @@ public final class Translation {
   public static final String RESTARTABLE = "spark.carpool.restartable";
   public static final String FORGET_WRITES = "spark.carpool.forgetWrites";
 
-  private static final String VARIABLES_DIGEST = "spark.carpool.variablesDigest";
+  private static final String ATTEMPT_VARIABLES = "spark.carpool.attemptVariables";
   private static final String PYTHON = "PYSPARK_PYTHON";
   private static final String DRIVER_PYTHON = "PYSPARK_DRIVER_PYTHON";
   private static final String DRIVER_MEMORY = "spark.driver.memory";
@@ -67,6 +70,7 @@ public final class Translation {
   private final boolean forgetsWrites;
   private final String runId;
   private final String python;
+  private final AttemptVariables attemptVariables;
 
   /**
    * @param zone the submitter's
@@ -114,9 +118,10 @@ public final class Translation {
     if (form == Form.PYTHON && variables.remove("PYTHONPATH") != null) {
       ignored.add("the driver's PYTHONPATH (ship modules with --py-files)");
     }
-    identifyByVariables();
     takeTimeZone(zone);
     inheritVariables();
+    attemptVariables = new AttemptVariables(takeLists(ATTEMPT_VARIABLES));
+    identifyByVariables();
     settings.computeIfPresent(
         DRIVER_MEMORY, (key, size) -> size.matches("\\d+") ? size + "m" : size);
     List.copyOf(settings.keySet()).forEach(this::classify);
@@ -132,16 +137,32 @@ public final class Translation {
   }
 
   /**
-   * The pool tells a retry from a changed program by its settings, not its variables. So those that
-   * were given as settings leave a digest among them, except Airflow's, which differ for each try.
+   * The pool tells a retry from a changed program by its settings, not its variables. So those
+   * leave a digest among them. Without a run id nothing is compared.
    */
   private void identifyByVariables() {
-    Map<String, String> lasting = new TreeMap<>(variables);
-    lasting.keySet().removeIf(name -> name.startsWith("AIRFLOW_CTX_"));
-    // Without a run id nothing is compared, and a setting would cost the job its early process.
+    Map<String, String> lasting = attemptVariables.removedFrom(variables);
     if (runId != null && !lasting.isEmpty()) {
-      settings.put(VARIABLES_DIGEST, Digest.of(Json.toBytes(lasting)).hex());
+      settings.put(SparkSettings.VARIABLES_DIGEST, Digest.of(Json.toBytes(lasting)).hex());
     }
+  }
+
+  /** Names the variables that keep this command from being a retry of that job, if any do. */
+  public Optional<String> changedVariablesSince(Job earlier) {
+    Map<String, String> then =
+        attemptVariables.removedFrom(ApplicationSpec.of(earlier).environment());
+    Map<String, String> now = attemptVariables.removedFrom(variables);
+    String names =
+        Stream.concat(then.keySet().stream(), now.keySet().stream())
+            .filter(name -> !Objects.equals(then.get(name), now.get(name)))
+            .distinct()
+            .sorted()
+            .collect(Collectors.joining(","));
+    return Optional.of(
+            ("These variables differ from the earlier attempt's: %s. If they differ for every try, and"
+                    + " change no result, give all tries of later runs --conf %s=%1$s.")
+                .formatted(names, ATTEMPT_VARIABLES))
+        .filter(any -> !names.isEmpty());
   }
 
   private void refuseOptions() {

@@ -179,6 +179,33 @@ class TranslationTest {
   }
 
   @ParameterizedTest
+  @ValueSource(strings = {"DS", "AIRFLOW_CTX_LOGICAL_DATE", "PID", "MAX_TEMP", "DB_PORT"})
+  void underARunIdAChangedInheritedVariableIsAChangedProgram(String name) throws Exception {
+    String line = "-c spark.carpool.runId=r " + write("a.py", "");
+    environment.put(name, "1");
+    Job first = jobOf(line);
+    environment.put(name, "2");
+
+    assertThat(ApplicationSpec.isSameProgram(first, jobOf(line))).isFalse();
+  }
+
+  @Test
+  void aRetryMayDifferInWhatBelongsToItsAttempt() throws Exception {
+    String line =
+        "-c spark.carpool.runId=r -c spark.carpool.attemptVariables=TICKET,SLOT "
+            + write("a.py", "");
+    environment.put("DS", "1");
+    Job first = jobOf(line);
+    String names =
+        "AIRFLOW_CTX_TRY_NUMBER TASK_ATTEMPT RETRY_COUNT WORKER_PID TMPDIR JOB_TMP_DIR HOSTNAME"
+            + " INVOCATION_ID POD_NAME TRACEPARENT API_TOKEN SLOT";
+    List.of(names.split(" ")).forEach(name -> environment.put(name, "2"));
+    environment.put("REDIS_PORT", "tcp://10.0.0.2:6379");
+
+    assertThat(ApplicationSpec.isSameProgram(first, jobOf(line))).isTrue();
+  }
+
+  @ParameterizedTest
   @ValueSource(strings = {"--hiveconf ", "--conf spark.hadoop.", "--conf spark."})
   void sparkSqlPrintsAHeaderIfHivesSettingAsksForOne(String start) throws IOException {
     var words = List.of((start + "hive.cli.print.header=true -e x").split(" "));

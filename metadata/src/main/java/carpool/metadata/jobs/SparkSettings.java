@@ -16,6 +16,10 @@ public final class SparkSettings {
   public static final String CACHE = "spark.carpool.cache";
 
   public static final String APP_NAME = "spark.app.name";
+
+  /** Of the variables in which a retry of spark-submit must agree with its first attempt. */
+  public static final String VARIABLES_DIGEST = "spark.carpool.variablesDigest";
+
   public static final String TIME_ZONE = "spark.sql.session.timeZone";
 
   /** The default time zone of a program's JVMs, which Hive's text tables and JDBC follow. */

@@ -148,6 +148,8 @@ class SparkSubmitTest {
       assertThat(run.succeeds().out()).isEqualTo("started\n");
       assertThat(runs).hasContent("xx");
     }
+    Outcome changed = shell("DS=2 " + SUBMIT, "--conf", "spark.carpool.runId=monday", script, runs);
+    assertThat(changed.err()).contains("nothing was submitted", "attemptVariables=DS.");
     shell(SUBMIT, script, runs).succeeds();
     assertThat(runs).hasContent("xxx");
   }

@@ -147,10 +147,27 @@ public final class SparkSubmitCommand extends PoolCommand {
               0,
               Map.of(),
               request.restartsOf(named.name()));
-      Night night = submitting.submit(pool, order, progress);
-      unfinished = night.attended() ? night : null;
-      return night;
+      try {
+        Night night = submitting.submit(pool, order, progress);
+        unfinished = night.attended() ? night : null;
+        return night;
+      } catch (UnavailableException poolIsGone) {
+        throw poolIsGone;
+      } catch (UserError refusal) {
+        throw withChangedVariables(refusal, pool, named.name());
+      }
     }
+  }
+
+  private UserError withChangedVariables(UserError refusal, Pool pool, String job) {
+    return pool.journal()
+        .job(job)
+        .filter(it -> request.runId() != null && it.identity().runIds().contains(request.runId()))
+        .map(JobRecord::job)
+        .filter(Job::isProgram)
+        .flatMap(request::changedVariablesSince)
+        .map(hint -> new UserError(refusal.getMessage() + "\n" + hint, refusal))
+        .orElse(refusal);
   }
 
   private int follow(LocalPool local, Pool pool, Night night)

@@ -30,7 +30,12 @@ private[spark] final case class ProcessKind(
 }
 
 private[spark] object ProcessKind {
-  private val ReadByEachJob = Set(ProgramChild.HeapKey, SparkSettings.CACHE, SparkSettings.APP_NAME)
+  private val ReadByEachJob = Set(
+    ProgramChild.HeapKey,
+    SparkSettings.CACHE,
+    SparkSettings.APP_NAME,
+    SparkSettings.VARIABLES_DIGEST
+  )
 
   def plain(shape: ProgramChild.Shape): ProcessKind =
     ProcessKind(shape, Map.empty, Nil, NodeJars(Nil))
