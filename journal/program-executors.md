@@ -53,7 +53,7 @@ A first idea was to limit each task of a program to one core's share always. A t
 ## Admission
 
 A set of executors is admitted for the whole pod, by its smallest node. Admission by node can deadlock, since a coded map needs all its holders.
-Admitting whole programs in `ProgramSlots` was the first plan. But a program's need is not known when it starts, and a notebook would hold a small pod's only place for days. So `ExecutorSets` admits a set when a stage first wants it, and an idle set gives way to one that waits, with its hooks run. A busy set is never ended, so on a pod with a node of under 2.8 GiB two jars run one after the other.
+Admitting whole programs in `ProgramSlots` was the first plan. But a program's need is not known when it starts, and a notebook would hold a small pod's only place for days. So `ExecutorSets` admits a set when a stage first wants it, and an idle set gives way to one that waits, with its hooks run. A jar's set [does not give way](bugs/idle-jar-loses-its-static-fields.md). A busy set is never ended, so on a pod with a node of under 2.8 GiB two jars run one after the other.
 
 A task counts as queued only once its node has the executor. Otherwise the wait would exclude the node, as one whose tasks do not start.
 When a task ends, Spark offers its core to the same executor only, so one job could keep a node for ever. On a node with several executors all are asked.

@@ -104,6 +104,9 @@ One page for each bug. [The known issues](../../known-bugs/README.md) say how to
 - [An append doubled the rows that a program had saved through a checkpoint](append-doubles-what-a-program-checkpointed.md)
 - [A checkpoint did not free the stages before it](checkpoints-do-not-free-earlier-stages.md)
 - [A task's command went on after its executor had died](command-outlives-its-killed-executor.md)
+- [A CSV append read the same text otherwise than the first load](csv-append-reads-the-same-text-otherwise.md)
+- [An idle jar lost its static fields when another job waited](idle-jar-loses-its-static-fields.md)
+- [A command that differed in an inherited variable was taken for a retry](inherited-variable-is-taken-for-a-retry.md)
 - [A point that marked thousands became a decimal point](csv-thousands-point-becomes-a-decimal-point.md)
 - [dbt doubled an append after its server was killed](dbt-doubles-an-append-after-its-server-is-killed.md)
 - [A depot whose files all equalled another's was taken for a copy](depot-whose-files-all-equal-anothers-is-taken-for-a-copy.md)

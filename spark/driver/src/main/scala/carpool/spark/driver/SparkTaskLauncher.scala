@@ -53,8 +53,8 @@ private[spark] final class SparkTaskLauncher(
       override def isWaitingOn(node: Int): Boolean = waitingOn(node).nonEmpty
       override def failOn(node: Int, reason: String): Unit =
         waitingOn(node).foreach(pins.lost(_, reason))
-      override def refuse(): Unit =
-        byNode.keys.flatMap(waitingOn).foreach(pins.outlivedItsProgram)
+      override def refuse(reason: String): Unit =
+        byNode.keys.flatMap(waitingOn).foreach(pins.hasNoExecutor(_, reason))
     })
   }
 }

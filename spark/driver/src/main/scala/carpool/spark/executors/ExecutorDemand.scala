@@ -22,8 +22,8 @@ abstract class ExecutorDemand(val need: ExecutorNeed, val nodes: Set[Int], val s
   /** The node could not start an executor. */
   def failOn(node: Int, reason: String): Unit
 
-  /** No executor will be started, because the program has ended. */
-  def refuse(): Unit
+  /** No executor will be started, now or later. */
+  def refuse(reason: String): Unit
 
   final def readyOn(node: Int): Future[Unit] = ready(node).future
   final def close(): Unit = closed = true

@@ -25,7 +25,11 @@ import org.slf4j.LoggerFactory
  * A set is admitted for the whole pod, in the order of arrival, because a coded map needs all its
  * holders: if each node chose for itself, two programs could each hold what the other waits for. An
  * idle set gives its room to one that waits, as under Spark's dynamic allocation, so no set waits for
- * a program that is itself waiting. See journal/program-executors.md. Thread-safe.
+ * a program that is itself waiting.
+ *
+ * A jar's executors hold its static fields, so an idle jar keeps them, and only stops counting against
+ * the room. A pod thus has up to twice as many sets. If all of those stay idle while another waits,
+ * one is ended, and its program's later stages fail. See journal/program-executors.md. Thread-safe.
  *
  * @param room how many sets the pod's smallest node has memory for
  * @param siteOf a node itself, or none if a crew serves it
@@ -50,14 +54,23 @@ final class ExecutorSets private[executors] (
     var isLeaving = false
     var hasSpread = false
     var idleSinceMillis: Long = nowMillis()
+    val wantedSinceMillis: Long = nowMillis()
 
     def isIdleFor(time: Duration): Boolean =
       demands.isEmpty && (nowMillis() - idleSinceMillis).millis >= time
+
+    /** Whether it stays, although another may have its room. */
+    def isDormant: Boolean = kind.keepsState && !isLeaving && mayBeUsed && isIdleFor(kind.patience)
+
+    def mayBeUsed: Boolean = latestSet.valuesIterator.contains(this)
   }
 
   private val sets = mutable.LinkedHashMap.empty[String, ExecutorSet]
   private val latestSet = mutable.Map.empty[User, ExecutorSet]
   private val endedRuns = mutable.Set.empty[Long]
+
+  /** The runs whose executors were ended although they held state. */
+  private val oustedRuns = mutable.Set.empty[Long]
 
   /** By run, all the launches that end with it. */
   private val launchesByRun = mutable.Map.empty[Long, mutable.Buffer[Launch]]
@@ -65,7 +78,8 @@ final class ExecutorSets private[executors] (
 
   def add(demand: ExecutorDemand): demand.type = synchronized {
     val need = demand.need
-    if (need.kind.endsWithProgram && endedRuns(need.run)) demand.refuse()
+    if (need.kind.endsWithProgram && endedRuns(need.run)) demand.refuse(ProgramEnded)
+    else if (oustedRuns(need.run)) demand.refuse(Ousted)
     else {
       val set = sets.getOrElseUpdate(need.set, new ExecutorSet(need.set, need.kind))
       set.demands += demand
@@ -84,7 +98,7 @@ final class ExecutorSets private[executors] (
       override def isWaitingOn(node: Int): Boolean = !ready(node).isCompleted
       override def failOn(node: Int, reason: String): Unit =
         ready(node).tryFailure(new IOException(reason))
-      override def refuse(): Unit = failOn(node, "its program has ended")
+      override def refuse(reason: String): Unit = failOn(node, reason)
     })
     try {
       Await.result(demand.readyOn(node), Duration.Inf)
@@ -101,10 +115,11 @@ final class ExecutorSets private[executors] (
    */
   def end(run: Long, awaited: Set[String]): Future[Map[String, Status]] = synchronized {
     endedRuns += run
+    oustedRuns -= run
     latestSet.filterInPlace((user, _) => user.run != run)
     for (set <- sets.values) {
       if (set.kind.endsWithProgram && set.users.exists(_.run == run)) {
-        set.demands.foreach(_.refuse())
+        set.demands.foreach(_.refuse(ProgramEnded))
         set.demands.clear()
         dismiss(set)
       }
@@ -156,20 +171,32 @@ final class ExecutorSets private[executors] (
       // Its program's other tasks may be waiting for this set's rows, and would never leave.
       val isWithinItsRoom =
         admitted.exists(other => other.demands.exists(it => set.users(userOf(it.need))))
-      set.isAdmitted = admitted.size < room() || isWithinItsRoom
+      set.isAdmitted = roomTakenBy(admitted) < room() || isWithinItsRoom
     }
     val (leaving, staying) = sets.values.toSeq.filter(_.isAdmitted).partition(_.isLeaving)
-    val lacking = if (waiting.isEmpty) 0 else staying.size + waiting.size - room().max(1)
+    val lacking = if (waiting.isEmpty) 0 else roomTakenBy(staying) + waiting.size - room().max(1)
     val idle = staying.filter { set =>
-      set.isIdleFor(
-        if (latestSet.valuesIterator.contains(set)) set.kind.patience else Duration.Zero
-      )
+      !set.kind.keepsState && set.isIdleFor(set.kind.patience) ||
+      !set.mayBeUsed && set.demands.isEmpty
     }
     for (set <- idle.sortBy(_.idleSinceMillis).take(lacking.min(waiting.size - leaving.size))) {
       log.info(s"The idle executors of ${set.name} make room for others")
       dismiss(set)
     }
+    // The jars may be waiting for the very job that waits for their room.
+    val isStuck = staying.forall(_.isIdleFor(MaxStandstill)) && waiting.exists { set =>
+      (nowMillis() - set.wantedSinceMillis).millis >= MaxStandstill
+    }
+    if (isStuck && !sets.values.exists(_.isLeaving))
+      for (set <- staying.minByOption(_.idleSinceMillis)) {
+        log.warn(s"The idle executors of ${set.name} are ended, since no other job could run")
+        oustedRuns ++= set.users.map(_.run)
+        dismiss(set)
+      }
   }
+
+  private def roomTakenBy(admitted: Iterable[ExecutorSet]): Int =
+    admitted.size - admitted.count(_.isDormant).min(room())
 
   private def serve(set: ExecutorSet): Unit = for (demand <- set.demands) {
     for (node <- demand.nodes) set.bySite.get(siteOf(node)) match {
@@ -197,6 +224,13 @@ final class ExecutorSets private[executors] (
 
 object ExecutorSets {
   val TickMillis = 100L
+
+  private val MaxStandstill = 10.minutes
+  private val ProgramEnded = "the task's program has ended"
+  private val Ousted =
+    s"the program's executors had no task for ${MaxStandstill.toMinutes} minutes while another job " +
+      "waited for their memory, and were ended. New ones would lack what its tasks have kept in " +
+      "static fields. Run fewer jars at once, or give the smallest node more memory"
 
   private val log = LoggerFactory.getLogger(classOf[ExecutorSets])
   private implicit val atOnce: ExecutionContext = ExecutionContext.parasitic

@@ -247,8 +247,8 @@ private[spark] final class SparkWork[W, R](
     override val executors: Option[ExecutorNeed] = stage.bound.executors
     override def isWaiting(task: Int): Boolean =
       !tasks(task).hasStarted && !tasks(task).outcome.isDone
-    override def outlivedItsProgram(task: Int): Unit =
-      tasks(task).failed(new StageFailure(FailureKind.FINAL, "the task's program has ended"))
+    override def hasNoExecutor(task: Int, reason: String): Unit =
+      tasks(task).failed(new StageFailure(FailureKind.FINAL, reason))
     override def cores(node: Int): Int = podContext.spec.node(node).cores
     override def isReady(node: Int): Boolean = isSupplied(node)
     override def mayLaunch(task: Int): Boolean = tasks(task).started()

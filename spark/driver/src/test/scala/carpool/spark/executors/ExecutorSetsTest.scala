@@ -61,13 +61,14 @@ class ExecutorSetsTest {
     var isRefused = false
     override def isWaitingOn(node: Int): Boolean = !failures(node)
     override def failOn(node: Int, reason: String): Unit = failures += node
-    override def refuse(): Unit = isRefused = true
+    override def refuse(reason: String): Unit = isRefused = true
     def canRun: Boolean = on.forall(readyOn(_).isCompleted)
     sets.add(this)
   }
 
   private def program(run: Long, workspace: Int = 0) =
     ExecutorNeed(s"job $run.$workspace", ExecutorNeed.Jar, run, "")
+  private def script(run: Long) = program(run).copy(kind = ExecutorNeed.Script)
   private def libraries(run: Long) = ExecutorNeed("iceberg", ExecutorNeed.Libraries, run, "")
 
   private def running = processes.filter(_._2.state == State.RUNNING).toMap
@@ -95,21 +96,64 @@ class ExecutorSetsTest {
     assertTrue(second.canRun && !sets.isWaiting(2))
   }
 
-  @Test def anIdleProgramKeepsItsExecutorsUntilAnotherHasWaitedForThem(): Unit = {
-    val first = new Tasks(program(1), 0)
+  @Test def anIdleScriptKeepsItsExecutorsUntilAnotherHasWaitedForThem(): Unit = {
+    val first = new Tasks(script(1), 0)
     pass(1.second)
     first.close()
-    pass(1.hour)
-    val again = new Tasks(program(1), 0)
+    pass(9.minutes)
+    val again = new Tasks(script(1), 0)
     assertTrue(again.canRun)
 
     again.close()
     val other = new Tasks(program(2), 0)
-    pass(ExecutorNeed.Jar.patience - 1.second)
+    pass(ExecutorNeed.Script.patience - 1.second)
     assertFalse(other.canRun)
     pass(3.seconds)
     assertTrue(other.canRun)
     assertEquals(Seq(State.STOPPED), end(1).values.toSeq)
+  }
+
+  @Test def anIdleJarKeepsItsExecutorsAndAnotherRunsBesideThem(): Unit = {
+    val first = new Tasks(program(1), 0)
+    pass(1.second)
+    first.close()
+    val other = new Tasks(program(2), 0)
+    pass(29.seconds)
+    assertFalse(other.canRun)
+    pass(3.seconds)
+    assertTrue(other.canRun)
+
+    pass(1.hour)
+    assertTrue(new Tasks(program(1), 0).canRun)
+    assertEquals(2, processes.size)
+  }
+
+  @Test def jarsThatWaitForAnotherJobGiveWayAtLastAndFailIfTheyComeBack(): Unit = {
+    for (run <- 1 to 2) {
+      val tasks = new Tasks(program(run), 0)
+      pass(1.minute)
+      tasks.close()
+    }
+    val third = new Tasks(program(3), 0)
+    pass(9.minutes)
+    assertFalse(third.canRun)
+    pass(2.minutes)
+    assertTrue(third.canRun)
+
+    val (ousted, spared) = (new Tasks(program(1), 0), new Tasks(program(2), 0))
+    assertTrue(ousted.isRefused && spared.canRun)
+  }
+
+  @Test def anIdleJarIsSparedWhileAJobThatWorksWillMakeRoom(): Unit = {
+    val first = new Tasks(program(1), 0)
+    pass(1.second)
+    first.close()
+    new Tasks(program(2), 0)
+    val third = new Tasks(program(3), 0)
+    pass(1.hour)
+    assertFalse(third.canRun)
+    assertTrue(new Tasks(program(1), 0).canRun)
+    assertEquals(2, processes.size)
   }
 
   @Test def jobsWithEqualLibrariesShareExecutorsThatGiveWayAtOnceWhenAllHaveEnded(): Unit = {
@@ -193,15 +237,15 @@ class ExecutorSetsTest {
     assertEquals(Seq(State.STOPPED), endings.value.get.get.values.map(_.state).toSeq)
   }
 
-  /** No program ever ends, so only the idle ones can make room. */
-  @Test def everyDemandIsMetAndNoNodeEverHasTooManyExecutors(): Unit = {
+  /** No program ever ends, so only the idle ones can make room. Two are jars, which keep theirs. */
+  @Test def everyDemandIsMetAndNoNodeEverHasTooManyExecutors(): Unit = for (jars <- Seq(0, 2)) {
     val random = new Random(1)
     room = 2
     var open = Map.empty[Int, Tasks]
     for (step <- 0 until 6000) {
       val run = random.nextInt(8)
       if (step < 3000 && !open.contains(run)) {
-        val need = if (run < 5) program(run) else libraries(run)
+        val need = if (run < jars) program(run, 1) else if (run < 5) script(run) else libraries(run)
         open += run -> new Tasks(need, random.shuffle(List(0, 1, 2)).take(2): _*)
       } else if (open.get(run).exists(_.canRun)) {
         open(run).close()
@@ -209,7 +253,7 @@ class ExecutorSetsTest {
       }
       if (random.nextInt(50) == 0) running.values.headOption.foreach(_.state = State.LOST)
       pass(random.nextInt(3000).millis)
-      assertTrue(running.values.groupBy(_.node).values.forall(_.size <= room))
+      assertTrue(running.values.groupBy(_.node).values.forall(_.size <= room + jars))
     }
     assertEquals(Map.empty, open)
   }

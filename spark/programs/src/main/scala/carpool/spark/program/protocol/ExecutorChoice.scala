@@ -22,8 +22,8 @@ private final class ExecutorChoice(job: Job, run: Long) {
   import ExecutorChoice._
 
   private val classPath = job.files.asScala.toSeq.filter(file => Workspace.isOnClassPath(file.name))
-  private val isJar = ApplicationSpec.of(job).form == ApplicationSpec.Form.JAR
-  private val bringsCode = isJar ||
+  private val form = ApplicationSpec.of(job).form
+  private val bringsCode = form == ApplicationSpec.Form.JAR ||
     classPath.map(_.name).exists(name => holdsClasses(name) && !LibraryJar.matches(name))
 
   /** A workspace keeps its own executors once it has them, so that it needs room for only one set. */
@@ -41,7 +41,8 @@ private final class ExecutorChoice(job: Job, run: Long) {
       withOwnExecutors += workspace
     val hasLibraries = classPath.map(_.name).exists(holdsClasses) || stage.nodeJars.jars.nonEmpty
     if (withOwnExecutors(workspace)) {
-      val kind = if (isJar) ExecutorNeed.Jar else ExecutorNeed.Script
+      val keepsState = bringsCode && !isServer && form != ApplicationSpec.Form.SQL
+      val kind = if (keepsState) ExecutorNeed.Jar else ExecutorNeed.Script
       Some(ExecutorNeed(s"job ${job.name} ($run.$workspace)", kind, run, session))
     } else
       Option.when(hasLibraries || stage.jvmState.settings.nonEmpty || zoneOf(stage).nonEmpty) {

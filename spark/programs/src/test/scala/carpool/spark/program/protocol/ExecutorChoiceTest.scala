@@ -50,13 +50,13 @@ class ExecutorChoiceTest {
     val calling = Plain.copy(jvmState = stateOf(CallMethodViaReflection(Nil)))
     val kinds = Seq(
       kindOf(Plain, Form.SQL, Iceberg, "delta-report.jar"),
-      kindOf(Plain, Form.PYTHON, "Udf.class"),
       kindOf(Plain.copy(addedFiles = Set("udfs.jar")), Form.PYTHON),
       kindOf(Plain.copy(jvmState = stateOf("rowvalidationxsdpath")), Form.PYTHON),
       kindOf(calling, Form.SQL, Iceberg)
     )
     assertEquals(kinds.map(_ => Some(ExecutorNeed.Script)), kinds)
     assertEquals(Some(ExecutorNeed.Jar), kindOf(Plain, Form.JAR, Iceberg))
+    assertEquals(Some(ExecutorNeed.Jar), kindOf(Plain, Form.PYTHON, "Udf.class"))
   }
 
   @Test def ownExecutorsServeOneWorkspaceOfOneTryFromThenOn(): Unit = {

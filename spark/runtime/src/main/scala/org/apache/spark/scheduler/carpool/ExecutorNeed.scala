@@ -15,18 +15,23 @@ object ExecutorNeed {
 
   /**
    * @param endsWithProgram or else it stays for other jobs
-   * @param patience for how long it must have had no task before it gives its room to a set that
-   *   waits. That holds only while a program may come back to it.
+   * @param patience for how long it must have had no task before a set that waits gets its room. That
+   *   holds only while a program may come back to it.
    * @param maxIdle after this it ends anyway
+   * @param keepsState its executors are never replaced to make room, since that could change an answer
    */
   sealed abstract class Kind(
       val endsWithProgram: Boolean,
       val patience: FiniteDuration,
-      val maxIdle: Duration
+      val maxIdle: Duration,
+      val keepsState: Boolean = false
   )
 
-  /** For a jar, whose tasks may keep state in static fields from one action to the next. */
-  case object Jar extends Kind(true, 30.seconds, Duration.Inf)
+  /**
+   * For a jar, or a Python program that ships one. Its tasks may keep state in static fields from one
+   * action to the next.
+   */
+  case object Jar extends Kind(true, 30.seconds, Duration.Inf, keepsState = true)
 
   /** For the JVM code of one script, or of one session of a notebook server. */
   case object Script extends Kind(true, 10.seconds, 10.minutes)

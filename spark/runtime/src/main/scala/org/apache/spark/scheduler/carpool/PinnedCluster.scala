@@ -32,8 +32,8 @@ trait Pins {
   /** Whether the task is still wanted, and has not been launched. From any thread. */
   def isWaiting(task: Int): Boolean = false
 
-  /** The task will not be launched, because its executors have ended with their program. */
-  def outlivedItsProgram(task: Int): Unit = ()
+  /** The task will not be launched, because its executors have ended for good. */
+  def hasNoExecutor(task: Int, reason: String): Unit = ()
 
   /** The task could not be launched, or will give no result. Spark does not try it again. */
   def lost(task: Int, reason: String): Unit
