@@ -37,11 +37,29 @@ class ReplicaWriterLoadTest {
     String wide =
         "SELECT *, x + y AS p, x - y AS q, 3 * x + y AS r, x + 3 * y AS s, 3 * x - y AS t FROM (%s) n"
             .formatted(narrow);
-    pool.carpool("load", "--code", "mirrored", "steps", steps(0, 15)).succeeds();
+    pool.carpool("load", "--code", "mirrored", "steps", steps("steps", 0, 15)).succeeds();
     pool.carpool("run", pool.job("trail", narrow)).succeeds();
 
     assertNextNightIsCheap(15, narrow);
     assertNextNightIsCheap(16, wide);
+  }
+
+  @Test
+  void theNightAfterPrepareCopiesNoLargeOutput() {
+    String query =
+        "SELECT *, a - lag(b) OVER (PARTITION BY k ORDER BY id) AS x, b + 1 AS y FROM prepared";
+    Path job = pool.job("ready", query);
+    pool.carpool("load", "--code", "mirrored", "prepared", steps("prepared", 0, 15)).succeeds();
+    pool.carpool("prepare", job).succeeds();
+    assertWithinItsLoad(pool.report());
+    pool.carpool("load", "--append", "prepared", steps("prepared", 15, 16)).succeeds();
+    pool.carpool("prepare", job).succeeds();
+
+    pool.carpool("run", job).succeeds();
+
+    var output = pool.get("ready");
+    pool.oracle().assertAnswers(output, query);
+    assertThat(pool.report().figure("output_copy_bytes")).isLessThan(output.bytes() / 4);
   }
 
   @Test
@@ -66,7 +84,7 @@ class ReplicaWriterLoadTest {
   }
 
   private void assertNextNightIsCheap(int day, String query) {
-    pool.carpool("load", "--append", "steps", steps(day, day + 1)).succeeds();
+    pool.carpool("load", "--append", "steps", steps("steps", day, day + 1)).succeeds();
     pool.carpool("run", pool.job("trail", query)).succeeds();
 
     Report next = pool.report();
@@ -86,13 +104,13 @@ class ReplicaWriterLoadTest {
         .succeeds();
   }
 
-  private Path steps(int firstDay, int endDay) {
+  private Path steps(String table, int firstDay, int endDay) {
     String rows =
         """
         SELECT i AS id, (hash(i) %% 100000)::BIGINT AS k, (hash(i, 1) >> 4)::BIGINT AS a,
           (hash(-i) >> 4)::BIGINT AS b, (hash(i + 99999999) >> 4)::BIGINT AS c, i // 50000 AS day
         FROM range(%d, %d) r(i)"""
             .formatted(firstDay * 50_000, endDay * 50_000);
-    return pool.oracle().addFolders("steps", "day", rows);
+    return pool.oracle().addFolders(table, "day", rows);
   }
 }

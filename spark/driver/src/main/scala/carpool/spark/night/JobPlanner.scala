@@ -13,7 +13,7 @@ import carpool.link.Digest
 import carpool.metadata.Pool
 import carpool.metadata.catalog.Table
 import carpool.metadata.index.TableIndex
-import carpool.metadata.jobs.{Decisions, Job, JobRecord, Night, Output, Redactor, SharedStages}
+import carpool.metadata.jobs._
 import carpool.metadata.journal.CrashMarkers.Phase
 import carpool.metadata.journal.RetryClock
 import carpool.planner.Prices
@@ -107,7 +107,7 @@ private[spark] final class JobPlanner(podContext: NightContext) extends Logging 
   ): Future[(NightPlan, Map[String, Throwable])] = {
     val records = jobs.map(_._1)
     val plans = jobs.map { case (record, plan) => record.job.name -> plan }
-    val outputs = records.flatMap(record => Option(record.output).map(record.job.name -> _)).toMap
+    lazy val outputs = records.flatMap(its => lastOutputFor(its).map(its.job.name -> _)).toMap
     def apart(isIn: String => Boolean) =
       new NightPlan(night, plans.filter(job => isIn(job._1)), prices, mayShare = false, outputs)
     offersFromJournal(night, jobs, prices)
@@ -134,6 +134,11 @@ private[spark] final class JobPlanner(podContext: NightContext) extends Logging 
         } yield rest -> failures
       }
   }
+
+  /** Blocks. A preparation writes nothing itself, but gets ready for the output of its job. */
+  private def lastOutputFor(record: JobRecord): Option[Output] =
+    (if (Preparation.isOne(record.job)) journal.job(Preparation.nameServed(record.job)).toScala
+     else Some(record)).flatMap(its => Option(its.output))
 
   /**
    * Plans the earlier nights again in which these jobs shared scans, unless [[lenders]] remembers them.

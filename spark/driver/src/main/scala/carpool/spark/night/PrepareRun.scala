@@ -7,13 +7,11 @@ import carpool.metadata.metrics.StageReport
 import carpool.metadata.spec.StoredFile
 import carpool.shuffle.health.{Setback, StageFailure}
 import carpool.shuffle.health.StageFailure.FailureKind
-import carpool.spark.plan.{Stage, StageScan}
+import carpool.spark.plan.Stage
 import carpool.spark.plan.jobs.JobPlan
 import carpool.spark.stage._
 import carpool.spark.stage.context.StageContext
-import carpool.spark.stage.job.JobStages
-import carpool.spark.task.SizeExec
-import org.apache.spark.sql.catalyst.plans.physical.SinglePartition
+import carpool.spark.stage.job.{JobStages, RunMaker}
 import org.apache.spark.sql.types.StructType
 
 /**
@@ -31,7 +29,7 @@ private[spark] final class PrepareRun(
 
   private val stages = new JobStages(podContext, runs, planned, plannedOptions, isClaimed = false)
   private val result = Promise[Output]()
-  private var readers = Seq.empty[Stage]
+  private var makers = Seq.empty[RunMaker]
 
   override def output: Future[Output] = result.future
 
@@ -46,19 +44,19 @@ private[spark] final class PrepareRun(
       kept = last.lineage.init.filter { stage =>
         KeptStage.isCandidate(stage) && KeptStage.whyNot(stage, stages.options(stage)).isEmpty
       }
-      all <- podContext.background(kept.map(PrepareRun.readerOf))
-      _ = readers = all
-      _ <- stages.probe(all, output)
+      _ = if (!result.isCompleted)
+        makers = kept.map(stage => new RunMaker(podContext, runs, stage, stages.options(stage)))
+      _ <- Future.traverse(makers)(_.start())
     } yield PrepareRun.NoOutput)
   }
 
-  override def progress: String = s"${readers.count(runs.isReady)} of ${readers.size} shuffles"
+  override def progress: String = s"${makers.count(_.isDone)} of ${makers.size} shuffles"
 
   override def cancel(): Unit =
     result.tryFailure(new StageFailure(FailureKind.FINAL, "the job was replaced"))
 
   override def notes: Seq[String] =
-    if (readers.isEmpty) Seq("none of its shuffles can be kept: see `carpool explain`") else Nil
+    if (makers.isEmpty) Seq("none of its shuffles can be kept: see `carpool explain`") else Nil
 
   private def started = stages.earlier.flatMap(runs.started)
 
@@ -68,11 +66,14 @@ private[spark] final class PrepareRun(
 
   override def evictionNotes: Seq[String] = started.flatMap(_.evictionNotes)
 
-  override def takeSetbacks(): Seq[Setback] = started.flatMap(_.takeSetbacks())
+  override def takeSetbacks(): Seq[Setback] = started.flatMap(_.takeSetbacks()) ++ makers.flatMap(_.takeSetbacks())
 
   override def partsAdopted: Int = 0
 
-  override def close(keepData: Boolean): Seq[StageReport] = stages.release(keepData)
+  override def close(keepData: Boolean): Seq[StageReport] = {
+    makers.foreach(_.cancel())
+    stages.release(keepData)
+  }
 
   override def deleteData(): Unit = stages.deleteData()
 }
@@ -82,9 +83,4 @@ private object PrepareRun {
   /** No plan has its fingerprint, so the next `prepare` always checks the runs again. */
   private val NoOutput =
     new Output("prepared", java.util.List.of(), new StructType().json, null)
-
-  /** A node makes a partition's runs when a task first asks for a row of it. This stage asks for one. */
-  private def readerOf(kept: Stage): Stage = kept.plan.session.withActive {
-    new Stage(SizeExec(0, StageScan(kept)), Some(SinglePartition), None, kept.salt)
-  }
 }

@@ -15,6 +15,10 @@ private[spark] object Audiences {
   /** No last stage is faster than this, since it must at least write its files. */
   private val WrittenBytesPerCpuSecond = 20e6
 
+  /** The least that the tasks which write so large an output take, together. */
+  def millisToWrite(outputBytes: Double): Long =
+    (1000 * outputBytes / WrittenBytesPerCpuSecond).toLong
+
   def of(podContext: StageContext, inputs: StageInputs, options: StageOptions): Audience =
     inputs.replyReceivers match {
       case Some(receivers) =>
@@ -44,7 +48,7 @@ private[spark] object Audiences {
    */
   private def listeningPays(options: StageOptions, prices: Prices, stageBytes: Double): Boolean =
     options.outputs.map(_.bytes(stageBytes)).exists { outputBytes =>
-      prices.twinsPay(outputBytes, outputBytes / WrittenBytesPerCpuSecond)
+      prices.twinsPay(outputBytes, millisToWrite(outputBytes) / 1000.0)
     }
 }
 

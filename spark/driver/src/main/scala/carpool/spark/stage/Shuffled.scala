@@ -43,6 +43,9 @@ private[spark] final case class Shuffled(
 
   private var secondDelivery = Option.empty[(IndexedSeq[Int], CompletableFuture[_])]
 
+  /** Present once a job has begun to make its kept runs ahead of their readers. */
+  var runsMade = Option.empty[Future[Unit]]
+
   /** The name of its data on the nodes. */
   def id: Digest = exchange.id
 

@@ -204,6 +204,11 @@ final case class FirstBytesWriter(sampler: BlockSampleWriter) extends InputWrite
     (input, rows) => sampler.firstBlocks(input, rows).asScala.map(_.length.toLong).sum
 }
 
+/** Asks for each input's first row, and gives whether there was one. */
+case object FirstRowWriter extends InputWriter[Boolean] {
+  override def open(node: LocalNode): InputWriter.Open[Boolean] = (_, rows) => rows.hasNext
+}
+
 /** Writes each input as an output file would be written, deletes it, and gives its row count. */
 final case class ScrapWriter(schema: StructType) extends InputWriter[Long] {
   override def passes: Int = 4
