@@ -47,7 +47,9 @@ class ReplicaWriterLoadTest {
   @Test
   void theNightAfterPrepareCopiesNoLargeOutput() {
     String query =
-        "SELECT *, a - lag(b) OVER (PARTITION BY k ORDER BY id) AS x, b + 1 AS y FROM prepared";
+        """
+        SELECT k, a - lag(b) OVER w AS x, c - lag(a) OVER w AS y
+        FROM prepared WINDOW w AS (PARTITION BY k ORDER BY id)""";
     Path job = pool.job("ready", query);
     pool.carpool("load", "--code", "mirrored", "prepared", steps("prepared", 0, 15)).succeeds();
     pool.carpool("prepare", job).succeeds();

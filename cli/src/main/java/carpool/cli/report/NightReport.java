@@ -9,6 +9,7 @@ import carpool.metadata.jobs.Job;
 import carpool.metadata.jobs.JobRecord;
 import carpool.metadata.jobs.WriteLog;
 import carpool.metadata.metrics.CostMetrics;
+import carpool.metadata.metrics.RunBytes;
 import carpool.metadata.metrics.StageReport;
 import carpool.metadata.metrics.StageSize;
 import carpool.metadata.spec.StoredFile;
@@ -61,6 +62,7 @@ public record NightReport(List<JobRecord> jobs) {
                 total.nodesUsed(),
                 Units.bytes(total.outputCopyBytes()))
         + fetchedChunks(total)
+        + sweptRuns(total.runBytes())
         + countedOnce(total)
         + remarks
         + new FaultReport(jobs).toText();
@@ -71,6 +73,13 @@ public record NightReport(List<JobRecord> jobs) {
         ? ""
         : "Tasks also fetched %s of chunks that their nodes do not hold.\n"
             .formatted(Units.bytes(total.fetchedChunkBytes()));
+  }
+
+  private static String sweptRuns(RunBytes runs) {
+    return runs.fromFiles() >= runs.taken()
+        ? ""
+        : "Jobs shared their reads: tasks took %s of runs, and read %s from files.\n"
+            .formatted(Units.bytes(runs.taken()), Units.bytes(runs.fromFiles()));
   }
 
   private static String countedOnce(CostMetrics total) {
@@ -198,6 +207,8 @@ public record NightReport(List<JobRecord> jobs) {
         .put("output_copy_bytes", figures.outputCopyBytes())
         .put("fetched_chunk_bytes", figures.fetchedChunkBytes())
         .put("computed_chunk_bytes", figures.computedChunkBytes())
+        .put("run_bytes", figures.runBytes().taken())
+        .put("run_file_bytes", figures.runBytes().fromFiles())
         .put("frame_bytes", figures.frameBytes())
         .put("frame_header_bytes", figures.frameHeaderBytes())
         .put("pull_bytes", figures.pullBytes())

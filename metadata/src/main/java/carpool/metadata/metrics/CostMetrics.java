@@ -42,7 +42,8 @@ public record CostMetrics(
     Set<Integer> reducedOn,
     UnicastCopies unicastCopies,
     long fetchedChunkBytes,
-    long computedChunkBytes) {
+    long computedChunkBytes,
+    RunBytes runBytes) {
 
   public static final CostMetrics NONE =
       new CostMetrics(
@@ -63,10 +64,12 @@ public record CostMetrics(
           Set.of(),
           UnicastCopies.NONE,
           0,
-          0);
+          0,
+          RunBytes.NONE);
 
   public CostMetrics {
     unicastCopies = requireNonNullElse(unicastCopies, UnicastCopies.NONE);
+    runBytes = requireNonNullElse(runBytes, RunBytes.NONE);
     mapMillis = sum(requireNonNullElse(mapMillis, Map.of()), Map.of());
     mappedOn = union(mappedOn, Set.of());
     reducedOn = union(reducedOn, Set.of());
@@ -91,7 +94,8 @@ public record CostMetrics(
         union(reducedOn, other.reducedOn),
         unicastCopies.plus(other.unicastCopies),
         fetchedChunkBytes + other.fetchedChunkBytes,
-        computedChunkBytes + other.computedChunkBytes);
+        computedChunkBytes + other.computedChunkBytes,
+        runBytes.plus(other.runBytes));
   }
 
   /** For work that will be done again. Its bytes were sent, but no uncoded run needed them. */
@@ -114,7 +118,8 @@ public record CostMetrics(
         reducedOn,
         unicastCopies,
         fetchedChunkBytes,
-        computedChunkBytes);
+        computedChunkBytes,
+        runBytes);
   }
 
   /** The shuffle's bytes with each frame counted once. Without multicast, no meter shows this. */

@@ -158,13 +158,13 @@ private[spark] final class NightPlan(
 }
 
 private[spark] object NightPlan {
-  private val StagesInBand = 1000
 
   /** A guess from the plan alone: the columns scanned, far less if few rows are left to travel. */
   def shuffledBytes(stage: Stage): Double =
     CostEstimate.passedOn(stage, CostEstimate.scanned(stage))
 
-  def firstOfBand(priority: Int): Int = (Night.HIGHEST_PRIORITY - priority) * StagesInBand
+  def firstOfBand(priority: Int): Int =
+    (Night.HIGHEST_PRIORITY - priority) * StageOptions.PrioritiesInBand
 
   def scannedBytes(jobs: Seq[JobPlan]): Long =
     jobs.flatMap(_.stages.lineage).flatMap(_.scans).map(_.snapshot.bytes).sum

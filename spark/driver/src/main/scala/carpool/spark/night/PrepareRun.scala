@@ -66,7 +66,8 @@ private[spark] final class PrepareRun(
 
   override def evictionNotes: Seq[String] = started.flatMap(_.evictionNotes)
 
-  override def takeSetbacks(): Seq[Setback] = started.flatMap(_.takeSetbacks()) ++ makers.flatMap(_.takeSetbacks())
+  override def takeSetbacks(): Seq[Setback] =
+    started.flatMap(_.takeSetbacks()) ++ makers.flatMap(_.takeSetbacks())
 
   override def partsAdopted: Int = 0
 

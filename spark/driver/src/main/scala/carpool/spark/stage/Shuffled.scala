@@ -38,6 +38,8 @@ private[spark] final case class Shuffled(
 ) {
   private val receivers = mutable.Set.empty[(Int, Int)]
 
+  private[stage] val sweeps = new Sweeps(this)
+
   /** Tasks are grouped by what they read. Hashing the fields would visit every partition. */
   override def hashCode: Int = exchange.hashCode
 

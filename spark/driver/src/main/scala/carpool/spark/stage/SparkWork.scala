@@ -10,7 +10,7 @@ import scala.jdk.OptionConverters._
 import scala.util.Failure
 
 import carpool.link.Meter
-import carpool.metadata.metrics.StageSize
+import carpool.metadata.metrics.{RunBytes, StageSize}
 import carpool.shuffle.health.{Setback, StageFailure}
 import carpool.shuffle.health.StageFailure.FailureKind
 import carpool.shuffle.tasks.{Reruns, Task, Work}
@@ -18,8 +18,8 @@ import carpool.spark.columnar.BlockSizeSample
 import carpool.spark.columnar.codebook.Codebook
 import carpool.spark.common.Failures
 import carpool.spark.stage.context.{LaunchedTasks, StageContext}
-import carpool.spark.task.{InputWriter, LargestKeyWriter, Outcome, PartWriter, TaskRDD}
-import org.apache.spark.scheduler.carpool.{ExecutorNeed, Pins}
+import carpool.spark.task._
+import org.apache.spark.scheduler.carpool.{ExecutorNeed, Pins, Sweep}
 import org.slf4j.LoggerFactory
 
 /**
@@ -47,6 +47,9 @@ private[spark] final class SparkWork[W, R](
 
   private val fullDisk = Promise[Unit]()
   private var cpuNanos = 0L
+  private var runBytes = RunBytes.NONE
+  private lazy val swept =
+    if (writer == FirstRowWriter) None else Sweeps.placeFor(podContext, stage, urgency)
   private var inputsTimed = 0
   private val secondsByInput = mutable.Map.empty[Int, Double]
   private var inputsLaunched = 0
@@ -69,7 +72,7 @@ private[spark] final class SparkWork[W, R](
     try setbacks.toVector
     finally setbacks.clear()
 
-  def inputTraffic: InputTraffic = stage.traffic
+  def inputTraffic: InputTraffic = stage.traffic.copy(runBytes = runBytes)
 
   /** The part of the runs of inputs, on all their nodes, that has ended. */
   def done: Double = inputsEnded.toDouble / math.max(1, inputsLaunched)
@@ -203,7 +206,7 @@ private[spark] final class SparkWork[W, R](
         from.deliver(tasks.head.node, partitions)
       }
     val broadcasts = stage.multicastsRead.map(_.deliver(tasks.head.node, Seq(0)))
-    CompletableFuture.allOf(deliveries.toSeq ++ broadcasts: _*)
+    CompletableFuture.allOf(deliveries.toSeq ++ broadcasts ++ swept.map(_.opened): _*)
   }
 
   private def submit(
@@ -217,7 +220,16 @@ private[spark] final class SparkWork[W, R](
       val holders = stage.latestHolders(inputs.flatMap(_._2).map(_._1))
       val sc = podContext.session.sparkContext
       val (rows, passwords) = (stage.bound.rows, podContext.passwords)
-      val rdd = new TaskRDD(sc, rows, writer, stage.codebooksRead, holders, passwords, inputs)
+      val rdd = new TaskRDD(
+        sc,
+        rows,
+        writer,
+        stage.codebooksRead,
+        holders,
+        passwords,
+        swept.exists(_.isShared),
+        inputs
+      )
       val job = podContext.tasks.launch(title, rdd, pins(tasks, isSupplied)) { (index, outcome) =>
         // Decoding a large stage's results takes seconds in all, which the loop cannot spare.
         val decoded = outcome.copy(results = outcome.results.map(read))
@@ -244,6 +256,11 @@ private[spark] final class SparkWork[W, R](
     // A small stage holds up its job for longer than it would hold up anything else.
     override val priority: Int = if (isSmall) -1 else urgency
     override def node(task: Int): Int = tasks(task).node
+    override val sweep: Option[Sweep] = swept.map(_.sweep)
+    private val partitions =
+      for (place <- swept.toIndexedSeq; task <- tasks)
+        yield partitionsOf(task).collectFirst { case (from, it) if from eq place.from => it }
+    override def partition(task: Int): Int = partitions(task).getOrElse(0)
     override val executors: Option[ExecutorNeed] = stage.bound.executors
     override def isWaiting(task: Int): Boolean =
       !tasks(task).hasStarted && !tasks(task).outcome.isDone
@@ -277,6 +294,7 @@ private[spark] final class SparkWork[W, R](
     case None =>
       stage.noteTaskOn(task.node)
       cpuNanos += outcome.cpuNanos
+      runBytes = runBytes.plus(outcome.runs)
       sampledBlocks = sampledBlocks.plus(outcome.blockSizes)
       inputsTimed += outcome.results.size
       task.inputs.forEach(secondsByInput(_) = outcome.cpuNanos / 1e9 / task.inputs.size)

@@ -1,6 +1,6 @@
 package carpool.spark.stage
 
-import carpool.metadata.metrics.{CostMetrics, UnicastCopies}
+import carpool.metadata.metrics.{CostMetrics, RunBytes, UnicastCopies}
 import carpool.metadata.spec.NodeSpec
 import carpool.shuffle.coordinator.ShuffleMetrics
 import carpool.spark.plan.Stage
@@ -8,7 +8,7 @@ import scala.jdk.CollectionConverters._
 
 /**
  * What a stage's tasks brought across the link besides shuffled rows: broadcasts, and chunks that
- * their nodes do not hold.
+ * their nodes do not hold. It also has what they read of runs.
  *
  * @param broadcastBytes no code makes them smaller, so they are part of every load alike
  * @param computedChunkBytes the part of `chunkBytes` that the tasks could not have done without
@@ -16,13 +16,15 @@ import scala.jdk.CollectionConverters._
 private[spark] final case class InputTraffic(
     broadcastBytes: Long,
     chunkBytes: Long,
-    computedChunkBytes: Long
+    computedChunkBytes: Long,
+    runBytes: RunBytes = RunBytes.NONE
 ) {
   def plus(broadcasts: Long = 0, chunks: Long = 0, computedChunks: Long = 0): InputTraffic =
     InputTraffic(
       broadcastBytes + broadcasts,
       chunkBytes + chunks,
-      computedChunkBytes + computedChunks
+      computedChunkBytes + computedChunks,
+      runBytes
     )
 }
 
@@ -63,7 +65,8 @@ private[spark] object StageAccounting {
       if (stage.inputs.nonEmpty) tally.ranOn else nobody,
       new UnicastCopies(tally.total(_.extraCopyBytes), tally.total(_.computedExtraCopyBytes)),
       inputs.chunkBytes,
-      inputs.computedChunkBytes
+      inputs.computedChunkBytes,
+      inputs.runBytes
     )
   }
 
@@ -99,7 +102,8 @@ private[spark] object StageAccounting {
       total.reducedOn,
       new UnicastCopies(part(_.unicastCopies.shuffleBytes), part(_.unicastCopies.computedBytes)),
       part(_.fetchedChunkBytes),
-      part(_.computedChunkBytes)
+      part(_.computedChunkBytes),
+      new RunBytes(part(_.runBytes.taken), part(_.runBytes.fromFiles))
     )
   }
 
@@ -124,7 +128,8 @@ private[spark] object StageAccounting {
       tally.reducedOn,
       tally.unicastCopies,
       0,
-      0
+      0,
+      tally.runBytes
     )
   }
 }

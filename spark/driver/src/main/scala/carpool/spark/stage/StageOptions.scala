@@ -40,6 +40,12 @@ private[spark] final case class StageOptions(
       .fold(prices)(new Prices(_, prices.cores, prices.diskBytesPerSecond))
 }
 
+private[spark] object StageOptions {
+
+  /** Each of the priorities that users can give a job is a band of so many stages' priorities. */
+  val PrioritiesInBand = 1000
+}
+
 /**
  * The r that a stage runs at, and why if that is 1.
  *

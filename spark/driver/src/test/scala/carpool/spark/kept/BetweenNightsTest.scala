@@ -35,6 +35,27 @@ class BetweenNightsTest extends NightAfterNight {
     assertEquals(Set(chunks("ready") -> 0), second.map(it => reusedChunks(it) -> remakes(it)).toSet)
   }
 
+  @Test def jobsInASweepShareTheirReadsAndStillFindDamage(): Unit = local.withDriver() { driver =>
+    driver.serve()
+    val (_, others) = (new Log("swept", days = 3), runFiles())
+    def night(first: Int) = {
+      val jobs = (first until first + 4).map { rows =>
+        s"lag$rows" -> s"SELECT lag(ts, $rows) OVER (PARTITION BY parcel ORDER BY ts) AS x FROM swept"
+      }
+      run(driver, jobs).values
+    }
+    def bytesOf(jobs: Iterable[JobRecord]) = jobs.map(_.figures.runBytes).reduce(_ plus _)
+    val apart = bytesOf(night(1))
+    assertEquals(apart.taken, apart.fromFiles)
+    System.setProperty("carpool.sweep.min.bytes", "0")
+    try {
+      runFiles().diff(others).foreach(Damage.Truncation.strike)
+      assertTrue(night(5).map(remakes).sum > 0)
+      val swept = bytesOf(night(9))
+      assertTrue(swept.fromFiles < swept.taken, s"$swept")
+    } finally System.clearProperty("carpool.sweep.min.bytes")
+  }
+
   @Test def aNightOnAnOlderSnapshotLeavesTheRunsOfLaterChunks(): Unit = {
     val log = new Log("growing", days = 3)
     val routing = Routing.hash(local.pool.spec.nodes.asScala.map(_.cores).sum)

@@ -102,7 +102,8 @@ class CodingRulesTest {
         none.reducedOn,
         new UnicastCopies(copies, 0),
         0,
-        0
+        0,
+        none.runBytes
       )
       new StageReport("", "", r, null, 1, figures, 0, null).fixedCostWarning.isPresent
     }

@@ -59,7 +59,7 @@ private final class Divisions(node: RunHost) extends Logging {
   }
 
   /** Deletes what was made of the stages that the daemon has deleted, or all if need be. */
-  def sweep(isDiskFull: Boolean): Unit = {
+  def tidy(isDiskFull: Boolean): Unit = {
     val isHeld = scala.collection.mutable.Map.empty[Digest, Boolean]
     all.entrySet.removeIf { entry =>
       val stage = entry.getKey.share.stage

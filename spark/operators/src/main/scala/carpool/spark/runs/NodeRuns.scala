@@ -35,8 +35,14 @@ final class NodeRuns(node: RunHost) extends Logging {
     new RunMerge(stored, columns, spec.sortedBy, bufferBytes, task).of(inputs(spec, stored, task))
   }
 
-  /** Deletes the temporary runs of the stages that the daemon has deleted, or all if need be. */
-  def sweep(isDiskFull: Boolean): Unit = divisions.sweep(isDiskFull)
+  /**
+   * Deletes the temporary runs of the stages that the daemon has deleted, or all if need be, and gives
+   * back memory.
+   */
+  def tidy(isDiskFull: Boolean): Unit = {
+    RunPages.OfThisProcess.shrink()
+    divisions.tidy(isDiskFull)
+  }
 
   private def inputs(
       spec: PartitionSpec,

@@ -22,19 +22,21 @@ import carpool.spark.scratch.{CheckedRecords, DamagedFileException}
  * column = record*          one for each block, as CheckedRecords frames it
  * }}}
  *
- * @param onRead is told how many bytes each read of the disk gave
+ * @param onRead is told how many bytes each read gave
  */
 private final class RunFile(path: Path, name: Digest, fields: Int, onRead: Long => Unit)
     extends AutoCloseable {
   private val split = new ColumnSplit(fields)
+  private val reads = RunReads.current
   private val channel = FileChannel.open(path)
+  private val pages = RunPages.OfThisProcess.open(path, path.toFile.length, reads.isShared)
 
   /** In order. */
   val runs: Seq[RunFile.Run] =
     try readIndex()
     catch {
       case failure: Throwable =>
-        channel.close()
+        close()
         throw failure
     }
 
@@ -81,16 +83,39 @@ private final class RunFile(path: Path, name: Digest, fields: Int, onRead: Long 
       else if (position == end) -1
       else {
         val wanted = (end - position).min(length.min(RunFile.MaxReadBytes)).toInt
-        val count = channel.read(ByteBuffer.wrap(into, offset, wanted), position)
-        if (count < 0) throw new DamagedFileException("it ends early")
+        val count = pages.pageAt(position)(readPage) match {
+          case None => readFile(ByteBuffer.wrap(into, offset, wanted), position)
+          case Some((pageStart, page)) =>
+            val at = (position - pageStart).toInt
+            val length = wanted.min(page.length - at)
+            System.arraycopy(page, at, into, offset, length)
+            length
+        }
         position += count
+        reads.bytes.add(count)
         onRead(count)
         count
       }
   }
 
+  private def readPage(start: Long, size: Int): Array[Byte] = {
+    val page = ByteBuffer.allocate(size)
+    while (page.hasRemaining) readFile(page, start + page.position())
+    page.array
+  }
+
+  private def readFile(into: ByteBuffer, position: Long): Int = {
+    val count = channel.read(into, position)
+    if (count < 0) throw new DamagedFileException("it ends early")
+    reads.fileBytes.add(count)
+    count
+  }
+
   @throws[IOException]
-  override def close(): Unit = channel.close()
+  override def close(): Unit = {
+    pages.close()
+    channel.close()
+  }
 }
 
 private object RunFile {

@@ -92,6 +92,7 @@ private final class RunMerge(
     try read
     catch {
       case e: IOException if !e.isInstanceOf[ClosedByInterruptException] =>
+        RunPages.OfThisProcess.forget(file.path)
         file.onDamage()
         throw new StageFailure(FailureKind.INPUT, s"the runs in ${file.path} cannot be read: $e")
     }

@@ -95,7 +95,7 @@ final class LocalNode private (override val spec: NodeSpec) extends RunHost {
     (if (tasks.get > 0) measureDisk() else CompletableFuture.completedFuture(null))
       .whenCompleteAsync(
         (_, _) =>
-          try runs.sweep(isFull)
+          try runs.tidy(isFull)
           finally watchDisk(),
         CompletableFuture.delayedExecutor(500, MILLISECONDS)
       )

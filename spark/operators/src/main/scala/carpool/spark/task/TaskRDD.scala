@@ -11,12 +11,14 @@ import scala.util.Using
 
 import carpool.link.Digest
 import carpool.metadata.jobs.Redactor
+import carpool.metadata.metrics.RunBytes
 import carpool.shuffle.health.StageFailure
 import carpool.shuffle.health.StageFailure.FailureKind
 import carpool.shuffle.worker.MissingPieceException
 import carpool.spark.columnar.BlockSizeSample
 import carpool.spark.columnar.codebook.Codebook
 import carpool.spark.common.{Failures, RedactedConsole}
+import carpool.spark.runs.RunReads
 import com.fasterxml.jackson.core.JsonProcessingException
 import org.apache.spark.{Partition, SparkContext, SparkThrowable, TaskContext, TaskKilledException}
 import org.apache.spark.scheduler.carpool.{Subtask, Tasks}
@@ -35,7 +37,8 @@ final case class Outcome[R](
     printed: Seq[Seq[String]] = Nil,
     cpuNanos: Long = 0,
     blockSizes: BlockSizeSample = BlockSizeSample.NONE,
-    fetchedChunks: Map[Digest, Long] = Map.empty
+    fetchedChunks: Map[Digest, Long] = Map.empty,
+    runs: RunBytes = RunBytes.NONE
 )
 
 /**
@@ -46,6 +49,7 @@ final case class Outcome[R](
  * @param codebooks those of the shuffles that it reads. Blocks find them by id while they are held.
  * @param latestHolders of files that may have moved since `rows` was made
  * @param passwords those of all the jobs that the stage may serve
+ * @param sharesRuns whether its tasks leave the runs that they read in memory for other jobs
  */
 final class TaskRDD[R](
     sc: SparkContext,
@@ -54,6 +58,7 @@ final class TaskRDD[R](
     codebooks: Seq[Codebook],
     latestHolders: Map[Digest, Seq[Int]],
     passwords: Redactor,
+    sharesRuns: Boolean,
     @transient private val assigned: Seq[(Int, Seq[(Int, Int)])]
 ) extends RDD[Outcome[R]](sc, Nil) {
   private val inputs = rows.getNumPartitions
@@ -68,8 +73,10 @@ final class TaskRDD[R](
   override def compute(split: Partition, task: TaskContext): Iterator[Outcome[R]] = {
     RedactedConsole.hide(passwords)
     val fetched = TrieMap.empty[Digest, Long]
-    val outcome = LocalNode.fetching(latestHolders, fetched)(run(split, task))
-    Iterator(outcome.copy(fetchedChunks = fetched.toMap))
+    val reads = new RunReads(sharesRuns)
+    val outcome = LocalNode.fetching(latestHolders, fetched)(reads.during(run(split, task)))
+    val runs = new RunBytes(reads.bytes.sum, reads.fileBytes.sum)
+    Iterator(outcome.copy(fetchedChunks = fetched.toMap, runs = runs))
   }
 
   private def run(split: Partition, task: TaskContext): Outcome[R] =

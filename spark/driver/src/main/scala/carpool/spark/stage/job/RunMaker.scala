@@ -106,11 +106,14 @@ private[spark] final class RunMaker(
   private def usualWriters(owners: IndexedSeq[Int]): IndexedSeq[Int] =
     if (!owners.forall(pod.isAvailable)) owners.map(_ => Ownership.NONE)
     else {
-      val partners = pod.pairs.asScala.map(_.asScala.map(_.toInt)).flatMap { pair =>
-        pair.zip(pair.reverse).filter { case (one, other) =>
-          pod.isAvailable(other) && pod.areApart(one, other)
+      val partners = pod.pairs.asScala
+        .map(_.asScala.map(_.toInt))
+        .flatMap { pair =>
+          pair.zip(pair.reverse).filter { case (one, other) =>
+            pod.isAvailable(other) && pod.areApart(one, other)
+          }
         }
-      }.toMap
+        .toMap
       val others = Ownership.twinsByOwner(owners.toArray, pod.availableMembers, pod.areApart(_, _))
       owners.indices.map(partition => partners.getOrElse(owners(partition), others(partition)))
     }
@@ -118,7 +121,14 @@ private[spark] final class RunMaker(
   private def read(inputs: StageInputs, second: Map[Int, Int]): Unit = {
     val label = s"runs of ${StageLabel(options.jobs, kept.id, kept)}"
     val work =
-      new SparkWork[Boolean, Boolean](podContext, label, options.priority, inputs, FirstRowWriter, identity)
+      new SparkWork[Boolean, Boolean](
+        podContext,
+        label,
+        options.priority,
+        inputs,
+        FirstRowWriter,
+        identity
+      )
     reading = Some(work)
     var unsettled = inputs.count
     val scheduler = new TaskScheduler(

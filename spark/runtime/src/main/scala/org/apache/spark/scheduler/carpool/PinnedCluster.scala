@@ -17,6 +17,12 @@ trait Pins {
   def priority: Int
   def node(task: Int): Int
 
+  /** Jobs that have the same one take turns on each node, in the order of their [[partition]]s. */
+  def sweep: Option[Sweep] = None
+
+  /** The first one that the task reads. Asked only if there is a [[sweep]]. */
+  def partition(task: Int): Int = task
+
   /** None if the tasks run in the resident executors. */
   def executors: Option[ExecutorNeed] = None
 

@@ -2,6 +2,7 @@ package org.apache.spark.scheduler.carpool
 
 import scala.annotation.tailrec
 import scala.collection.mutable
+import scala.jdk.CollectionConverters._
 
 import org.apache.spark.{ExecutorLostFailure, TaskFailedReason}
 import org.apache.spark.TaskState.TaskState
@@ -56,18 +57,43 @@ private class PinnedTasks(scheduler: PinnedScheduler, all: TaskSet, val pins: Pi
     executorsNode.fold(leastBusy)(Some(_).filter(takesATask)) match {
       case None => None
       case Some(node) =>
-        val index = queues(node).dequeue()
+        val index = nextOn(node)
+        queues(node).dequeueFirst(_ == index)
         if (queues(node).isEmpty) queues -= node
-        if (pins.mayLaunch(index)) Some(index) else takeNext(executorsNode)
+        val isWanted = pins.mayLaunch(index)
+        for (sweep <- pins.sweep) {
+          if (isWanted) sweep.moveTo(node, pins.partition(index))
+          // Spark asks each job once, and may have passed one whose turn has come by this.
+          if (!isWanted || running(node) + 1 < pins.cores(node)) scheduler.backend.reviveOffers()
+        }
+        if (isWanted) Some(index) else takeNext(executorsNode)
     }
+
+  private def nextOn(node: Int): Int =
+    pins.sweep.fold(queues(node).head)(sweep => queues(node).minBy(distance(sweep, node, _)))
+
+  private def distance(sweep: Sweep, node: Int, task: Int) =
+    sweep.distance(node, pins.partition(task))
+
+  /** False if another job of its sweep has a task for a partition that comes sooner. */
+  private def hasItsTurnOn(node: Int): Boolean = pins.sweep.forall { sweep =>
+    val own = distance(sweep, node, nextOn(node))
+    !scheduler.rootPool.schedulableQueue.asScala.exists {
+      case other: PinnedTasks =>
+        other.pins.sweep.contains(sweep) && other.readyAmong(Set(Some(node))).hasNext &&
+        other.distance(sweep, node, other.nextOn(node)) < own
+      case _ => false
+    }
+  }
 
   /** Spark counts the free cores of each executor, and not those of its node. */
   private def takesATask(node: Int): Boolean = queues.contains(node) && pins.isReady(node) &&
-    (!scheduler.hasSeveralExecutors(Some(node)) || running(node) < pins.cores(node))
+    (!scheduler.hasSeveralExecutors(Some(node)) || running(node) < pins.cores(node)) &&
+    hasItsTurnOn(node)
 
   /** So a node whose daemon is stuck holds no more of a shared executor than its own cores. */
   private def leastBusy: Option[Int] = queues.keysIterator
-    .filter(node => pins.isReady(node) && running(node) < pins.cores(node))
+    .filter(node => pins.isReady(node) && running(node) < pins.cores(node) && hasItsTurnOn(node))
     .minByOption(node => running(node).toDouble / pins.cores(node))
 
   def kill(index: Int): Unit = scheduler.synchronized {

@@ -114,6 +114,12 @@ object Tasks {
     }
   }
 
+  /** The part of Spark's memory in this process that neither tasks nor cached blocks hold now. */
+  def unusedMemoryBytes: Long =
+    Option(SparkEnv.get).flatMap(env => Option(env.memoryManager)).fold(0L) { memory =>
+      memory.maxOnHeapStorageMemory - memory.onHeapStorageMemoryUsed
+    }
+
   /** Adds to what Spark's UI and event log show as the task's input. */
   def countInput(task: TaskContext, bytes: Long): Unit =
     task.taskMetrics().inputMetrics.incBytesRead(bytes)

@@ -1,0 +1,28 @@
+package carpool.spark.runs
+
+import java.util.concurrent.atomic.LongAdder
+
+import scala.util.DynamicVariable
+
+/**
+ * How one task reads runs, and how much. Thread-safe.
+ *
+ * @param isShared whether other jobs' tasks will soon read the same runs
+ */
+final class RunReads(val isShared: Boolean) {
+
+  /** All the bytes that it took. */
+  val bytes = new LongAdder
+
+  /** What it read from files, for itself and for other tasks. The kernel may have had that cached. */
+  val fileBytes = new LongAdder
+
+  /** It applies to `body`, and to the threads that `body` starts. */
+  def during[T](body: => T): T = RunReads.ofThread.withValue(Some(this))(body)
+}
+
+object RunReads {
+  private val ofThread = new DynamicVariable(Option.empty[RunReads])
+
+  private[runs] def current: RunReads = ofThread.value.getOrElse(new RunReads(isShared = false))
+}
