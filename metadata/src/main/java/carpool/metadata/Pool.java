@@ -4,6 +4,7 @@ import carpool.link.PoolSecret;
 import carpool.link.TcpCalls;
 import carpool.link.Threads;
 import carpool.metadata.catalog.Catalog;
+import carpool.metadata.catalog.LakeUses;
 import carpool.metadata.catalog.ShardedLoads;
 import carpool.metadata.catalog.Table;
 import carpool.metadata.catalog.TableSnapshots;
@@ -70,6 +71,7 @@ public final class Pool implements Closeable {
   private final Catalog catalog;
   private final TableSnapshots snapshots;
   private final ShardedLoads shardedLoads;
+  private final LakeUses lakeUses;
   private final Journal journal;
   private final Membership membership;
   private final BlobReferences holdings;
@@ -94,6 +96,7 @@ public final class Pool implements Closeable {
     snapshots = new TableSnapshots(session, documents, store, tables);
     catalog = new Catalog(session, documents, watches, tables, snapshots, store, null, null);
     shardedLoads = new ShardedLoads(session, documents, catalog);
+    lakeUses = new LakeUses(session, documents);
     journal = new Journal(session, documents, watches, store);
     membership = new Membership(session, documents, watches);
     specStore = new PoolSpecStore(session, documents, watches, spec);
@@ -179,6 +182,10 @@ public final class Pool implements Closeable {
 
   public TableSnapshots snapshots() {
     return snapshots;
+  }
+
+  public LakeUses lakeUses() {
+    return lakeUses;
   }
 
   public ShardedLoads shardedLoads() {

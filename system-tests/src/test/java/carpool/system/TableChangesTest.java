@@ -8,8 +8,8 @@ import carpool.system.harness.Outcome;
 import carpool.system.harness.Python;
 import carpool.system.harness.TestPool;
 import carpool.system.harness.Unchecked;
+import carpool.system.lake.Delta;
 import java.io.IOException;
-import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -333,14 +333,8 @@ class TableChangesTest {
   private Outcome writeDelta(String name) {
     Path script = pool.folder().root().resolve(name + ".py");
     Unchecked.call(() -> Files.copy(PROGRAMS.resolve("delta.py"), script));
-    String jars =
-        jarOf("org/apache/spark/sql/delta/DeltaLog") + "," + jarOf("io/delta/storage/LogStore");
+    String jars = Delta.jars();
     return pool.carpool("run", "--jars", jars, script, "--", pool.folder().resolve(name).root());
-  }
-
-  private static String jarOf(String className) {
-    String url = ClassLoader.getSystemResource(className + ".class").getPath();
-    return Path.of(URI.create(url.substring(0, url.indexOf('!')))).toString();
   }
 
   @Test

@@ -36,6 +36,9 @@ public final class ZnodePaths {
   /** By load and index: a {@link Table} of one stored shard. */
   public static final String SHARDS = "/shards";
 
+  /** By a lake's table: a {@link carpool.metadata.catalog.LakeUse}. */
+  public static final String LAKE_USES = "/lake-uses";
+
   /** By job: the three documents of {@link JobStore}. */
   public static final String JOBS = "/jobs";
 
@@ -186,6 +189,7 @@ public final class ZnodePaths {
           CLAIMS,
           STAND_INS,
           SNAPSHOTS,
+          LAKE_USES,
           HEALTH,
           SHARDED_LOADS,
           SHARDS,

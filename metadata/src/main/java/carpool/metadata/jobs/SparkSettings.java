@@ -15,6 +15,9 @@ public final class SparkSettings {
   /** The lake's tables and paths that the pool keeps copies of, separated by commas. */
   public static final String CACHE = "spark.carpool.cache";
 
+  /** With {@code false}, a job reads in place all that {@link #CACHE} does not list. */
+  public static final String CACHE_UNLISTED = "spark.carpool.cache.unlisted";
+
   public static final String APP_NAME = "spark.app.name";
 
   /** Of the variables in which a retry of spark-submit must agree with its first attempt. */

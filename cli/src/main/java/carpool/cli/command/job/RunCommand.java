@@ -136,7 +136,7 @@ public final class RunCommand extends PoolCommand {
       paramLabel = "TABLE",
       description =
           "The lake's tables that the pool keeps copies of, so that their shuffles are coded:"
-              + " DB.TABLE, DB.* or a path. All others are read in place.")
+              + " [CATALOG.]DB.TABLE, DB.* or a path. It copies others only where that pays.")
   private List<String> cache = List.of();
 
   @Parameters(

@@ -4,7 +4,7 @@ import scala.jdk.CollectionConverters._
 
 import carpool.link.Digest
 import carpool.metadata.catalog.Segment
-import carpool.spark.load.source.{Source, Survey, Workers}
+import carpool.spark.load.source.{SlicedRows, Survey, Workers}
 
 /** Cuts some chunks of a segment again, from the files that it was loaded from. */
 trait ChunkRecipe {
@@ -17,7 +17,7 @@ trait ChunkRecipe {
 }
 
 object ChunkRecipe {
-  def ofSource(source: () => Source): ChunkRecipe = new ChunkRecipe {
+  def ofSource(source: () => SlicedRows): ChunkRecipe = new ChunkRecipe {
     def cut(segment: Segment, wanted: Set[Digest], workers: Workers)(store: Array[Byte] => Unit) = {
       val (rows, chunks) = (source(), segment.chunks.asScala.toIndexedSeq)
       val (survey, starts) = (Survey.of(rows, workers), chunks.scanLeft(0L)(_ + _.rows))

@@ -11,7 +11,7 @@ import org.apache.spark.sql.catalyst.InternalRow
 import carpool.coding.Cut
 import carpool.metadata.catalog.Segment
 import carpool.metadata.common.UserError
-import carpool.spark.load.source.{ChunkBuffer, CountedSlice, Source, Survey, Workers}
+import carpool.spark.load.source.{ChunkBuffer, CountedSlice, SlicedRows, Source, Survey, Workers}
 import org.apache.spark.sql.execution.datasources.PartitionedFile
 import org.apache.spark.sql.types.StructType
 
@@ -36,13 +36,18 @@ final class Chunk(
  * @param fullChunkBytes where rows are larger than the survey expected, a cut becomes several
  *   chunks with the same holders, each ending with the block that takes it to this size
  */
-final class Cutter(source: Source, survey: Survey, fullChunkBytes: Int = Cutter.FullChunkBytes) {
+final class Cutter(
+    source: SlicedRows,
+    survey: Survey,
+    fullChunkBytes: Int = Cutter.FullChunkBytes
+) {
   import Cutter.{Span, Task}
 
   private val sliceStarts = survey.slices.map(_.firstRow)
 
-  /** Has its samples once all rows are cut. */
-  private[load] val sampler = new RowSampler(source, survey)
+  /** Has its samples once all rows are cut. Only the user's own files are sampled. */
+  private[load] val sampler: Option[RowSampler] =
+    Some(source).collect { case files: Source => new RowSampler(files, survey) }
 
   /**
    * Passes each chunk to `store`, from several threads, and returns the results in table order.
@@ -71,9 +76,8 @@ final class Cutter(source: Source, survey: Survey, fullChunkBytes: Int = Cutter.
   }
 
   private def encodeAll[T](spans: Seq[Span], workers: Workers, store: Chunk => T) = {
-    val read: Cutter.Reader =
-      (file, consume) => source.whileUnchanged(file)(source.reader.read(file)(consume))
-    workers.map(bySlice(spans))(taskOf(_).encode(read, Some(sampler))(store)).flatten
+    val read: Cutter.Reader = (file, consume) => source.read(file)(consume)
+    workers.map(bySlice(spans))(taskOf(_).encode(read, sampler)(store)).flatten
   }
 
   private def bySlice(spans: Seq[Span]): IndexedSeq[IndexedSeq[Span]] = {

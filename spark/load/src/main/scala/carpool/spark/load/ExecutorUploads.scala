@@ -9,7 +9,8 @@ import carpool.metadata.Pool
 import carpool.metadata.spec.{PoolSpec, StoredFile}
 import carpool.node.client.Uploader
 import carpool.spark.common.Settings
-import carpool.spark.load.source.{SliceReader, Source}
+import carpool.spark.load.source.{SlicedRows, SliceReader}
+import org.apache.spark.rdd.RDD
 
 /**
  * Has a program's tasks read, encode and upload a source's chunks. The program's own process has a
@@ -30,8 +31,8 @@ private[load] object ExecutorUploads {
   private val TitleProperty = "callSite.short"
 
   /** Another machine may have another file under a local path. */
-  def suits(source: Source, pool: PoolSpec): Boolean = {
-    def isLocal = source.paths.exists(_.toUri.getScheme == "file")
+  def suits(source: SlicedRows, pool: PoolSpec): Boolean = {
+    def isLocal = source.slices.exists(it => Option(it.pathUri.getScheme).forall(_ == "file"))
     bytesOf(source) >= 2 * MinTaskBytes && (!isLocal || pool.nodes.asScala
       .map(_.host)
       .toSet
@@ -45,27 +46,47 @@ private[load] object ExecutorUploads {
    * @param committer its lease keeps the chunks, and it answers for them from now on
    */
   def run(
-      source: Source,
+      source: SlicedRows,
       divide: Int => Seq[Cutter.Task],
       receivers: Receivers,
       pool: PoolSpec,
       committer: Uploader
   ): Seq[StoredFile] = {
-    val bytes = bytesOf(source)
-    val cores = pool.nodes.asScala.map(_.cores).sum / pool.pods.size
-    val tasks = divide((bytes / MinTaskBytes).min(cores).max(bytes / MaxTaskBytes).toInt)
-    val read = source.reader.forTasks
+    val tasks = divide(tasksFor(bytesOf(source), pool))
+    val read = source.forTasks
     val context = source.session.sparkContext
     source.requireUnchanged()
     val uploads = context.parallelize(tasks, tasks.size.max(1)).flatMap(upload(_, read, receivers))
-    val title = context.getLocalProperty(TitleProperty)
-    context.setLocalProperty(TitleProperty, "fill the cache")
-    val chunks =
-      try uploads.collect().toSeq
-      finally context.setLocalProperty(TitleProperty, title)
+    val chunks = collect(uploads, "fill the cache")
     source.requireUnchanged()
     committer.adopt(chunks.asJava)
     chunks
+  }
+
+  /** The rows of the slices that are slow to count, by their places. None if those are small. */
+  def count(source: SlicedRows, pool: PoolSpec): Map[Int, Long] = {
+    val slow = source.slices.zipWithIndex.filter(it => source.isSlowToCount(it._1))
+    val tasks = tasksFor(slow.map(_._1.length).sum, pool).min(slow.size)
+    if (tasks < 2) Map.empty
+    else {
+      val read = source.forTasks
+      val counts = source.session.sparkContext.parallelize(slow, tasks).map { case (slice, place) =>
+        place -> SlicedRows.countOf(read(slice))
+      }
+      collect(counts, "count the rows to be cached").toMap
+    }
+  }
+
+  private def tasksFor(bytes: Long, pool: PoolSpec): Int = {
+    val cores = pool.nodes.asScala.map(_.cores).sum / pool.pods.size
+    (bytes / MinTaskBytes).min(cores).max(bytes / MaxTaskBytes).toInt
+  }
+
+  private def collect[T](results: RDD[T], title: String): Seq[T] = {
+    val earlier = results.context.getLocalProperty(TitleProperty)
+    results.context.setLocalProperty(TitleProperty, title)
+    try results.collect().toSeq
+    finally results.context.setLocalProperty(TitleProperty, earlier)
   }
 
   private def upload(task: Cutter.Task, read: SliceReader.Reader, receivers: Receivers) =
@@ -77,5 +98,5 @@ private[load] object ExecutorUploads {
       }
     }.get
 
-  private def bytesOf(source: Source): Long = source.files.map(_.length).sum
+  private def bytesOf(source: SlicedRows): Long = source.slices.map(_.length).sum
 }

@@ -20,6 +20,26 @@ private[load] object PartitionCuts {
       .map(endRows(folders.toIndexedSeq, _))
       .find(_.size <= cuts.size.max(MinAllowedEnds))
       .getOrElse(Vector.empty)
+    endingAt(cuts, ends)
+  }
+
+  /**
+   * Ends a chunk between any two groups. Within a group, small folders share chunks if there are many.
+   *
+   * @param groups of each of the folders
+   */
+  def alignGroups(cuts: Seq[Cut], folders: Seq[PartitionFolder], groups: Seq[String]): Seq[Cut] = {
+    val starts = folders.toIndexedSeq.scanLeft(0L)(_ + _.rows)
+    val allowed = cuts.size.max(MinAllowedEnds)
+    val minRows = if (folders.size <= allowed) 1L else (starts.last / allowed).max(1)
+    val ends = folders.indices.drop(1).foldLeft(Vector(0L)) { (ends, i) =>
+      val rows = starts(i) - ends.last
+      if (rows >= minRows || rows > 0 && groups(i) != groups(i - 1)) ends :+ starts(i) else ends
+    }
+    endingAt(cuts, ends)
+  }
+
+  private def endingAt(cuts: Seq[Cut], ends: IndexedSeq[Long]): Seq[Cut] =
     cuts.zip(cuts.scanLeft(0L)(_ + _.rows)).flatMap { case (cut, start) =>
       val end = start + cut.rows
       val inside =
@@ -28,7 +48,6 @@ private[load] object PartitionCuts {
         new Cut(until - from, cut.holders)
       }
     }
-  }
 
   private def endRows(folders: IndexedSeq[PartitionFolder], levels: Int): IndexedSeq[Long] = {
     val paths = folders.map(folder => FolderPaths.prefix(folder.path, levels))

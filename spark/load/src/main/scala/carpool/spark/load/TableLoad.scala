@@ -37,15 +37,21 @@ import carpool.node.store.{RetryWindow, StoreClient}
 import carpool.planner.Limits
 import carpool.spark.hadoop.ReadErrors
 import carpool.spark.load.format.{ParquetSource, Units}
-import carpool.spark.load.source.{FileSelection, FolderNames, LoadedFiles, Source, Survey, Workers}
+import carpool.spark.load.source.{
+  FileSelection,
+  FolderNames,
+  LabelledRows,
+  LoadedFiles,
+  Source,
+  Survey,
+  Workers
+}
 import carpool.spark.plan.Snapshot
 import carpool.spark.process.Progress
 
 /**
  * One `carpool load`: survey, place, cut, upload, commit. Nothing is visible before the commit, and
  * the nodes collect the chunks of a load that never gets there.
- *
- * @param mayUseExecutors whether this is a running job, whose tasks may cut a large source
  */
 final class TableLoad(
     request: LoadRequest,
@@ -53,7 +59,6 @@ final class TableLoad(
     catalog: Catalog,
     workers: Workers,
     progress: Progress,
-    mayUseExecutors: Boolean = false,
     mayCommit: () => Boolean = () => true
 ) {
   import TableLoad.{Draft, Remainder}
@@ -222,7 +227,7 @@ final class TableLoad(
 
   /** A load whose `run` stores the rows, and then commits them only if the test holds. */
   def committingOnlyIf(test: () => Boolean): TableLoad =
-    new TableLoad(request, pool, catalog, workers, progress, mayUseExecutors, test)
+    new TableLoad(request, pool, catalog, workers, progress, test)
 
   /** Makes a new table, in which [[Splits.of]] finds each split again. */
   def run(splits: Splits): String =
@@ -231,6 +236,43 @@ final class TableLoad(
       val cuts = inAll(layouts, Chunking.place(layouts.head, splits.bytes.toArray, seed), seed)
       val uploaded = upload(uploader, layouts, _ => ())(splits.cut(cuts, workers))
       Seq(Draft(layouts, later, uploaded, Nil))
+    }
+
+  /**
+   * Appends a segment whose chunks end where its parts do, so that some parts can be read or dropped
+   * without the others.
+   *
+   * @param mayUseExecutors whether this is a running job, whose tasks may cut a large source
+   */
+  def appendParts(rows: LabelledRows, mayUseExecutors: Boolean): Unit =
+    store(rows.schema.json, TableDefinition.PLAIN, commit) { uploader =>
+      val usesExecutors = mayUseExecutors && ExecutorUploads.suits(rows, pool.spec)
+      val counted =
+        if (usesExecutors) ExecutorUploads.count(rows, pool.spec) else Map.empty[Int, Long]
+      val survey = Survey.of(rows, workers, counted)
+      val (layouts, later) = place(uploader.stores, survey.estimatedBytes)
+      val partRows = survey.folders.map(_.rows).filter(_ > 0).toArray
+      val even = cut(layouts.head, survey.rows, survey.estimatedBytes, partRows, seed, "")
+      val cuts =
+        PartitionCuts.alignGroups(
+          inAll(layouts, even, seed),
+          survey.folders,
+          rows.parts.map(_.group)
+        )
+      val cutter = new Cutter(rows, survey)
+      val uploaded =
+        if (usesExecutors && cuts.nonEmpty)
+          ExecutorUploads.run(
+            rows,
+            cutter.tasksFor(cuts, _),
+            receiversIn(layouts),
+            pool.spec,
+            uploader
+          )
+        else upload(uploader, layouts, _ => ())(cutter.cut(cuts, workers))
+      val load =
+        new LoadRecord(survey.estimatedBytes, null).withColumnBytes(survey.columnBytes.orNull)
+      Seq(Draft(layouts, later, uploaded, survey.folders, load))
     }
 
   private[load] def draft(source: Source, survey: Survey, uploader: Uploader): Draft = {
@@ -258,16 +300,7 @@ final class TableLoad(
     val cutter =
       request.fullChunkBytes.fold(new Cutter(source, survey))(new Cutter(source, survey, _))
     val aligned = if (request.recordsSource) PartitionCuts.align(cuts, survey.folders) else cuts
-    val uploaded =
-      if (mayUseExecutors && ExecutorUploads.suits(source, pool.spec))
-        ExecutorUploads.run(
-          source,
-          cutter.tasksFor(aligned, _),
-          receiversIn(layouts),
-          pool.spec,
-          uploader
-        )
-      else upload(uploader, layouts, showStored(survey))(cutter.cut(aligned, workers))
+    val uploaded = upload(uploader, layouts, showStored(survey))(cutter.cut(aligned, workers))
     val isListed = request.recordsSource && source.fileCount <= SourceFiles.MAX_FILES
     val files = if (isListed) source.record(survey.slices) else null
     Draft(
@@ -286,7 +319,7 @@ final class TableLoad(
         null
       ),
       source.foldersWithoutColumns(survey.slices),
-      history = source.history(cutter.sampler.hashesByFile)
+      history = source.history(cutter.sampler.get.hashesByFile)
     )
   }
 

@@ -1,16 +1,12 @@
 package carpool.spark.load
 
-import java.nio.file.{Files, Path}
+import java.nio.file.Path
 
-import scala.jdk.CollectionConverters._
 import scala.util.Using
 
 import carpool.metadata.Pool
 import carpool.metadata.catalog.Table
 import carpool.node.TwoNodes
-import carpool.node.store.StoreClient
-import carpool.spark.columnar.BlockDecoder
-import carpool.spark.columnar.chunk.ChunkReader
 import carpool.spark.load.source.Workers
 import carpool.spark.plan.Snapshot
 import carpool.spark.process.Progress
@@ -20,7 +16,6 @@ final class LoadCommands(dir: Path) extends AutoCloseable {
   val loads = new Loads
   val workers = new Workers(2)
   private val nodes = new TwoNodes(dir.resolve("pool"))
-  private val calls = pool.newCalls(null)
 
   def pool: Pool = nodes.pool
 
@@ -40,22 +35,9 @@ final class LoadCommands(dir: Path) extends AutoCloseable {
     LoadCommands.drop(pool, name, filter, isUpperBound)
 
   /** The first column of the rows that the nodes store, in the table's order. */
-  def firstColumn(name: String): Seq[Int] = {
-    val (stored, copy) = (new Snapshot(table(name)), dir.resolve("chunk"))
-    stored.chunks.flatMap { chunk =>
-      new StoreClient(calls).download(chunk, copy)
-      Using.resources(new BlockDecoder(stored.schema, Array(0)), Files.newInputStream(copy)) {
-        (decoder, in) =>
-          decoder
-            .batches(ChunkReader.blocks(in))
-            .flatMap(_.rowIterator.asScala.map(_.getInt(0)))
-            .toList
-      }
-    }
-  }
+  def firstColumn(name: String): Seq[Int] = StoredColumn.first(pool, new Snapshot(table(name)))
 
   def close(): Unit = {
-    calls.close()
     nodes.close()
     workers.close()
     loads.close()

@@ -11,6 +11,7 @@ import org.apache.hadoop.conf.Configuration
 import org.apache.hadoop.fs.Path
 import org.apache.spark.paths.SparkPath
 import org.apache.spark.sql.SparkSession
+import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.catalyst.csv.CSVOptions
 import org.apache.spark.sql.catalyst.expressions.InterpretedOrdering
 import org.apache.spark.sql.catalyst.util.PermissiveMode
@@ -41,7 +42,7 @@ final class Source private[load] (
     conventions: FileConventions = FileConventions.NONE,
     val hasLongRows: Boolean = false,
     listing: Option[Listing] = None
-) {
+) extends SlicedRows {
   val reader = new SliceReader(relation, schema, mode.getOrElse(SliceReader.Refuse))
 
   /** The columns that come from `key=value` folders, the outermost first. */
@@ -85,6 +86,16 @@ final class Source private[load] (
   /** Refuses a file that changes. A recorded plan's source lists none, as its chunks have digests. */
   def whileUnchanged[T](file: PartitionedFile)(read: => T): T =
     if (files.isEmpty) read else versions.reading(file)(read)
+
+  override def count(slice: PartitionedFile): Long = whileUnchanged(slice)(reader.count(slice))
+
+  override def read[T](slice: PartitionedFile)(consume: Iterator[InternalRow] => T): T =
+    whileUnchanged(slice)(reader.read(slice)(consume))
+
+  /** Text is slow to count, but counting is also what names the line of a malformed record. */
+  override private[load] def isSlowToCount(slice: PartitionedFile): Boolean = false
+
+  override private[load] def forTasks: SliceReader.Reader = reader.forTasks
 
   /** Refuses a file that is not as it was listed, or as it was when this source first looked at it. */
   def requireUnchanged(): Unit = files.foreach(versions.of)

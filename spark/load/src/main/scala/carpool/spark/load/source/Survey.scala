@@ -32,9 +32,10 @@ object Survey {
   private val SampledRows = 8192
   private val RowsPerScatteredRow = 8
 
-  def of(source: Source, workers: Workers): Survey = {
+  /** @param counted the rows of some slices, by their places */
+  def of(source: SlicedRows, workers: Workers, counted: Map[Int, Long] = Map.empty): Survey = {
     val files = source.slices
-    val counts = workers.map(files)(file => source.whileUnchanged(file)(source.reader.count(file)))
+    val counts = workers.map(files.indices)(i => counted.getOrElse(i, source.count(files(i))))
     val bounds = counts.scanLeft(0L)(_ + _)
     val slices = files.indices.map(i => CountedSlice(files(i), bounds(i), bounds(i + 1)))
     val filled = slices.filter(_.rows > 0)
@@ -46,7 +47,7 @@ object Survey {
   private final case class Sample(bytesPerRow: Double, columnWidths: Option[Seq[Double]])
 
   /** Encodes the start of the slices that hold a few evenly spaced rows. */
-  private def sample(source: Source, slices: IndexedSeq[CountedSlice], workers: Workers) = {
+  private def sample(source: SlicedRows, slices: IndexedSeq[CountedSlice], workers: Workers) = {
     val rows = slices.map(_.rows).sum
     val picks = (0 until SampledSlices).flatMap { pick =>
       slices.find(_.endRow > rows * (pick + 0.5) / SampledSlices)
@@ -56,12 +57,12 @@ object Survey {
   }
 
   /** A piece of a shuffle has scattered rows, in which a sorted column takes more than in its chunk. */
-  private def sampleOf(source: Source, slice: CountedSlice): Sample =
+  private def sampleOf(source: SlicedRows, slice: CountedSlice): Sample =
     Using.resources(new ChunkBuffer(source.schema), new ChunkBuffer(source.schema)) {
       (chunk, piece) =>
         val isMeasured = source.schema.size <= ColumnBytes.MAX_COLUMNS
         val scatter = new Random(0)
-        source.reader.read(slice.file) {
+        source.read(slice.file) {
           _.take(SampledRows).takeWhile(_ => chunk.encodedBytes == 0).foreach { row =>
             chunk.add(row)
             if (isMeasured && scatter.nextInt(RowsPerScatteredRow) == 0) piece.add(row)

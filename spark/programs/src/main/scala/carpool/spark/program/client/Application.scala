@@ -8,12 +8,12 @@ import scala.jdk.CollectionConverters._
 import carpool.metadata.Pool
 import carpool.metadata.common.Json
 import carpool.metadata.jobs.ApplicationSpec.Form
-import carpool.metadata.jobs.{ApplicationSpec, Job, Redactor, SparkSettings}
+import carpool.metadata.jobs.{ApplicationSpec, Job, Redactor}
 import carpool.metadata.spec.{LocalMetastore, StoredFile}
 import carpool.node.store.{SharedFolders, StoreClient}
 import carpool.spark.commit.LocalSaves
-import carpool.spark.lake.{CachedPartitions, CatalogChoice, LakeCache}
-import carpool.spark.load.ChunkRecipe
+import carpool.spark.lake.CatalogChoice
+import carpool.spark.lake.cache.LakeCache
 import carpool.spark.plan.rules.TodaysDate
 import carpool.spark.program.compat.ProgramSettings
 import carpool.spark.program.sinks.KeptFiles
@@ -75,22 +75,7 @@ private final class Application(inherited: Option[(Job, Workspace)]) {
 
   val tables = new Tables(pool, job, launch, reads, () => requireIntactFiles())
   val fileTables = new FileTables(this)
-  val lakeCache = new LakeCache(
-    Option(job.settings.get(SparkSettings.CACHE)).toSeq
-      .flatMap(_.split(','))
-      .map(_.trim)
-      .filter(_.nonEmpty),
-    new CachedPartitions(pool, LocalChild.poolDir, hasExecutors = !launch.isReference),
-    (session, hadoop) =>
-      FileTables.readersSettings(hadoop) ++
-        Shipper.settingsOf(session).filter(setting => LakeCache.mayChangeRows(setting._1)),
-    note => host(Request.Note(note)),
-    (snapshot, copied) => {
-      fileTables.refills.add(snapshot.table, copied.sources.map(ChunkRecipe.ofSource))
-      // A script runs each plan once, as soon as it has made it.
-      if (!Extensions.isScript) fileTables.watch(snapshot, copied)
-    }
-  )
+  val lakeCache: LakeCache = new CacheUser(this).newCache()
   val shipper = new Shipper(host, job, () => fileTables.standIns())
   val sharedWork: Option[SharedWork] = Option.when(launch.hasPeers)(new SharedWork(host, shipper))
   val actions = new Actions(this)

@@ -139,8 +139,8 @@ private object Extensions {
           "was made, or another table has taken its place: make it again"
       )
     }
-    // A lake may be far larger than the pool's disks, so only what is listed is copied.
-    val cached = Application.current.lakeCache.substitute(plan)
+    // A lake may be far larger than the pool's disks, so only what is listed or will pay is copied.
+    val cached = Application.current.lakeCache.substitute(session, plan)
     if (Metastore.isInUse || isScript) cached else Application.current.fileTables.substitute(cached)
   }
 }

@@ -11,7 +11,7 @@ import carpool.metadata.common.{Names, UnavailableException, UserError}
 import carpool.metadata.jobs.ApplicationSpec
 import carpool.spark.hadoop.FileContents
 import carpool.spark.hadoop.FileContents.Content
-import carpool.spark.lake.LakeCache
+import carpool.spark.lake.cache.LakeCache
 import carpool.spark.load.{ChunkRecipe, SourceSplits, TableLoad}
 import carpool.spark.load.source.{Source, Workers}
 import carpool.spark.plan.{Snapshot, StoredTable}
@@ -32,7 +32,7 @@ import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.plans.logical.{Filter, LogicalPlan, Project, Sample}
 import org.apache.spark.sql.catalyst.types.DataTypeUtils
 import org.apache.spark.sql.catalyst.util.CaseInsensitiveMap
-import org.apache.spark.sql.classic
+import org.apache.spark.sql.{SparkSession, classic}
 import org.apache.spark.sql.execution.{QueryExecution, RowToColumnarExec}
 import org.apache.spark.sql.execution.columnar.InMemoryRelation
 import org.apache.spark.sql.execution.datasources._
@@ -113,23 +113,23 @@ private final class FileTables(application: Application) extends PredicateHelper
 
   /** The nodes keep a dropped copy for the jobs that are running, but not for an idle server. */
   private def isDropped(copy: Snapshot): Boolean = isServer &&
-    !pool.catalog.table(copy.table.name).toScala.exists {
-      _.segmentIds.containsAll(copy.table.segmentIds)
+    !pool.catalog.table(copy.table.name).toScala.exists { stored =>
+      copy.chunks.map(_.digest).forall(stored.chunks.asScala.map(_.digest).toSet)
     }
 
   /** Watches the files of a copy in the lake's cache too, for as long as a plan reads it. */
-  def watch(snapshot: Snapshot, copied: LakeCache.Copied): Unit = {
+  def watch(copied: LakeCache.Copied): Unit = {
     import copied._
-    val name = s"${snapshot.table.name} $version"
+    val name = s"${Digest.of(snapshot.identity.getBytes)} $version"
     ofLake.put(
       snapshot.table,
-      Origin(name, scan, onPartitions, Seq(version), () => Some(Seq(currentVersion())))
+      Origin(name, session, inPlace, Seq(version), () => Some(Seq(currentVersion())))
     )
   }
 
   /** The scans of files in a plan, also those for which it now reads a table or a cache. */
   def scansIn(plan: LogicalPlan): Seq[LogicalRelation] = plan.collectWithSubqueries {
-    case StoredTable(snapshot, _) => originOf(snapshot).map(_.inPlace()).toSeq
+    case StoredTable(snapshot, _) => originOf(snapshot).toSeq.flatMap(it => scansIn(it.inPlace()))
     case scan: LogicalRelation => Seq(scan)
     case cached: InMemoryRelation => scansIn(cached.cacheBuilder.logicalPlan)
   }.flatten
@@ -265,7 +265,8 @@ private final class FileTables(application: Application) extends PredicateHelper
         else ChunkRecipe.ofSource(() => source)
       refills.add(table.table, Seq(recipe))
       val current = () => contentsOf(now.map(_.path), conf).map(_.map(_.digest))
-      synchronized(origins(name) = Origin(name, () => scan, onFolders, now.map(_.digest), current))
+      val inPlace = () => onFolders.foldRight[LogicalPlan](scan)(Filter(_, _))
+      synchronized(origins(name) = Origin(name, session, inPlace, now.map(_.digest), current))
       table
     }
   }
@@ -368,8 +369,8 @@ private object FileTables {
    */
   private final case class Origin(
       name: String,
-      inPlace: () => LogicalRelation,
-      onFolders: Seq[Expression],
+      owner: SparkSession,
+      inPlace: () => LogicalPlan,
       digests: Seq[Digest],
       current: () => Option[Seq[Digest]]
   ) {
@@ -377,11 +378,11 @@ private object FileTables {
     /** Those of the table's columns, from Spark's own readers. */
     def read(columns: Seq[Int]): RDD[ColumnarBatch] = {
       val scan = inPlace()
-      val session = scan.relation.sqlContext.sparkSession.asInstanceOf[classic.SparkSession]
+      val session = owner.asInstanceOf[classic.SparkSession]
       val all = scan.output ++ Places
         .lazyZip(Source.PathColumns)
         .map((place, column) => Alias(place(), column.name)())
-      val rows = Project(columns.map(all), onFolders.foldRight[LogicalPlan](scan)(Filter(_, _)))
+      val rows = Project(columns.map(all), scan)
       Locally(session.withActive {
         RowToColumnarExec(QueryExecution.prepareExecutedPlan(session, rows)).executeColumnar()
       })

@@ -84,7 +84,7 @@ private object ExecutorChoice {
   /** As they are published, or with their group in front, as `--packages` names them. */
   private val LibraryJar = Seq(
     "iceberg-(spark-runtime|(aws|azure|gcp)-bundle)",
-    "delta-(spark|storage)",
+    "delta-(spark|storage|kernel-(api|defaults|unitycatalog))|unitycatalog-(client|hadoop)",
     "hadoop-(aws|azure)",
     "bundle|aws-java-sdk-bundle|analyticsaccelerator-s3|wildfly-openssl|antlr4-runtime"
   ).mkString("""([\w.]+_)?(""", "|", """)([-_]\d.*)?\.jar""").r
