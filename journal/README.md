@@ -46,6 +46,7 @@ mostly taken once, on a busy machine; [BENCHMARKS.md](../BENCHMARKS.md) has the 
 - [Sharing a shuffle between jobs](sharing.md)
 - [A partial aggregate on a shared shuffle](aggregate-rides.md)
 - [Kept runs: the next night shuffles only what is new](kept-runs.md)
+- [Indexes: the shuffle belongs to the table](indexes.md)
 - [Shuffling an append before the night](prepare.md)
 - [The sweep: jobs read a partition together](sweep.md)
 - [Admitting jobs by bytes, and refusing those that cannot fit](admission.md)

@@ -10,6 +10,8 @@
 
 **Second fix.** When a job starts, its record gets the ids of its shared scans and the night that shaped them (`SharedStages`). The journal already keeps the last 100 nights with their jobs' text, so a new driver plans that night again and offers it in the same way. It does so only within the day for which map outputs are kept, and if one of the job's tables is unchanged.
 
+Since [indexes](../indexes.md), this is the only way: `Lenders` is gone.
+
 **What was rejected.** Searching the history for the job's last shared run needs no new field. But nothing would show whether the scan comes out as it ran. After an append, a job would have given up its own finished maps for a wider scan that no node has.
 
 **Tests.** `aFailedJobFindsTheScanThatItSharedWhenItRunsAlone` and `aFailedJobFindsTheScanThatItSharedUnderEachLaterDriver` in `NightRunnerTest`. The second fails without the second fix. The script that showed the bug on a real pool, across `down` and `up`, now runs no map.

@@ -233,8 +233,9 @@ class SeveralDisksTest {
   @Test
   @Order(7)
   void aDiskThatFailsWhileItsKeptRunsAreReadIsDropped() {
-    // Runs are kept of tables from 16 MB.
+    // Runs are kept of tables from 16 MB, once a second job reads them.
     load(Parcels.table(pool.oracle(), "large", 2_400_000, 0));
+    pool.carpool("run", pool.job("counting", "SELECT count(*) AS n FROM large")).succeeds();
     runJob("keeping", "large");
     String disk =
         Stream.of("d2/big1", "d3/big1", "d1/big1")

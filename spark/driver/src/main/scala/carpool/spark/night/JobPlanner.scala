@@ -7,7 +7,6 @@ import scala.jdk.CollectionConverters._
 import scala.jdk.FutureConverters._
 import scala.jdk.OptionConverters._
 import scala.util.{Failure, Success, Try}
-import scala.util.chaining._
 
 import carpool.link.Digest
 import carpool.metadata.Pool
@@ -33,8 +32,6 @@ private[spark] final class JobPlanner(podContext: NightContext) extends Logging 
   private val crashLoopGuard = podContext.crashLoopGuard
 
   private val register = new NightIndexes(podContext.pool)
-
-  val lenders = new Lenders
 
   /** A job that can't be planned fails alone. */
   def plan(night: Night, records: Seq[JobRecord]): Future[Seq[Try[JobPlan]]] =
@@ -110,14 +107,11 @@ private[spark] final class JobPlanner(podContext: NightContext) extends Logging 
     lazy val outputs = records.flatMap(its => lastOutputFor(its).map(its.job.name -> _)).toMap
     def apart(isIn: String => Boolean) =
       new NightPlan(night, plans.filter(job => isIn(job._1)), prices, mayShare = false, outputs)
-    offersFromJournal(night, jobs, prices)
+    lendersOf(night, jobs, prices)
       .zip(podContext.background(register.demand(night, jobs)))
-      .flatMap { case (recalled, indexes) =>
+      .flatMap { case (lenders, indexes) =>
         crashLoopGuard.all(Phase.ARRANGING, records) {
-          val offers = () => recalled ++ lenders.offersTo(plans.map(_._1))
-          new NightPlan(night, plans, prices, night.share, outputs, offers, indexes).tap(
-            lenders.add
-          )
+          new NightPlan(night, plans, prices, night.share, outputs, lenders, indexes)
         }
       }
       .map(_ -> Map.empty[String, Throwable])
@@ -141,26 +135,26 @@ private[spark] final class JobPlanner(podContext: NightContext) extends Logging 
      else Some(record)).flatMap(its => Option(its.output))
 
   /**
-   * Plans the earlier nights again in which these jobs shared scans, unless [[lenders]] remembers them.
+   * Plans the earlier nights again in which these jobs shared scans.
    * Such a night lends nothing unless one of its scans comes out with the recorded id.
    */
-  private def offersFromJournal(
+  private def lendersOf(
       night: Night,
       jobs: Seq[(JobRecord, JobPlan)],
       prices: Prices
-  ): Future[Seq[Lenders.Offer]] = {
-    val forgotten = for {
+  ): Future[Seq[NightPlan.Lender]] = {
+    val failed = for {
       (record, plan) <- jobs if night.share && !night.again
-      shared <- Option(record.sharedStages) if !lenders.remembers(record.job.name, shared.night)
+      shared <- Option(record.sharedStages)
       if shared.night != night.id
       if night.submittedAtMillis - shared.usedAtMillis < UnusedStages.KeptFor.toMillis
       earlier <- Option(record.decisions).map(_.tableSegments.entrySet)
       if plan.decisions.tableSegments.entrySet.asScala.exists(earlier.contains)
     } yield shared
-    val offers = forgotten.groupBy(it => (it.night, it.member)).values.toSeq.map { same =>
+    val offers = failed.groupBy(it => (it.night, it.member)).values.toSeq.map { same =>
       val ids = same.flatMap(_.stageIds.asScala).toSet
       planAgain(same.head, prices, moreJobsThan = jobs.size)
-        .map(_.map(Lenders.Offer(_, stage => ids(stage.id.hex))))
+        .map(_.map(NightPlan.Lender(_, ids)))
         .recover { failure =>
           logWarning(s"The shared scans of night ${same.head.night} can't be found again", failure)
           None

@@ -17,7 +17,7 @@ import org.slf4j.LoggerFactory
  * How the jobs that were submitted together are run: their stages, in what order, and where.
  *
  * @param earlierOutputs by job, what its last run wrote
- * @param lenders earlier nights, whose shared scans left rows that these jobs may read too
+ * @param lenders earlier nights, in which a failed try of one of these jobs shared a scan
  */
 private[spark] final class NightPlan(
     val night: Night,
@@ -25,7 +25,7 @@ private[spark] final class NightPlan(
     prices: Prices,
     mayShare: Boolean,
     earlierOutputs: Map[String, Output],
-    lenders: () => Seq[Lenders.Offer] = () => Nil,
+    lenders: Seq[NightPlan.Lender] = Nil,
     indexes: Seq[TableIndex] = Nil
 ) {
   private def sharedWith(others: Seq[(String, JobPlan)]) =
@@ -54,11 +54,11 @@ private[spark] final class NightPlan(
   private def layOut(): (Map[String, Stage], Option[NightPlan]) = {
     val alone = cut(sharedWith(Nil))
     val own = alone.values.flatMap(_.lineage).map(_.id).toSet
-    lenders().iterator
+    lenders.iterator
       .filter(offer => mayShare && offer.night.jobs.size > jobs.size)
       .map(offer => offer -> cut(sharedWith(offer.night.jobs)))
       .collectFirst {
-        case (Lenders.Offer(lender, hasRows), together) if lender.serves(together, own, hasRows) =>
+        case (NightPlan.Lender(lender, scans), together) if lender.serves(together, own, scans) =>
           together -> Some(lender)
       }
       .getOrElse(alone -> None)
@@ -69,26 +69,22 @@ private[spark] final class NightPlan(
    * that their kept runs and map outputs have the same names. A wider scan would have to be shuffled whole.
    *
    * @param own the stages that those jobs have without it
-   * @param hasRows whether the nodes should still have a scan's rows
+   * @param scans the ids of those whose map outputs the nodes should still have
    */
   private def serves(
       together: Map[String, Stage],
       own: Set[Digest],
-      hasRows: Stage => Boolean
+      scans: Set[String]
   ): Boolean = {
     val stages = together.values.flatMap(_.lineage).toSeq
     val borrowed = stages.filter(it => it.scans.nonEmpty && it.inputs.isEmpty && !own(it.id))
-    borrowed.exists(hasRows) && borrowed.forall { scan =>
+    borrowed.exists(it => scans(it.id.hex)) && borrowed.forall { scan =>
       val before = readers.getOrElse(scan.id, Nil)
       val added = stages.filter(_.inputs.exists(_.id == scan.id))
       users.contains(scan.id) &&
       KeptStage.sortedBy(scan, before) == KeptStage.sortedBy(scan, before ++ added)
     }
   }
-
-  /** By job, those of its stages that other jobs of the night use too. */
-  lazy val sharedStages: Map[String, Seq[Stage]] =
-    lastStageOf.view.mapValues(_.lineage.filter(it => users(it.id).size > 1)).toMap
 
   /** The night whose own jobs gave the shared scans their columns and filters. */
   private def origin: NightPlan = chosenLender.getOrElse(this)
@@ -158,6 +154,10 @@ private[spark] final class NightPlan(
 }
 
 private[spark] object NightPlan {
+
+  /** @param scans the ids, in hex, of the stages that a job shared in that night */
+  final case class Lender(night: NightPlan, scans: Set[String])
+
 
   /** A guess from the plan alone: the columns scanned, far less if few rows are left to travel. */
   def shuffledBytes(stage: Stage): Double =

@@ -164,6 +164,7 @@ final class NightRunner(podContext: NightContext) {
         planner.arrange(night, sound, prices).zip(crashLoopGuard.suspicions(Phase.RUNNING))
       plans = all.map(_.job.name).zip(tries).toMap ++ failures.view.mapValues(Failure(_))
       room <- roomBytes
+      oneOff <- podContext.background(OneOff.of(journal, night, all))
       toRun <- Future.traverse(fresh)(job => triage(job, plans(job.name)))
     } yield {
       val byName = toRun.flatten.map { case (job, plan) => job.name -> (job, plan) }.toMap
@@ -186,14 +187,13 @@ final class NightRunner(podContext: NightContext) {
             )
           } else {
             val served = Preparation.nameServed(job.record.job)
-            val keeping = Some(keepingOf(night, served, plan.decisions))
+            val keeping = Some(keepingOf(night, served, plan.decisions).copy(oneOff = oneOff))
             val options = stageOptions.andThen(_.copy(keeping = keeping))
             if (Preparation.isOne(job.record.job))
               new PrepareRun(podContext, runs, plan, last, options)
             else {
               val run = new JobRun(podContext, runs, plan, last, options)
               latestEfforts(name) = run.effort
-              run.output.onComplete(end => planner.lenders.noteEnd(name, nightPlan, end.isSuccess))
               if (!isInherited) podContext.loop.execute(() => refuseEarly(job, run))
               run
             }

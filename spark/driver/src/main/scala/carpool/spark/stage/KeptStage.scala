@@ -25,11 +25,13 @@ import org.apache.spark.sql.execution.FilterExec
  *
  * @param name of the data of a shuffle of the whole stage
  * @param whole the stage, bound to all its chunks
+ * @param places in the table, of the chunks that `parts` cover
  */
 private[stage] final class KeptStage private (
     podContext: StageContext,
     name: Digest,
     whole: StageInputs,
+    places: IndexedSeq[Int],
     val family: Digest,
     val sortedBy: Seq[Int],
     val parts: IndexedSeq[SliceCover.Part],
@@ -82,11 +84,10 @@ private[stage] final class KeptStage private (
   /** The same for a shuffle of these slices, by their positions, for at least these partitions. */
   def only(slices: BitSet, partitions: Iterable[Int]): Future[(Digest, StageInputs)] =
     podContext.background {
-      val all = stage.scans.head.snapshot.places.toIndexedSeq
-      val places = slices.iterator.flatMap(parts(_).chunks).map(all).to(BitSet)
+      val wanted = slices.iterator.flatMap(parts(_).chunks).map(places).to(BitSet)
       val part = stage.plan.session.withActive {
         val rows = stage.plan.transformUp { case scan: ChunkScan =>
-          scan.copy(snapshot = scan.snapshot.only(places))
+          scan.copy(snapshot = scan.snapshot.only(wanted))
         }
         def sample = RowsBroadcast.decode(whole.fetched(stage.sample.get), stage.sample.get.schema)
         val id = stage.partitioning.filter(_ => partitions.size < stage.partitions).collect {
@@ -96,7 +97,7 @@ private[stage] final class KeptStage private (
         stage.withPlan(id.fold(rows)(it => FilterExec(InSet(it, partitions.toSet[Any]), rows)))
       }
       val inputs = whole.rebound(part, destinations)
-      require(inputs.count == places.size.max(1), s"'$stage' has not one input for each chunk")
+      require(inputs.count == wanted.size.max(1), s"'$stage' has not one input for each chunk")
       val own = partitions.foldLeft(Digest.hasher.putDigest(name).putDigest(part.id))(_.putLong(_))
       inputs.shares.qualify(own.finish) -> inputs
     }
@@ -109,8 +110,9 @@ private[spark] object KeptStage {
    *
    * @param scope stages with different ones share no runs
    * @param mayReuse if false, the stage deletes the runs that it would have used, and makes new ones
+   * @param oneOff present if its job may not be worth any new runs
    */
-  final case class Options(scope: String, mayReuse: Boolean)
+  final case class Options(scope: String, mayReuse: Boolean, oneOff: Option[OneOff] = None)
 
   /** Slices are joined until their runs have about so many rows. */
   private val MinRunRows = 256
@@ -153,7 +155,7 @@ private[spark] object KeptStage {
       Future.successful(None)
     else {
       val sortedBy = KeptStage.sortedBy(stage, options.readers)
-      val Options(scope, mayReuse) = options.keeping.getOrElse(Options("", mayReuse = true))
+      val Options(scope, mayReuse, _) = options.keeping.getOrElse(Options("", mayReuse = true))
       for {
         family <- podContext.background(
           Family.of(stage, whole.bound.router, whole.fetched, sortedBy, scope)
@@ -172,14 +174,30 @@ private[spark] object KeptStage {
         _ <- directory.drop(unwanted)
         // The other partitions of such a slice are shuffled again when they are first asked for.
         common = directory.slices.filter(2 * directory.partitionsWith(_) >= stage.partitions)
+        (places, chunks) <- podContext.background(chunksToCover(stage, family, common))
         parts <- podContext.background(
-          SliceCover.of(family.chunks, common, MinRunRows.toLong * stage.partitions)
+          SliceCover.of(chunks, common, MinRunRows.toLong * stage.partitions)
         )
         // It reads the whole directory, which nothing else uses yet.
         kept <- podContext.background(
-          new KeptStage(podContext, name, whole, family.id, sortedBy, parts, directory)
+          new KeptStage(podContext, name, whole, places, family.id, sortedBy, parts, directory)
         )
       } yield Some(kept)
+    }
+  }
+
+  /**
+   * The stage's chunks, with their places in the table. A job that reads only some folders of an index
+   * also takes the rest of any kept slice that it needs a part of, and drops those rows by its filter.
+   */
+  private def chunksToCover(stage: Stage, family: Family, kept: Seq[Slice]) = {
+    val own = stage.scans.head.snapshot.places
+    stage match {
+      case index: IndexStage if index.mayHaveOtherChunks && kept.nonEmpty =>
+        val all = Family.allChunksOf(index)
+        val places = SliceCover.withWholeSlices(all, own, kept).toIndexedSeq
+        places -> places.map(all)
+      case _ => own.toIndexedSeq -> family.chunks
     }
   }
 

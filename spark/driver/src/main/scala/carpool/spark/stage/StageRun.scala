@@ -47,6 +47,7 @@ private[spark] final class StageRun(
   private var size = Option.empty[StageSize]
   private var charged = CostMetrics.NONE
   private var kept = Option.empty[KeptStage]
+  private var whyNotWorthKeeping = Option.empty[String]
   private var remakes = Seq.empty[StageRun]
 
   private val result = Promise[Shuffled]()
@@ -72,7 +73,13 @@ private[spark] final class StageRun(
     _ <- RoomCheck(podContext, inputs, codebook, stageOptions, sampling)
     chosen <- policy.choose(inputs.stage, inputs, codebook, stageOptions, sampling)
     done <- startUpToDate(codebook.fold(name)(_.qualify(name)), inputs, codebook, chosen)
-  } yield found.fold(done)(withKeptRuns(done, _)))
+    _ = whyNotWorthKeeping = for {
+      _ <- found.filter(_.reusedChunks == 0)
+      job <- stageOptions.keeping.flatMap(_.oneOff)
+      reason <- job.whyNotKept(stage, done.totalBytes)
+    } yield reason
+    _ = kept = found.filter(_ => whyNotWorthKeeping.isEmpty)
+  } yield kept.fold(done)(withKeptRuns(done, _)))
 
   /** Kept runs are sorted if all the readers that were known allowed it. A later one may not. */
   def readyFor(reader: Stage): Future[Shuffled] = ready.flatMap { done =>
@@ -328,7 +335,11 @@ private[spark] final class StageRun(
     else
       kept
         .map(it => new KeptRunsReport(null, it.chunks, it.reusedChunks, it.reusedBytes))
-        .orElse(KeptStage.whyNot(stage, stageOptions).map(KeptRunsReport.notKept))
+        .orElse(
+          whyNotWorthKeeping
+            .orElse(KeptStage.whyNot(stage, stageOptions))
+            .map(KeptRunsReport.notKept)
+        )
 }
 
 private[spark] object StageRun {

@@ -83,21 +83,6 @@ class BetweenNightsTest extends NightAfterNight {
     }
   }
 
-  @Test def anEditedJobThatRunsAloneReadsTheRunsOfItsSharedScan(): Unit = local.withDriver() {
-    driver =>
-      driver.serve()
-      new Log("shared", days = 3)
-      def lag(of: String) =
-        s"SELECT lag($of) OVER (PARTITION BY parcel ORDER BY ts) AS x FROM shared"
-      def reusedBy(query: String) = reusedChunks(run(driver, Seq("times" -> query))("times"))
-      run(driver, Seq("times" -> lag("ts"), "texts" -> s"${lag("note")} WHERE hub = 3"))
-
-      assertEquals(chunks("shared"), reusedBy(lag("ts, 2")))
-      assertEquals(chunks("shared"), reusedBy(s"${lag("note, 2")} WHERE hub = 3"))
-      // The runs have the notes of only one hub.
-      assertEquals(0L, reusedBy(lag("note")))
-  }
-
   @Test def aDroppedTablesRunsGoAndOthersStay(): Unit = local.withDriver() { driver =>
     driver.serve()
     def runOn(table: String) = {

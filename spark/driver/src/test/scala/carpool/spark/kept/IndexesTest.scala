@@ -71,6 +71,50 @@ class IndexesTest extends NightAfterNight {
       assertEquals((1, 0), (done("spread").stages.get(0).sharedBy, remakes(done("spread"))))
   }
 
+  @Test def aFilterOnFoldersReadsSlicesThatHaveOtherFoldersToo(): Unit = local.withDriver() {
+    driver =>
+      driver.serve()
+      val source = root.resolve("hourly")
+      sql(
+        "CREATE TABLE hourly AS SELECT range AS ts, range % 700 AS parcel, range // 100 AS hour FROM range(20000)"
+      )
+      sql(s"COPY hourly TO '$source' (FORMAT parquet, PARTITION_BY (hour))")
+      local.load("hourly", source, "--chunk-bytes", "2000")
+      run(driver, Seq("ts" -> window("hourly", "ts"), "hour" -> window("hourly", "hour")))
+      val others = runFiles()
+      for (
+        filter <- Seq(
+          "hour = 77",
+          "hour % 50 = 3 AND 9 / (hour - 4) < 99",
+          "hour BETWEEN 41 AND 143"
+        )
+      )
+        assertEquals(0L, shuffledBy(driver, "some" -> window("hourly", "ts", filter)), filter)
+      others.foreach(Damage.Truncation.strike)
+      assertTrue(
+        remakes(run(driver, Seq("some" -> window("hourly", "ts", "hour = 9")))("some")) > 0
+      )
+  }
+
+  @Test def aJobThatMayNeverComeBackKeepsNoRuns(): Unit = local.withDriver() { driver =>
+    driver.serve()
+    val file = root.resolve("once.csv")
+    sql(
+      "CREATE TABLE once AS SELECT hash(range) % 999 AS parcel, range AS ts, md5(range || '') AS note FROM range(9000)"
+    )
+    sql(s"COPY once TO '$file'")
+    local.load("once", file)
+    def keepsRuns(job: (String, String)) = {
+      val before = runFiles()
+      run(driver, Seq(job))
+      runFiles().diff(before).nonEmpty
+    }
+    assertFalse(keepsRuns("once" -> window("once", "note")))
+    assertTrue(keepsRuns("once" -> window("once", "note, 2")))
+    assertFalse(keepsRuns("lookup" -> window("once", "note", "parcel = 7")))
+    assertTrue(keepsRuns("another" -> window("once", "note", "parcel > 7")))
+  }
+
   @Test def selectiveJobsFoundNone(): Unit = local.withDriver() { driver =>
     driver.serve()
     new Log("few", days = 2)

@@ -144,6 +144,11 @@ class KeptRunsTest extends NightAfterNight {
         SELECT count(*) AS n, max(x) AS most
         FROM (SELECT lag(id) OVER (PARTITION BY parcel ORDER BY id) AS x FROM wide) WHERE x > $least"""
     )
+    // A job that comes by itself keeps its runs only if others read the table too.
+    local.withDriver() { driver =>
+      driver.serve()
+      run(driver, Seq("counting" -> "SELECT count(*) AS n FROM wide"))
+    }
     val before = runFiles()
     def own = runFiles().diff(before)
     val seen = ConcurrentHashMap.newKeySet[String]

@@ -70,6 +70,15 @@ object Family {
     new Family(id, if (stage.plan.exists(_.isInstanceOf[RowNumbersExec])) withTags else chunks)
   }
 
+  /** Those of the index's whole table, by their places. */
+  def allChunksOf(stage: IndexStage): IndexedSeq[NamedChunk] = stage.plan.session.withActive {
+    val tests = new FolderTests(stage.plan, stage.scan)
+    stage.scan.snapshot.table.segments.asScala.iterator
+      .flatMap(chunksOf(_, tests))
+      .map(_())
+      .toVector
+  }
+
   /** An index computes nothing but its keys' partitions, so its runs outlive jobs, settings and builds. */
   private def nameOf(stage: IndexStage, fetched: Stage => Array[Byte]): Digest = {
     val table = stage.scan.snapshot.table

@@ -1,5 +1,6 @@
 package carpool.spark.kept
 
+import scala.collection.immutable.BitSet
 import scala.collection.mutable
 
 import carpool.link.Digest
@@ -42,6 +43,14 @@ object SliceCover {
     (used ++ fresh.map(range => Part(sliceOf(chunks, range), range.start, isKept = false)))
       .sortBy(_.first)
   }
+
+  /**
+   * The places of the wanted chunks, and of the others that are in a kept slice with one of them.
+   *
+   * @param chunks all the table's
+   */
+  def withWholeSlices(chunks: IndexedSeq[NamedChunk], wanted: BitSet, kept: Seq[Slice]): BitSet =
+    wanted ++ found(chunks, kept).map(_.chunks).filter(_.exists(wanted)).flatten
 
   /** All the kept slices that a cover of these chunks could have. */
   def usable(chunks: IndexedSeq[NamedChunk], kept: Seq[Slice]): Seq[Slice] = {

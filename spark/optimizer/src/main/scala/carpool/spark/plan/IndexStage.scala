@@ -10,14 +10,22 @@ import org.apache.spark.sql.catalyst.types.DataTypeUtils
 /**
  * Shuffles some chunks of a table for one of its indexes. It has no filter and none of a job's settings,
  * so any job can read it. See journal/indexes.md.
+ *
+ * @param mayHaveOtherChunks whether its readers' filters drop all rows of the chunks that it does not scan
  */
 final class IndexStage private (
     val index: TableIndex,
     val scan: ChunkScan,
     by: Partitioning,
     keySample: Option[Stage],
-    jobsSalt: String
-) extends Stage(scan, Some(by), keySample, s"$jobsSalt index") {
+    jobsSalt: String,
+    val mayHaveOtherChunks: Boolean
+) extends Stage(
+      scan,
+      Some(by),
+      keySample,
+      s"$jobsSalt index${if (mayHaveOtherChunks) " or more" else ""}"
+    ) {
   override protected def jobSettings: JobSettings = JobSettings(Map.empty)
 
   /** The places of the key's columns in the table. */
@@ -100,7 +108,8 @@ object IndexStage {
       index: TableIndex,
       table: Snapshot,
       stripes: Option[StripedColumn],
-      salt: String
+      salt: String,
+      isPrunedByFilters: Boolean = false
   ): Either[String, IndexStage] = {
     val (key, names) = (index.key.asScala.toSeq, index.columns.asScala.toSeq)
     whyNoKey(table, key).orElse(whyNot(table, names)).toLeft {
@@ -112,7 +121,8 @@ object IndexStage {
         ByStripes(keys.head, _)
       }
       val sample = stripes.map(_.sampleStage(salt))
-      new IndexStage(index, scan, by, sample, salt)
+      val isPart = table.chunks.size < table.table.chunks.size
+      new IndexStage(index, scan, by, sample, salt, isPrunedByFilters && isPart)
     }
   }
 }

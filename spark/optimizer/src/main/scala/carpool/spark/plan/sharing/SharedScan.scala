@@ -25,12 +25,12 @@ private[plan] final class SharedScan(
     case _ => false
   }
 
-  /** If it has more chunks than the job or blanks a column, the job's steps see only rows that meet its condition. */
+  /** If it may have more chunks than the job or blanks a column, the job's steps see only rows that meet its condition. */
   def readBy(use: ScanUse): SparkPlan = use.steps.transformUp { case scan: ChunkScan =>
     val shared: SparkPlan = StageScan(stage, scan.columns.map(all.columns.indexOf), scan.output)
     use
       .conditionOn(scan.columns.zip(scan.output).toMap)
-      .filter(_ => blanksColumns || all.snapshot.places != scan.snapshot.places)
+      .filter(_ => blanksColumns || scan.snapshot.chunks.size < scan.snapshot.table.chunks.size)
       // Tested as a whole, so that Spark goes on treating the columns as nullable.
       .fold(shared)(test => FilterExec(EqualNullSafe(test, Literal(true)), shared))
   }

@@ -68,7 +68,13 @@ final class SharedScans private[plan] (queries: Seq[SharedScans.Query], indexes:
       .foreach { readers =>
         val (first, use, index, stripes) = readers.head
         val stage = use.exchange.session.withActive {
-          IndexStage.routed(index, chunksOf(readers.map(_._2)), stripes, queries(first).salt)
+          IndexStage.routed(
+            index,
+            chunksOf(readers.map(_._2)),
+            stripes,
+            queries(first).salt,
+            isPrunedByFilters = queries(first).riders.nonEmpty
+          )
         }
         for (
           it <- stage; scan = new SharedScan(it, it.keys, blanksColumns = false); reader <- readers

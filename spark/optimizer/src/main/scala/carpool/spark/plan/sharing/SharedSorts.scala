@@ -35,6 +35,7 @@ object SharedSorts {
     def striped(job: JobPlan) = for {
       (index, key) <- keys.sortBy(-_._1.bytes).iterator
       if job.mayHaveStripes && job.partitions == index.routing.partitions
+      if JobSettings.stripesFromRows(job.physical.session).nonEmpty
       if job.decisions.tableSegments.containsKey(index.table)
       changed = job.forStripes.withStripes(key)
       use <- stripedUses(changed).find(_.scan.snapshot.table.name == index.table)

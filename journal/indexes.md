@@ -1,0 +1,51 @@
+# Indexes: the shuffle belongs to the table
+
+## The problem
+
+A shared shuffle was named by the jobs that happened to be submitted together: their columns, their filters, their settings and the build. [Its kept runs](kept-runs.md) were lost to an edit, another
+column, an upgrade or a separate submission, and a driver found them for a lone job only while it remembered that job's former night. Most schedulers submit jobs one by one.
+
+## The design
+
+An index is all the rows of some columns of a table, shuffled by a key and sorted. Its runs' family is named by the table, its schema, the key, the routing and the columns. Its slices are named by their chunks, as before.
+
+- **Reading one changes no byte.** `ScanUse` says what may move above it, and `RunOrder` that nothing can tell the sort. That is checked on the plan, so such a reader takes its own shuffle. It is checked again
+  as each reader is bound, in case a later rule has made one.
+- **What does change bytes is recorded** in the job's `Decisions` and its recorded plan: the number of partitions, the stripes with their width, and a reply that it gave up. So the register can be lost or changed at any time.
+- **Owners are fixed** without being stored. An index always takes the usual turns, is never seated by size or gathered, and counts as settled when the other side of a join is placed.
+- **A job that reads some folders** takes whole kept slices, even where they hold other folders too, and its filter drops those rows. Without that, a filter on a day shuffled the slices at both ends of its range again.
+  Only SQL jobs do so, since only there is a chunk sure to have been left out by a filter that is still in the plan.
+
+## Freezing stripes
+
+| Option | |
+|---|---|
+| Measure the width when the index is founded | The whole night's planning would wait for a scan |
+| Freeze it at the first slice, and never sample again | After an overwrite with sparse keys a sort would write a file for each key, and with dense ones all rows would go to one partition |
+| **Freeze it at the first slice, and let the sample overrule it** | Chosen. The frozen width stands while it is even and gives under eight times the stripes of a fresh choice. It costs the scan of one column, as before |
+
+The family is named by the width that came out, so the first night, which did not know it, has the same runs as later ones.
+
+Stripes come in only with a sort, as [before](key-stripes.md), but that sort may now come on another day than the windows. It then replaces the index by a hash, for the price of the shuffle that it needed anyway.
+Stripes for every growing key were not taken: they code less well (5.5 against about 7), and programs cannot read them.
+
+## The policy
+
+Two different jobs must have asked within eight days, and the rows that they are sure to shuffle must add up to a third of the index. The same test, among the jobs that lack a column, widens it.
+
+- **A filter counts as selective** unless it only tests for nulls, rejects some values or chooses folders. The catalog knows nothing of a column's values, and four selective jobs must not shuffle a whole table.
+- **Measuring what filtered jobs really sent was rejected.** The index would be founded after their first night, and their second night would then shuffle the whole table in place of reading their own kept runs.
+- **Widening needs no limit in time.** Each step is paid for, and a table has only so many columns.
+
+## Jobs that may never come back
+
+Making runs takes 14 to 25% of a single job's tasks. But on its first day a nightly job that is submitted by itself looks exactly like a one-off. If no such job kept its runs,
+the benchmark's second night, one job at a time, would shuffle about 66 MB more. So `OneOff` goes by signs: a first run keeps nothing if it is selective, or if its table has no folders, no appends and no other readers.
+A one-off job that shuffles much of a busy log still keeps its runs.
+
+## What was deleted, and what was not
+
+`Lenders` is gone, with which a driver remembered earlier nights. A job that shared a filtered stage and is run alone after an edit now shuffles its own rows once.
+
+The filtered shared stage stays, with its blanked columns, and so does `SharedStages`, by which a failed job finds it. It serves tables that are too small to keep, and jobs that pay for no index.
+In the benchmark, jobs 10, 35 and 36 share 20.7 MB by facility in that way. By themselves they send 30.1 MB, and an index of all columns would take about 45.
