@@ -35,6 +35,7 @@ Two different jobs must have asked within eight days, and the rows that they are
 
 - **A filter counts as selective** unless it only tests for nulls, rejects some values or chooses folders. The catalog knows nothing of a column's values, and four selective jobs must not shuffle a whole table.
 - **Measuring what filtered jobs really sent was rejected.** The index would be founded after their first night, and their second night would then shuffle the whole table in place of reading their own kept runs.
+- **Spare columns.** An index takes all the table's columns if they are at most three times those demanded, so that a new query finds its own. A whole night has shown what it needs, and gets only 1.5 times.
 - **Widening needs no limit in time.** Each step is paid for, and a table has only so many columns.
 
 ## Jobs that may never come back
@@ -49,3 +50,22 @@ A one-off job that shuffles much of a busy log still keeps its runs.
 
 The filtered shared stage stays, with its blanked columns, and so does `SharedStages`, by which a failed job finds it. It serves tables that are too small to keep, and jobs that pay for no index.
 In the benchmark, jobs 10, 35 and 36 share 20.7 MB by facility in that way. By themselves they send 30.1 MB, and an index of all columns would take about 45.
+
+## Measured
+
+One run each over 3 million scans, on four nodes at 294 Mbit/s, where every stage ran at r=1. The host was too busy for times to mean anything. The next night follows the append of a day.
+
+| MB | Before | With indexes |
+|---|--:|--:|
+| The 40 jobs as one night: shuffled on the first night | 155.1 | 155.1 |
+| The same, all that crossed the link | 399.8 | 401.0 |
+| Shuffled on the next night | 32.2 | 32.2 |
+| The 40 jobs one by one: shuffled on the first night | | 280.8 |
+| Shuffled on the next night | | 38.9 |
+| Jobs 01 to 04, 07, 08, 19 and 20 as one night: all that crossed the link | 65.1 | 68.7 |
+| The same on the next night | 8.4 | 8.1 |
+
+The eight jobs pay 3.6 MB once, for the rows and columns that none of them wants. That is the price of an index that serves the next query too.
+One by one, the second night sends more only for the small tables, which are not kept and so are shuffled by each job. Its first night sends 100 MB of the log by a hash of shipments, before the sort brings in stripes.
+
+**A wrong guess.** The 40 jobs' first night once sent 307 MB before the change, and 401 after it. That was no regression: whether large outputs are copied or written twice follows the tasks' timing, and the old build sent 400 on its next run.

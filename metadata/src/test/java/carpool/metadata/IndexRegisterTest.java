@@ -61,6 +61,15 @@ class IndexRegisterTest extends OneKeeper {
   }
 
   @Test
+  void jobsThatComeApartGetMoreSpareColumnsThanANight() {
+    widths.put("note", 8.0);
+    assertThat(columns(ask(0, demand("a", 1, "ts"), demand("b", 1, "ts"))).get(0)).hasSize(2);
+    pool.indexes().forget("scans");
+    ask(0, demand("a", 1, "ts"));
+    assertThat(columns(ask(0, demand("b", 1, "ts"))).get(0)).hasSize(4);
+  }
+
+  @Test
   void aSortsStripesReplaceAHashUnlessAReaderCannotTakeThem() {
     ask(0, demand("a", 1, "note"), demand("b", 1, "note"));
     TableIndex striped = ask(0, demand("sort", STRIPES, 1, "note")).get(0);

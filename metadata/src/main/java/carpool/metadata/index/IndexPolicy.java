@@ -28,6 +28,9 @@ public final class IndexPolicy {
   /** An index has all the table's columns if they take at most so many times those demanded. */
   private static final double MAX_WIDENING = 3;
 
+  /** The same where jobs that came together found it. They have shown what their night needs. */
+  private static final double MAX_WIDENING_FOR_A_NIGHT = 1.5;
+
   private final Map<String, Double> widths;
   private final long nowMillis;
 
@@ -47,8 +50,9 @@ public final class IndexPolicy {
   static TableIndexes after(TableIndexes before, List<Demand> fresh, long nowMillis) {
     IndexPolicy policy = new IndexPolicy(fresh.get(0).widths(), nowMillis);
     TableIndexes state = policy.noting(policy.fitted(withoutExpired(before, nowMillis)), fresh);
+    boolean isANight = fresh.stream().map(Demand::reader).distinct().count() >= MIN_READERS;
     for (Demand demand : fresh) {
-      state = policy.provide(state, demand);
+      state = policy.provide(state, demand, isANight ? MAX_WIDENING_FOR_A_NIGHT : MAX_WIDENING);
     }
     for (Demand demand : fresh) {
       state = state.map(it -> it.serves(demand) ? it.readBy(demand.reader(), nowMillis) : it);
@@ -85,7 +89,7 @@ public final class IndexPolicy {
   }
 
   /** Founds or widens the index that the demand lacks, if it and the others that lack it pay. */
-  private TableIndexes provide(TableIndexes state, Demand demand) {
+  private TableIndexes provide(TableIndexes state, Demand demand, double maxWidening) {
     Optional<TableIndex> existing =
         state.indexes().stream().filter(it -> it.isBy(demand.key(), demand.routing())).findAny();
     Collection<String> had = existing.map(TableIndex::columns).orElse(List.of());
@@ -103,7 +107,7 @@ public final class IndexPolicy {
     if (!pays(paying, demanded)) {
       return state;
     }
-    List<String> columns = generous(demanded, lacking);
+    List<String> columns = generous(demanded, lacking, maxWidening);
     TableIndex index =
         existing
             .map(it -> it.withColumns(columns))
@@ -138,8 +142,8 @@ public final class IndexPolicy {
    * Widening shuffles everything again, so an index takes columns that nobody has paid for: all of
    * them if they are cheap, and otherwise any that is the only one which a reader lacks.
    */
-  private List<String> generous(Set<String> demanded, List<Demand> readers) {
-    if (widthOf(widths.keySet()) <= MAX_WIDENING * widthOf(demanded)) {
+  private List<String> generous(Set<String> demanded, List<Demand> readers, double maxWidening) {
+    if (widthOf(widths.keySet()) <= maxWidening * widthOf(demanded)) {
       return inOrder(widths.keySet());
     }
     Set<String> columns = new HashSet<>(demanded);

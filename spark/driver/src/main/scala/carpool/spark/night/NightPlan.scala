@@ -158,7 +158,6 @@ private[spark] object NightPlan {
   /** @param scans the ids, in hex, of the stages that a job shared in that night */
   final case class Lender(night: NightPlan, scans: Set[String])
 
-
   /** A guess from the plan alone: the columns scanned, far less if few rows are left to travel. */
   def shuffledBytes(stage: Stage): Double =
     CostEstimate.passedOn(stage, CostEstimate.scanned(stage))

@@ -5,8 +5,9 @@ import java.nio.file.Files
 import scala.jdk.CollectionConverters._
 import scala.util.Random
 
-import carpool.metadata.jobs.JobRecord
+import carpool.metadata.jobs.{Decisions, JobRecord}
 import carpool.spark.driver.InProcessDriver
+import carpool.spark.plan.jobs.Choices
 import carpool.spark.scratch.Damage
 import org.junit.jupiter.api.Assertions._
 import org.junit.jupiter.api.Test
@@ -22,8 +23,12 @@ class IndexesTest extends NightAfterNight {
   private def indexes(table: String) = local.pool.indexes.of(table).asScala.toSeq
 
   /** Runs a job by itself, and gives the number of the table's chunks that it shuffled. */
-  private def shuffledBy(driver: InProcessDriver, job: (String, String)): Long =
-    shuffled(run(driver, Seq(job))(job._1))
+  private def shuffledBy(driver: InProcessDriver, job: (String, String)): Long = {
+    val done = run(driver, Seq(job))(job._1)
+    def routing(it: Decisions) = (it.partitions, it.stripedKey, it.withoutReply)
+    assertEquals(routing(done.decisions), routing(Choices.decisions(done.output.choices, "")))
+    shuffled(done)
+  }
 
   private def shuffled(done: JobRecord): Long = done.stages.asScala
     .filter(_.description.matches("[a-z]+ to (hash|stripes|range).*"))

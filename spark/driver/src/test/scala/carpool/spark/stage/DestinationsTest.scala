@@ -30,6 +30,13 @@ class DestinationsTest {
     for (stage <- Seq(a, b)) assertEquals(Seq(0, 0, 0, 1, 1, 1), chosen(stage).turns)
   }
 
+  @Test def anIndexKeepsItsOwnersAndTheOtherSideComesToThem(): Unit = {
+    val chosen = Destinations.choose(both, Seq(join, coalesced(each(b), 3)), Map.empty, Nil, Set(a))
+    assertTrue(chosen(a).isUsual && !chosen(a).isFree)
+    assertSame(chosen(a).joined.get, chosen(b).joined.get)
+    assertTrue(!Destinations.choose(Map(a -> 6), Seq(each(a)), Map.empty, Nil, Set(a))(a).isFree)
+  }
+
   @Test def readersThatCoalesceDifferentlyAreBothServed(): Unit = {
     val readers = Seq(coalesced(each(a), 2), coalesced(each(a), 4))
     assertEquals(
