@@ -151,6 +151,7 @@ mostly taken once, on a busy machine; [BENCHMARKS.md](../BENCHMARKS.md) has the 
 - [Executors that end with their program](program-executors.md)
 - [The state that could pass from one job to another](state-between-jobs.md)
 - [Starting a program again after it has written](restarting-programs.md)
+- [Tasks save straight to the lake](direct-saves.md)
 - [Resuming SQL scripts](resuming-scripts.md)
 - [Working on a Hive metastore](metastore.md)
 - [Caching a lake](lake-cache.md)

@@ -12,7 +12,6 @@ import carpool.metadata.metrics.CostMetrics;
 import carpool.metadata.metrics.RunBytes;
 import carpool.metadata.metrics.StageReport;
 import carpool.metadata.metrics.StageSize;
-import carpool.metadata.spec.StoredFile;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.ArrayList;
@@ -55,7 +54,7 @@ public record NightReport(List<JobRecord> jobs) {
     CostMetrics total = total();
     addRow(table, "all", "", "", total, "");
     return table
-        + "\n%s maps run and %s reused; %d nodes both mapped and reduced; %s sent to copy outputs.\n"
+        + "\n%s maps run and %s reused; %d nodes both mapped and reduced; %s sent to copy and save outputs.\n"
             .formatted(
                 Units.count(total.mapsRun()),
                 Units.count(total.mapsReused()),
@@ -220,9 +219,7 @@ public record NightReport(List<JobRecord> jobs) {
   }
 
   private static long outputBytes(JobRecord job) {
-    return job.state() == JobRecord.State.COMPLETE
-        ? job.output().files().stream().mapToLong(StoredFile::bytes).sum()
-        : 0;
+    return job.state() == JobRecord.State.COMPLETE ? job.output().bytes() : 0;
   }
 
   private static Map<String, Long> counters(JobRecord job) {

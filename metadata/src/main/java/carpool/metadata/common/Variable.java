@@ -26,6 +26,9 @@ public enum Variable {
   CARPOOL_FENCE_COMMAND(
       "A shell command that [switches off](deploying.md#fencing-a-frozen-machine) the machine of the node in `$NODE` and `$ADDRESS`."
           + " Drivers run it, so set it for `up` and `node`. Default: none."),
+  CARPOOL_DURABLE_PATHS(
+      "The full paths of shared folders that survive the loss of a node, separated by colons. The pool keeps no copies of"
+          + " [what programs save there](python.md#writing). Set it for `up` and `node`. Default: none."),
   CARPOOL_DAEMON_OPTS(
       "JVM flags for the daemons that `up` and `node` start. With"
           + " `-Dcarpool.shuffle.buffer.bytes=N` each has N bytes of heap for sending large shuffles in passes."

@@ -285,9 +285,8 @@ public final class History {
   }
 
   private static Output summary(Output output) {
-    long bytes = output.files().stream().mapToLong(StoredFile::bytes).sum();
-    long rows = output.files().stream().mapToLong(StoredFile::rows).sum();
-    var all = new StoredFile("all parts", new Digest(0, 0), bytes, rows, List.of());
+    var all =
+        new StoredFile("all parts", new Digest(0, 0), output.bytes(), output.rows(), List.of());
     return new Output(output.fingerprint(), List.of(all), null, output.counters());
   }
 

@@ -8,6 +8,7 @@ import carpool.metadata.jobs.Decisions;
 import carpool.metadata.jobs.Job;
 import carpool.metadata.jobs.JobRecord;
 import carpool.metadata.jobs.NeededRun;
+import carpool.metadata.jobs.Output;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -91,6 +92,7 @@ public final class JobInputs {
    * @throws UserError if a later run has already replaced one of them
    */
   public List<Table> outputsAtStart(Job program) {
+    requireOutputsInPool(program);
     List<Table> outputs = outputsFor(program);
     // Read second: a night that has replaced one of those outputs has noted the earlier run by now.
     Map<String, NeededRun> runs = journal.job(program.name()).orElseThrow().neededRuns();
@@ -102,6 +104,20 @@ public final class JobInputs {
       }
     }
     return outputs;
+  }
+
+  /**
+   * A program that no job needed may have saved its one result straight to a lake. A job that needs
+   * it only since then would find no table of that name, or a loaded one.
+   */
+  public void requireOutputsInPool(Job job) {
+    for (String name : job.needs().values()) {
+      if (journal.job(name).map(JobRecord::output).filter(Output::isOneSave).isPresent()) {
+        throw new UserError(
+            "%s, which it needs, ran when no job needed it, so the pool kept no copy of its rows: run the night with --again"
+                .formatted(name));
+      }
+    }
   }
 
   /** Whether those of the job's tables that matter are as they were when it was planned. */

@@ -17,6 +17,7 @@ import java.util.TreeSet;
  * @param theoryShuffleBytes the code's closed-form load
  * @param uncodedShuffleBytes the intermediate bytes that would change node at r=1, if they were in
  *     large blocks
+ * @param outputCopyBytes sent to copy outputs between nodes, and to save them to their targets
  * @param frameHeaderBytes all that was not coded rows in the datagrams of frames, from Ethernet up
  * @param repairPulls the pulls of what should have come by multicast
  * @param mapMillis by class of node: the time that its cores spent mapping chunks, on average
@@ -45,27 +46,7 @@ public record CostMetrics(
     long computedChunkBytes,
     RunBytes runBytes) {
 
-  public static final CostMetrics NONE =
-      new CostMetrics(
-          0,
-          0,
-          0,
-          0,
-          0,
-          0,
-          0,
-          0,
-          0,
-          0,
-          0,
-          0,
-          Map.of(),
-          Set.of(),
-          Set.of(),
-          UnicastCopies.NONE,
-          0,
-          0,
-          RunBytes.NONE);
+  public static final CostMetrics NONE = ofOutputCopies(0);
 
   public CostMetrics {
     unicastCopies = requireNonNullElse(unicastCopies, UnicastCopies.NONE);
@@ -73,6 +54,11 @@ public record CostMetrics(
     mapMillis = sum(requireNonNullElse(mapMillis, Map.of()), Map.of());
     mappedOn = union(mappedOn, Set.of());
     reducedOn = union(reducedOn, Set.of());
+  }
+
+  public static CostMetrics ofOutputCopies(long bytes) {
+    return new CostMetrics(
+        0, 0, 0, 0, bytes, 0, 0, 0, 0, 0, 0, 0, null, Set.of(), Set.of(), null, 0, 0, null);
   }
 
   public CostMetrics plus(CostMetrics other) {

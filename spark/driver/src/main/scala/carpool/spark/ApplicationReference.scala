@@ -58,11 +58,16 @@ private[spark] final class ApplicationReference(
       catch { case failure: UserError => throw reference.outage.getOrElse(failure) }
       transcript.standardOutput.foreach(_.copyTo(folder.resolve(ApplicationSpec.PRINTED)))
     }
-    programService.output.files.forEach { file =>
-      val target = folder.resolve(file.name)
-      Files.createDirectories(target.getParent)
-      Files.copy(writtenFile(file.digest), target)
+    def deliver(file: Path, name: String): Unit = {
+      Files.createDirectories(folder.resolve(name).getParent)
+      Files.copy(file, folder.resolve(name))
     }
+    programService.output.files.forEach(file => deliver(writtenFile(file.digest), file.name))
+    val removed = record.output.saves.asScala.filter(_.wasRemoved).map(_.name).toSet
+    for (
+      save <- programService.output.saves.asScala if !removed(save.name); file <- save.files.asScala
+    )
+      deliver(Path.of(save.folder.stripPrefix("file:"), file.path), file.name)
   }
 
   override def view(table: Table): Table = table

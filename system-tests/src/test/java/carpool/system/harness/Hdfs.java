@@ -10,14 +10,21 @@ import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.hdfs.MiniDFSCluster;
 import org.apache.hadoop.metrics2.lib.MutableCounterLong;
 
-/** A real name node and data node, in this JVM. */
+/** A real name node and its data nodes, in this JVM. */
 public final class Hdfs implements AutoCloseable {
   private final MiniDFSCluster cluster;
 
   public Hdfs(FileTree folder) throws IOException {
+    this(folder, 1);
+  }
+
+  public Hdfs(FileTree folder, int dataNodes) throws IOException {
     var settings = new Configuration();
     settings.setInt("dfs.blocksize", 1 << 20);
-    cluster = new MiniDFSCluster.Builder(settings, folder.root().toFile()).build();
+    cluster =
+        new MiniDFSCluster.Builder(settings, folder.root().toFile())
+            .numDataNodes(dataNodes)
+            .build();
   }
 
   /** Such as {@code localhost:8020}. */
@@ -32,6 +39,13 @@ public final class Hdfs implements AutoCloseable {
 
   public FileSystem files() throws IOException {
     return cluster.getFileSystem();
+  }
+
+  /** Returns once the name node counts one of the data nodes as dead. */
+  public void stopDataNode() throws IOException {
+    var id = cluster.getDataNodes().get(0).getDatanodeId();
+    cluster.stopDataNode(0);
+    cluster.setDataNodeDead(id);
   }
 
   /** How many times the data node has synced a block to its disk. */

@@ -93,6 +93,19 @@ public final class GetCommand extends PoolCommand {
                 folder.draft(),
                 shard == null ? output.files() : shard.of(output.files()),
                 file -> {});
+        if (!output.saves().isEmpty()) {
+          List<String> arguments =
+              List.of(
+                  local.dir().toAbsolutePath().toString(),
+                  job,
+                  output.fingerprint(),
+                  Files.createDirectories(folder.draft()).toAbsolutePath().toString(),
+                  (shard == null ? new Shard(0, 1) : shard).toString());
+          int status = Child.runWithHadoop("carpool.spark.hadoop.GetSavesMain", arguments);
+          if (status != ExitCode.OK) {
+            return status;
+          }
+        }
         if (Location.isUri(target)) {
           Files.createFile(
               folder.draft().resolve(OutputList.SUCCESS)); // As in any Hadoop file system.

@@ -14,7 +14,6 @@ import carpool.metadata.jobs.Output;
 import carpool.metadata.jobs.PlanRevisions;
 import carpool.metadata.journal.RecordedPlan;
 import carpool.metadata.journal.RecordedPlan.RecordedJob;
-import carpool.metadata.spec.StoredFile;
 import carpool.node.client.PackedText;
 import carpool.node.process.Jvm;
 import java.io.IOException;
@@ -189,10 +188,10 @@ public final class ReferenceCommand extends PoolCommand {
       all.filter(Files::isRegularFile)
           .forEach(it -> differing.add(folder.relativize(it).toString()));
     }
-    for (StoredFile file : output.files()) {
-      if (!differing.remove(file.name())
-          || !Digest.of(folder.resolve(file.name())).equals(file.digest())) {
-        differing.add(file.name());
+    for (var file : output.digests().entrySet()) {
+      if (!differing.remove(file.getKey())
+          || !Digest.of(folder.resolve(file.getKey())).equals(file.getValue())) {
+        differing.add(file.getKey());
       }
     }
     return differing;

@@ -88,6 +88,7 @@ private[spark] final class ApplicationRun(
     functionSalt = functionSalt,
     neededOutputs = record.identity.neededOutputs.asScala.toSeq.sorted.mkString,
     hasPeers = peers.nonEmpty,
+    isNeeded = stageOptions.isNeeded,
     mayStay = mayStay
   )
   private lazy val programService =

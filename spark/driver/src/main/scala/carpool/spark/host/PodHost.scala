@@ -1,6 +1,7 @@
 package carpool.spark.host
 
 import java.nio.ByteBuffer
+import java.util.concurrent.atomic.AtomicLong
 
 import scala.collection.mutable
 import scala.concurrent.{Await, Future}
@@ -12,7 +13,7 @@ import carpool.link.Digest
 import carpool.metadata.catalog.Table
 import carpool.metadata.common.UserError
 import carpool.metadata.jobs.{Decisions, Output}
-import carpool.metadata.metrics.StageReport
+import carpool.metadata.metrics.{CostMetrics, StageReport}
 import carpool.metadata.spec.StoredFile
 import carpool.node.client.Uploader
 import carpool.shuffle.health.{Setback, StageFailure}
@@ -54,6 +55,7 @@ private[spark] final class PodHost(
   private var stagesEnded = 0
   private var wasRepeatable = true
   private var isClosed = false
+  private val sentBySaves = new AtomicLong
 
   override def view(table: Table): Table = podContext.viewOf(table)
 
@@ -133,6 +135,8 @@ private[spark] final class PodHost(
 
   override def lease(): AutoCloseable = podContext.pool.catalog.lease()
 
+  override def savesSent(totalBytes: Long): Unit = sentBySaves.accumulateAndGet(totalBytes, _ max _)
+
   override def missingChunks: Set[Digest] = podContext.missingBlobs.all
 
   override def stow(bytes: Array[Byte]): BlockSource =
@@ -193,7 +197,11 @@ private[spark] final class PodHost(
   def close(keepData: Boolean): (Seq[StageReport], Seq[Digest]) = {
     isClosed = true
     val unused = claimed.toSeq.flatMap(letGo(_, keepData))
-    (reports, if (keepData) unused else (released ++ unused).toSeq)
+    val saves = Option.when(sentBySaves.get > 0) {
+      val figures = CostMetrics.ofOutputCopies(sentBySaves.getAndSet(0))
+      new StageReport("saves", "saves to their targets", 1, "it is no shuffle", 1, figures, 0, null)
+    }
+    (reports ++ saves, if (keepData) unused else (released ++ unused).toSeq)
   }
 
   private def isRepeatable(stage: Stage): Boolean =

@@ -41,6 +41,7 @@ private[spark] final class JobPlanner(podContext: NightContext) extends Logging 
       .flatMap { case (loaded, indexes) =>
         crashLoopGuard
           .each(Phase.PLANNING, records) { record =>
+            journal.inputs.requireOutputsInPool(record.job)
             val tables =
               journal.inputs.tablesOf(record.job, loaded(record.job.name).asJava).asScala.toSeq
             val firstAttempt = record.identity.firstAttemptOf(night)

@@ -81,6 +81,11 @@ final class TableLoad(
 
   private var comparedIds = Set.empty[String]
 
+  private var sentBytes = 0L
+
+  /** What this process has put on the link for the chunks that it has committed. */
+  def wireBytes: Long = sentBytes
+
   /** Carries out a load, an append or a sync of the user's files, and returns what was done. */
   def runOn(finder: SourceFinder): String = {
     // A commit only adds promises. They are withdrawn even if this load is then refused.
@@ -346,6 +351,7 @@ final class TableLoad(
         // Wording this asks the pool, and after the commit nothing may fail.
         val line =
           s"$done ${request.table}: ${summary(drafts.last, segments.last, uploader.wireBytes)}"
+        sentBytes = uploader.wireBytes
         ParentCommand.haltIfGone()
         val table = new Table(request.table, schemaJson, definition, segments.asJava)
         val history = drafts.last.history.withFoldersRead(request.foldersRead.map(Long.box).asJava)

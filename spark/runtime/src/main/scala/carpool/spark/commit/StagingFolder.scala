@@ -21,6 +21,8 @@ import org.apache.hadoop.fs.{FileAlreadyExistsException, FileSystem, Path}
  * @param replaced the target, or folders in it, whose contents the write replaces if they exist
  * @param replacesPartitions whether it also replaces each partition that it has files for
  * @param ifExists what to do if the target exists when the write commits
+ * @param isLoggedAtCommit whether only the folder is recorded until then. A try that is lost in a long
+ *   query then counts as one that has not written, and may be run again.
  */
 final class StagingFolder(
     recorder: WriteRecorder,
@@ -29,7 +31,8 @@ final class StagingFolder(
     replaced: Seq[Path] = Nil,
     replacesPartitions: Boolean = false,
     ifExists: StagingFolder.IfExists = StagingFolder.IfExists.Proceed,
-    patience: FiniteDuration = CommitLock.Patience
+    patience: FiniteDuration = CommitLock.Patience,
+    isLoggedAtCommit: Boolean = false
 ) {
   import StagingFolder._
 
@@ -48,7 +51,7 @@ final class StagingFolder(
   val output: Path = below(root, "output")
 
   /** Tasks make the staging folder again if someone removes it, but nothing makes this again. */
-  private val marker = below(root, "begun")
+  private val marker = below(root, Marker)
 
   private val lock = lockAt(if (isBeside) CommitLock.beside(target) else CommitLock.inside(target))
   private var mayHaveChangedTarget = false
@@ -58,7 +61,7 @@ final class StagingFolder(
       if (replaced.exists(files.exists)) "overwrite files in"
       else if (replacesPartitions) "overwrite partitions in"
       else "write files to"
-    recorder.begin(new Write(operation, target.toString), Some(root))
+    recorder.begin(new Write(operation, target.toString), Some(root), isLoggedAtCommit)
   }
 
   orAbort(HadoopWrites.unobserved(files.write(base, marker, Array.emptyByteArray)))
@@ -170,6 +173,8 @@ final class StagingFolder(
 object StagingFolder {
   val Patience: FiniteDuration = CommitLock.Patience
 
+  private val Marker = "begun"
+
   sealed trait IfExists
 
   object IfExists {
@@ -180,6 +185,12 @@ object StagingFolder {
 
   /** Readers skip the files whose names begin with a dot or an underscore. */
   def isDataFile(path: String): Boolean = !path.matches("(.*/)?[._][^/]*")
+
+  /** For a task. A late attempt may have made the folder again, after its write had ended. */
+  def removeIfEnded(fileSystem: FileSystem, root: Path): Unit = {
+    val files = new CommitFiles(fileSystem)
+    if (!files.exists(below(root, Marker))) files.delete(root.getParent, root)
+  }
 
   /** Call it before asking whether a target exists: an interrupted commit may have moved it away. */
   def settleEarlierWrites(

@@ -79,13 +79,25 @@ final class WriteRecorder(
     finally isWriting.set(before)
   }
 
-  /** Returns once the write, and the folder in which it will prepare its files, are on record. */
-  def begin(write: Write, stagingFolder: Option[Path] = None): PendingWrite = {
+  /**
+   * Returns once the write, and the folder in which it will prepare its files, are on record.
+   *
+   * @param isLoggedAtCommit whether a staged write enters the log only when its commit begins
+   */
+  def begin(
+      write: Write,
+      stagingFolder: Option[Path] = None,
+      isLoggedAtCommit: Boolean = false
+  ): PendingWrite = {
     if (!isWriting.get) requireIntactFiles()
     val withinTarget = Redactor.ofCommand(write.target, java.util.Map.of())
     val shown = new Write(write.operation, redactor.redact(withinTarget.redact(write.target)))
     val pending =
-      new PendingWrite(Option.unless(isWriting.get)(shown), stagingFolder.map(_.toString))
+      new PendingWrite(
+        Option.unless(isWriting.get)(shown),
+        stagingFolder.map(_.toString),
+        !isLoggedAtCommit
+      )
     pending.begin()
     // This process may have been paused while the journal's answer was on its way.
     requireFresh()
@@ -107,7 +119,11 @@ final class WriteRecorder(
   }
 
   /** A write that has begun. Call at most one of `confirm` and `withdraw`. */
-  final class PendingWrite private[WriteRecorder] (write: Option[Write], folder: Option[String]) {
+  final class PendingWrite private[WriteRecorder] (
+      write: Option[Write],
+      folder: Option[String],
+      private var isLogged: Boolean
+  ) {
 
     /** A write that is staged cannot change its target before [[beginCommit]]. */
     private var mayHaveEffect = folder.isEmpty
@@ -117,7 +133,12 @@ final class WriteRecorder(
 
     /** Throws if this try has been deposed. Linearizable. */
     def beginCommit(): Unit = {
-      update(_.mapScript(_.plusWrites(if (mayHaveEffect) 0 else write.size)))
+      update { state =>
+        state
+          .withWrites(write.filterNot(_ => isLogged).foldLeft(_)(_.begin(_)))
+          .mapScript(_.plusWrites(if (mayHaveEffect) 0 else write.size))
+      }
+      isLogged = true
       mayHaveEffect = true
     }
 
@@ -136,7 +157,7 @@ final class WriteRecorder(
       if (write.nonEmpty || folder.nonEmpty) {
         update(changeFolders(folders).andThen { state =>
           state
-            .withWrites(write.foldLeft(_)(entry))
+            .withWrites(write.filter(_ => isLogged).foldLeft(_)(entry))
             .mapScript(_.plusWrites(count * write.size))
         })
       }

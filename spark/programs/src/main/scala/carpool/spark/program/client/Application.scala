@@ -4,6 +4,7 @@ import java.nio.file.{Files, Path}
 import java.nio.file.StandardOpenOption.DELETE_ON_CLOSE
 
 import scala.jdk.CollectionConverters._
+import scala.util.Try
 
 import carpool.metadata.Pool
 import carpool.metadata.common.Json
@@ -15,7 +16,7 @@ import carpool.spark.commit.LocalSaves
 import carpool.spark.lake.CatalogChoice
 import carpool.spark.lake.cache.LakeCache
 import carpool.spark.plan.rules.TodaysDate
-import carpool.spark.program.compat.ProgramSettings
+import carpool.spark.program.compat.{ProgramSettings, StagedCommitProtocol}
 import carpool.spark.program.sinks.KeptFiles
 import carpool.spark.program.protocol.{
   Launch,
@@ -79,7 +80,9 @@ private final class Application(inherited: Option[(Job, Workspace)]) {
   val shipper = new Shipper(host, job, () => fileTables.standIns())
   val sharedWork: Option[SharedWork] = Option.when(launch.hasPeers)(new SharedWork(host, shipper))
   val actions = new Actions(this)
-  val writes = new Writes(this)
+  private val outputs = new Outputs(this)
+  val writes = new Writes(this, outputs)
+  val pathSaves = new PathSaves(this, outputs)
   val settings = new ProgramSettings(Plugin.fixedFor(job), tell)
   val catalogChoice =
     new CatalogChoice(new LocalMetastore(LocalChild.poolDir), launch.isReference)
@@ -88,6 +91,7 @@ private final class Application(inherited: Option[(Job, Workspace)]) {
 
   KeptFiles.note = text => host(Request.Note(text))
   KeptFiles.countNodes = () => pool.spec.nodes.size
+  StagedCommitProtocol.onSent = countSent
   LocalSaves.current = Some(
     new LocalSaves(Path.of(sys.props("java.io.tmpdir")), Path.of("").toAbsolutePath, isShared)
   )
@@ -118,8 +122,18 @@ private final class Application(inherited: Option[(Job, Workspace)]) {
   def downloadPart(file: StoredFile, copy: Path): Unit =
     launch.replay.flatMap(_.writtenFile(file.digest)) match {
       case Some(written) => Files.copy(written, copy)
-      case None => store.downloadForJob(file, copy, () => pool.membership.live)
+      case None =>
+        store.downloadForJob(file, copy, () => pool.membership.live)
+        countSent(file.bytes)
     }
+
+  private var sentBytes = 0L
+
+  /** For the report: what a save has put on the link, beside the copies of the job's output. */
+  def countSent(bytes: Long): Unit = if (bytes > 0 && !launch.isReference) {
+    val total = synchronized { sentBytes += bytes; sentBytes }
+    Try(host.uninterruptibly(Request.SavesSent(total))) // The save may have been committed.
+  }
 
   /** In its log at once, and in its report when it is complete. */
   def tell(note: String): Unit = {

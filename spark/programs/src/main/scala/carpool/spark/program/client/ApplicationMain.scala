@@ -165,6 +165,7 @@ object ApplicationMain {
     Try(atExit.remove()) // It throws if another of the program's threads is exiting already.
     application.requireIntactFiles()
     if (status == 0) {
+      application.pathSaves.unlistRemoved()
       application.fileTables.dropUnused()
       SparkSession.getDefaultSession.foreach(it => Try(application.lakeCache.noteMissingTables(it)))
     }

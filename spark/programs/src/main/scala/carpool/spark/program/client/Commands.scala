@@ -3,6 +3,7 @@ package carpool.spark.program.client
 import carpool.metadata.common.UserError
 import carpool.spark.lake.Metastore
 import carpool.spark.plan.StoredTable
+import carpool.spark.program.compat.StagedCommitProtocol
 import carpool.spark.tables.{NamedPartition, TableShape, WriteOptions}
 import org.apache.spark.sql.{classic, AnalysisException, Row, SaveMode, SparkSession}
 import org.apache.spark.sql.catalyst.analysis.{
@@ -34,7 +35,6 @@ private final case class InPool(name: String)(body: classic.SparkSession => Unit
 
 /** The commands that Spark can't carry out through [[PoolCatalog]] alone. */
 private object Commands {
-  private def writes = Application.current.writes
 
   /** Spark resolves a statement's table one round before it turns the statement into a write. */
   val NotingPartitions: PartialFunction[LogicalPlan, LogicalPlan] = {
@@ -67,8 +67,8 @@ private object Commands {
   }
 
   val Replacement: PartialFunction[LogicalPlan, LogicalPlan] = {
-    case write: InsertIntoHadoopFsRelationCommand =>
-      InPool(s"write ${write.outputPath}")(writes.toFiles(_, write))
+    case write: InsertIntoHadoopFsRelationCommand if !StagedCommitProtocol.hasIntent(write) =>
+      InPool(s"write ${write.outputPath}")(Application.current.pathSaves.run(_, write))
 
     case write @ AppendData(Ours(_), _, options, _, _, _) =>
       WriteOptions.requireUnderstood(options ++ WriteOptions.ofStatement(write))

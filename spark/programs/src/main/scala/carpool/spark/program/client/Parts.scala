@@ -1,17 +1,21 @@
 package carpool.spark.program.client
 
 import java.nio.file.{Files, Path}
+import java.util.{List => JList}
 import java.util.concurrent.Semaphore
 
 import scala.collection.mutable
 import scala.jdk.CollectionConverters._
 import scala.util.Using
 
+import carpool.metadata.catalog.{Segment, Table}
 import carpool.metadata.spec.StoredFile
 import carpool.shuffle.worker.storage.Folders
 import carpool.spark.load.source.Source
+import carpool.spark.plan.Snapshot
 import carpool.spark.program.client.reads.Locally
 import carpool.spark.scratch.{VerifiedCopy, VerifiedFileSystem}
+import carpool.spark.task.{PartFormat, PartScanExec}
 import org.apache.parquet.hadoop.{ParquetFileReader, ParquetOutputFormat}
 import org.apache.parquet.hadoop.metadata.BlockMetaData
 import org.apache.parquet.hadoop.util.HadoopInputFile
@@ -31,7 +35,7 @@ import org.apache.spark.sql.internal.SQLConf
 import org.apache.spark.sql.types.{ArrayType, DataType, MapType, StructField, StructType}
 
 /**
- * This process's copy of the part files of one write, from which it delivers.
+ * The part files of one write, from which it is delivered. This process copies them when it first reads one.
  *
  * @param columns the write's own
  * @param written the same columns in the same order, as the files name them
@@ -47,11 +51,13 @@ private final class Parts(
   private val folder = Files.createTempDirectory("written")
 
   /** The program's settings could skip a file, or take a column for another. This has none of them. */
-  private lazy val plain = {
+  private lazy val plain = plainSession(hasSmallBatches = hasLongRows)
+
+  private def plainSession(hasSmallBatches: Boolean) = {
     val fresh = session.newSession()
     fresh.sessionState.conf.clear()
     fresh.sessionState.conf.setConf(SQLConf.CASE_SENSITIVE, true)
-    if (hasLongRows)
+    if (hasSmallBatches)
       fresh.sessionState.conf
         .setConf(SQLConf.PARQUET_VECTORIZED_READER_BATCH_SIZE, Parts.SmallBatchRows)
     fresh
@@ -111,6 +117,27 @@ private final class Parts(
 
   /** For Spark's own writers, under [[Locally]]. */
   def plan: LogicalPlan = LogicalRDD(columns, rows)(session)
+
+  /**
+   * For Spark's own writers, in a task beside each part. This process then copies none of them, and so
+   * cannot tell whether their rows are long.
+   *
+   * @param segmentPrefix see `Launch.segmentPrefix`
+   */
+  def planOnHolders(segmentPrefix: String): LogicalPlan = {
+    val (name, parts) = (s"saved_${segmentPrefix.filter(_.isLetterOrDigit)}", files.asJava)
+    val segment =
+      new Segment(s"${segmentPrefix}parts", JList.of(), parts, 0, JList.of(), parts.size)
+    val table = new Snapshot(new Table(name, schema.json, JList.of(segment)))
+    val sources = files.map(file => new Wanted.Chunk(s"part ${file.name}", table, file))
+    val scan = plainSession(hasSmallBatches = true).withActive {
+      PartScanExec(columns, PartFormat.Parquet(schema), schema.indices, sources.toIndexedSeq)
+        .execute()
+    }
+    val counts = files.map(_.rows)
+    val whole = scan.mapPartitionsWithIndex((index, part) => Parts.counted(part, counts(index)))
+    LogicalRDD(columns, whole)(session)
+  }
 
   /** For our loader. The table has the same columns, perhaps in another order. */
   def source(table: StructType): Source = {

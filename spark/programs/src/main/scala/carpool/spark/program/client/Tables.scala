@@ -272,7 +272,10 @@ private final class Tables(
       run: TableLoad => Unit
   ): Unit =
     Using.resource(Tables.workersFor(sources)) { workers =>
-      run(new TableLoad(request, pool, into, workers, new Progress(None)))
+      val load = new TableLoad(request, pool, into, workers, new Progress(None))
+      run(load)
+      val isSave = sources.nonEmpty
+      if (isSave) Application.current.countSent(load.wireBytes)
     }
 
   private def visible(table: Table): Option[Table] = {

@@ -1,38 +1,26 @@
 package carpool.spark.program.client
 
 import scala.collection.concurrent.TrieMap
-import scala.collection.mutable
-import scala.util.Using
 
 import carpool.metadata.catalog.CatalogBatch
 import carpool.metadata.catalog.LoadHistory.Kept
-import carpool.metadata.jobs.ApplicationSpec
-import carpool.spark.commit.{StagingFolder, WriteRecorder}
 import carpool.spark.load.{JointCommit, QueryOrigin}
 import carpool.spark.load.TableLoad.Remainder
 import carpool.spark.load.source.Source
 import carpool.spark.output.ParquetPart
-import carpool.spark.program.client.reads.Locally
-import carpool.spark.program.compat.StagedCommitProtocol
-import carpool.spark.program.protocol.Request
 import carpool.spark.tables.TableShape
-import org.apache.hadoop.fs.Path
 import org.apache.spark.carpool.core.Internals
 import org.apache.spark.sql.{classic, SaveMode, SparkSession}
 import org.apache.spark.sql.catalyst.analysis.TableAlreadyExistsException
-import org.apache.spark.sql.catalyst.plans.logical.{LogicalPlan, Sort}
-import org.apache.spark.sql.execution.SQLExecution
-import org.apache.spark.sql.execution.datasources.InsertIntoHadoopFsRelationCommand
+import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan
 import org.apache.spark.sql.types.StructType
 
 /**
- * All that a program writes becomes Parquet files of the job's output first, with every promise. This
- * process then delivers a copy to the table or the path that the program named. Thread-safe.
+ * The rows that a program writes to one of the pool's tables become Parquet files of the job's output
+ * first, with every promise. This process then loads a copy into the table. Thread-safe.
  */
-private final class Writes(application: Application) {
-  import application.{holdingFiles, job, launch, tables}
-
-  private val names = mutable.Set.empty[String]
+private final class Writes(application: Application, outputs: Outputs) {
+  import application.{holdingFiles, launch, tables}
 
   /** A lock for each table, by its name. */
   private val turns = TrieMap.empty[String, AnyRef]
@@ -66,7 +54,7 @@ private final class Writes(application: Application) {
           }
         finally {
           statement.remove()
-          running.waiting.foreach(withdraw)
+          running.waiting.foreach(outputs.withdraw)
         }
       }
 
@@ -84,12 +72,12 @@ private final class Writes(application: Application) {
   )(
       rewrite: Parts => Rewrite
   ): Unit = unlessIgnored(mode)(
-    published(session, table.asSaved(query), table.name, statement.get) { parts =>
+    published(session, table.asSaved(query), table.name) { parts =>
       // Each source lasts only while its parts are open.
       def saveWith(replaced: Rewrite, todo: List[SparedRows], done: Seq[Remainder]): Unit =
         todo match {
           case SparedRows(rows, segment, folders) :: rest =>
-            published(session, rows, Writes.SparedName, isOutput = false) { kept =>
+            staged(session, rows) { kept =>
               val remainder = Remainder(kept.source(table.stored), segment, folders)
               saveWith(replaced, rest, done :+ remainder)
             }
@@ -124,19 +112,6 @@ private final class Writes(application: Application) {
       Source.empty(SparkSession.active, ParquetPart.withDistinctNames(table.stored))
     )
 
-  def toFiles(session: classic.SparkSession, write: InsertIntoHadoopFsRelationCommand): Unit =
-    Internals.withSpareIds(session.sparkContext) {
-      if (isForTheOutputAlone(write) || launch.isReference && !wasTakenInTheJob(write)) {
-        published(
-          session,
-          write.query,
-          write.outputPath.getName,
-          isDivided = Writes.divides(write)
-        )(_ => ())
-      } else if (launch.isReference) giveWay(write, write.outputPath)
-      else deliver(session, write)
-    }
-
   /** A write in that mode does nothing if someone else has created its table meanwhile. */
   private def unlessIgnored(mode: SaveMode)(write: => Unit): Unit =
     try write
@@ -162,109 +137,18 @@ private final class Writes(application: Application) {
     CacheRenewal(SparkSession.active, tables)
   }
 
-  private def deliver(session: classic.SparkSession, write: InsertIntoHadoopFsRelationCommand) = {
-    StagedCommitProtocol.putInForce(session.sessionState.conf)
-    val path = write.outputPath
-    val files = path.getFileSystem(session.sessionState.newHadoopConfWithOptions(write.options))
-    val target = files.makeQualified(path)
-    WriteRecorder.current.foreach(StagingFolder.settleEarlierWrites(_, files, target))
-
-    val isTaken = Writes.ForNewPaths(write.mode) && files.exists(path)
-    if (Writes.ForNewPaths(write.mode)) application.reads.foreach(_.noteTaken(s"$path", isTaken))
-    if (!isTaken) {
-      val staged =
-        StagedCommitProtocol.withIntent(write)
-      published(
-        session,
-        write.query,
-        path.getName,
-        isDeliveredByTasks = true,
-        isDivided = Writes.divides(write)
-      ) { parts =>
-        val command = staged.copy(
-          query = Writes.inWritingOrder(parts.plan, staged),
-          options =
-            staged.options ++ parts.writerOptions.filterNot(it => staged.options.contains(it._1))
-        )
-        Locally(session.sessionState.executePlan(command).assertCommandExecuted())
-      }
-    } else giveWay(write, target)
+  /** The parts stay in the job's output only if they have been delivered. */
+  private def published(session: classic.SparkSession, query: LogicalPlan, table: String)(
+      deliver: Parts => Unit
+  ): Unit = outputs.named(table) { name =>
+    outputs.publish(session, query, name)(deliver)
+    statement.get.foreach(_.waiting ::= name)
   }
 
-  /** For a write whose path exists already. */
-  private def giveWay(write: InsertIntoHadoopFsRelationCommand, target: Path): Unit =
-    if (write.mode == SaveMode.ErrorIfExists) throw StagedCommitProtocol.pathExists(target)
-
-  private def wasTakenInTheJob(write: InsertIntoHadoopFsRelationCommand): Boolean =
-    Writes.ForNewPaths(write.mode) && tables.replay.exists(_.wasTaken(s"${write.outputPath}"))
-
-  /** A server has no output. */
-  private def isForTheOutputAlone(write: InsertIntoHadoopFsRelationCommand): Boolean =
-    write.options.get(Writes.DeliverOption).contains("false") && !ApplicationSpec.isServer(job)
-
-  /**
-   * The parts stay in the job's output only if they are meant for it, and have been delivered.
-   *
-   * @param isDivided whether each part becomes a file in every folder or bucket that it has rows for.
-   *   A reply would multiply those files, since it leaves each key's rows in all chunks.
-   */
-  private def published(
-      session: classic.SparkSession,
-      query: LogicalPlan,
-      target: String,
-      awaited: Option[Statement] = None,
-      isOutput: Boolean = true,
-      isDeliveredByTasks: Boolean = false,
-      isDivided: Boolean = false
-  )(deliver: Parts => Unit): Unit = holdingFiles {
-    ParquetPart.check(query.schema)
-    val (planned, name) = (session.sessionState.executePlan(query), freshName(target))
-    var stays = false
-    try {
-      // An execution of its own, at whose end Spark hands out what was observed.
-      val (stage, files) = SQLExecution.withNewExecutionId(planned, Some("save")) {
-        val rows = PoolExec.of(planned.executedPlan)
-        val last = (if (isDivided) rows else rows.asWritten).lastStage
-        last -> application.actions.publish(
-          last,
-          name,
-          countsRows = isOutput && !isDeliveredByTasks
-        )
-      }
-      if (isOutput && launch.isReplayOnPod && !launch.replay.get.hasWritten(name, files))
-        throw Replay.newWrite(target)
-      val written = ParquetPart.withDistinctNames(stage.schema)
-      Using.resource(new Parts(session, query.output, written, files, application.downloadPart))(
-        deliver
-      )
-      stays = isOutput
-      awaited.foreach(_.waiting ::= name)
-    } finally if (!stays) withdraw(name)
-  }
-
-  private def withdraw(name: String): Unit = {
-    application.host(Request.Withdraw(name))
-    synchronized(names -= name)
-  }
-
-  private def freshName(wish: String): String = synchronized {
-    val plain = wish.replaceAll("[^A-Za-z0-9_=-]", "_")
-    (Iterator(plain) ++ Iterator.from(2).map(n => s"$plain.$n")).find(names.add).get
-  }
-}
-
-private object Writes {
-  private def divides(write: InsertIntoHadoopFsRelationCommand): Boolean =
-    write.partitionColumns.nonEmpty || write.bucketSpec.nonEmpty
-
-  private val DeliverOption = "carpool.deliver"
-  private val ForNewPaths = Set(SaveMode.ErrorIfExists, SaveMode.Ignore)
-  private val SparedName = "_spared"
-
-  /**
-   * Spark sorts each partition by its folder before it writes. Within a folder the rows must keep the
-   * order that the query gave them, so this asks for that sort, and [[Extensions]] makes it stable.
-   */
-  private def inWritingOrder(rows: LogicalPlan, write: InsertIntoHadoopFsRelationCommand) =
-    if (write.requiredOrdering.isEmpty) rows else Sort(write.requiredOrdering, global = false, rows)
+  /** For the rows that an overwrite spares, which are no part of the output. */
+  private def staged(session: classic.SparkSession, rows: LogicalPlan)(use: Parts => Unit): Unit =
+    outputs.named("_spared") { name =>
+      outputs.publish(session, rows, name, isOutput = false)(use)
+      outputs.withdraw(name)
+    }
 }

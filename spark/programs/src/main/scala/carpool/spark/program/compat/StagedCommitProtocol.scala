@@ -7,8 +7,9 @@ import scala.collection.concurrent.TrieMap
 import scala.util.Try
 
 import carpool.metadata.common.UserError
+import carpool.metadata.jobs.Save
 import carpool.metadata.jobs.WriteLog.Write
-import carpool.spark.commit.{CommitFiles, LocalSaves, StagingFolder, WriteRecorder}
+import carpool.spark.commit.{CommitFiles, LocalSaves, SaveTarget, StagingFolder, WriteRecorder}
 import carpool.spark.commit.StagingFolder.IfExists
 import org.apache.hadoop.fs.{FileAlreadyExistsException, FileSystem, Path}
 import org.apache.hadoop.mapreduce.{JobContext, TaskAttemptContext}
@@ -38,8 +39,11 @@ final class StagedCommitProtocol(jobId: String, path: String, replacesPartitions
   @transient private var target: Path = _
   private var stock: FileCommitProtocol = _
 
+  private var stagingRoot: String = _
+
   /** Each task has a copy of this object. */
-  private var filesOfTask = 0
+  @transient private var filesOfTask: Vector[Path] = _
+  @transient private var listed: Option[ListedFiles] = _
 
   override def deleteWithJob(fs: FileSystem, doomed: Path, recursive: Boolean): Boolean = {
     replaced :+= fs.makeQualified(doomed)
@@ -63,7 +67,16 @@ final class StagedCommitProtocol(jobId: String, path: String, replacesPartitions
     val recorder = WriteRecorder.current.get
     val (within, outside) = replaced.partition(liesIn(target))
     elsewhere = outside.distinct.map(new OldLocation(fs, _, target))
-    staging = new StagingFolder(recorder, fs, target, within, replacesPartitions, ifExists)
+    staging = new StagingFolder(
+      recorder,
+      fs,
+      target,
+      within,
+      replacesPartitions,
+      ifExists,
+      isLoggedAtCommit = settings.get(LoggedAtCommit._1) != null
+    )
+    stagingRoot = s"${staging.root}"
     LocalSaves.check(fs, staging, target)
     settings.set(FileOutputFormat.OUTDIR, staging.output.toString)
     // Spark leaves no marker after it has overwritten some partitions.
@@ -77,6 +90,7 @@ final class StagedCommitProtocol(jobId: String, path: String, replacesPartitions
 
   override def commitJob(job: JobContext, tasks: Seq[TaskCommitMessage]): Unit = {
     val counted = tasks.map(_.obj.asInstanceOf[Counted])
+    onSent(counted.map(_.sentBytes).sum)
     stock.commitJob(job, counted.map(_.message))
     Option(job.getConfiguration.get(CheckKey)).flatMap(checks.remove).foreach { check =>
       val files = new CommitFiles(target.getFileSystem(job.getConfiguration))
@@ -84,6 +98,7 @@ final class StagedCommitProtocol(jobId: String, path: String, replacesPartitions
     }
     try staging.commit(counted.map(_.files).sum)
     catch { case _: FileAlreadyExistsException if isNew(job) => throw pathExists(target) }
+    ListedFiles.committed(job, counted.flatMap(_.listed))
     elsewhere.foreach(_.remove())
   }
 
@@ -94,22 +109,38 @@ final class StagedCommitProtocol(jobId: String, path: String, replacesPartitions
   }
 
   override def setupTask(task: TaskAttemptContext): Unit = {
-    filesOfTask = 0
+    filesOfTask = Vector.empty
+    listed = Option.when(ListedFiles.areWanted(task))(new ListedFiles)
     stock.setupTask(task)
   }
 
-  override def commitTask(task: TaskAttemptContext): TaskCommitMessage =
-    new TaskCommitMessage(Counted(stock.commitTask(task), filesOfTask))
+  override def commitTask(task: TaskAttemptContext): TaskCommitMessage = {
+    val written = filesOfTask.map(it => new SaveTarget(it.getFileSystem(task.getConfiguration), it))
+    if (listed.nonEmpty) written.foreach(_.awaitSecondReplica())
+    val sentBytes = written.map(file => Try(file.bytesOnTheLink).getOrElse(0L)).sum
+    val files = listed.toSeq.flatMap(_.result)
+    endTask(task)
+    new TaskCommitMessage(Counted(stock.commitTask(task), written.size, files, sentBytes))
+  }
 
-  override def abortTask(task: TaskAttemptContext): Unit = stock.abortTask(task)
+  override def abortTask(task: TaskAttemptContext): Unit =
+    try stock.abortTask(task)
+    finally endTask(task)
+
+  private def endTask(task: TaskAttemptContext): Unit = {
+    Option(listed).flatten.foreach(_.close())
+    val root = new Path(stagingRoot)
+    Try(StagingFolder.removeIfEnded(root.getFileSystem(task.getConfiguration), root))
+  }
 
   override def newTaskTempFile(
       task: TaskAttemptContext,
       folder: Option[String],
       name: FileNameSpec
   ): String = {
-    filesOfTask += 1
-    stock.newTaskTempFile(task, folder, name)
+    val file = stock.newTaskTempFile(task, folder, name)
+    filesOfTask :+= new Path(file)
+    listed.fold(file)(_.add(task, filesOfTask.last, folder, name))
   }
 
   override def newTaskTempFileAbsPath(
@@ -129,6 +160,12 @@ object StagedCommitProtocol {
   private val PartitionKey = "carpool.save.partition"
   private val CheckKey = "carpool.save.check"
 
+  /** The option for a write whose tasks run the whole query: see [[StagingFolder]]. */
+  val LoggedAtCommit: (String, String) = "carpool.save.logged" -> "at commit"
+
+  /** Is told how many bytes each write's tasks have put on the link. */
+  @volatile var onSent: Long => Unit = _ => ()
+
   private val checks = TrieMap.empty[String, Seq[String] => Unit]
 
   /**
@@ -142,7 +179,12 @@ object StagedCommitProtocol {
     CheckKey -> id
   }
 
-  private final case class Counted(message: TaskCommitMessage, files: Int)
+  private final case class Counted(
+      message: TaskCommitMessage,
+      files: Int,
+      listed: Seq[Save.File],
+      sentBytes: Long
+  )
 
   private def liesIn(folder: Path)(path: Path): Boolean =
     Iterator.iterate(path)(_.getParent).takeWhile(_ != null).contains(folder)
@@ -180,6 +222,8 @@ object StagedCommitProtocol {
     val intent = Map(ModeKey -> write.mode.name, PartitionKey -> partition.mkString("/"))
     write.copy(options = write.options ++ intent)
   }
+
+  def hasIntent(write: InsertIntoHadoopFsRelationCommand): Boolean = write.options.contains(ModeKey)
 
   /** Spark's own error for a save in the default mode. */
   def pathExists(target: Path): AnalysisException =

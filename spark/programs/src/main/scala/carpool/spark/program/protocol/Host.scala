@@ -36,6 +36,9 @@ trait Host {
   /** See [[Request.MissingChunks]]. */
   def missingChunks: Set[Digest] = Set.empty
 
+  /** See [[Request.SavesSent]]. */
+  def savesSent(totalBytes: Long): Unit = ()
+
   /** By input, the memos of a stage that has run. None if it left no map outputs. */
   def memos(stage: Stage): Seq[Array[Byte]]
 

@@ -14,7 +14,15 @@ import scala.util.Try
 import carpool.link.Digest
 import carpool.metadata.catalog.Table
 import carpool.metadata.common.{Json, Names}
-import carpool.metadata.jobs.{ApplicationSpec, Job, Output, PlanRevisions, ProgramReads, Redactor}
+import carpool.metadata.jobs.{
+  ApplicationSpec,
+  Job,
+  Output,
+  PlanRevisions,
+  ProgramReads,
+  Redactor,
+  Save
+}
 import carpool.metadata.spec.StoredFile
 import carpool.spark.common.Failures
 import carpool.spark.plan.{BroadcastCost, Snapshot, Stage, ToHolders}
@@ -53,6 +61,7 @@ final class ProgramService(
   private val stowed = TrieMap.empty[Digest, BlockSource]
   private val stowedSizes = TrieMap.empty[Digest, Long]
   private val written = mutable.SortedMap.empty[String, (Stage, Seq[StoredFile])]
+  private val saves = mutable.SortedMap.empty[String, Save]
   private val said = mutable.LinkedHashSet.empty[String]
   private val read = mutable.Map.empty[String, Seq[String]]
   private val ownSegmentsRead = mutable.Set.empty[String]
@@ -103,7 +112,11 @@ final class ProgramService(
     case TakeLease => leases.add(host.lease())
     case EndLease(number) => leases.end(number)
     case Cancel(_) | Finish => ()
-    case Withdraw(name) => synchronized[Unit](written -= name)
+    case ListSave(json) =>
+      val save = Json.fromBytes(json, classOf[Save])
+      synchronized(saves(save.name) = save)
+    case SavesSent(totalBytes) => host.savesSent(totalBytes)
+    case Withdraw(name) => synchronized[Unit](Seq(written, saves).foreach(_ -= name))
     case Demote(number) => demote(number)
     case Forget(number) =>
       holds.forget(number).foreach(release)
@@ -117,7 +130,7 @@ final class ProgramService(
           .filter(_ => seenBytes <= ProgramService.MaxSeenBytes)
           .map(_.plus(Json.fromBytes(json, classOf[ProgramReads])))
       }
-    case Note(text) => synchronized(if (said.size < ProgramService.MaxNotes) said += text)
+    case Note(text) => synchronized[Unit](if (said.size < ProgramService.MaxNotes) said += text)
     case Print(bytes) => transcript.printed(bytes)
   }
 
@@ -146,12 +159,14 @@ final class ProgramService(
 
   /** Its files have their final names: if it wrote more than once, each write has a folder. */
   def output: Output = synchronized {
+    val hasFolders = written.size + saves.size > 1
     val files = written.toSeq.flatMap { case (name, (_, parts)) =>
-      val folder = if (written.size > 1) s"$name/" else ""
+      val folder = if (hasFolders) s"$name/" else ""
       parts.map(p => new StoredFile(folder + p.name, p.digest, p.bytes, p.rows, p.holders))
     }
-    val schema = Option.when(written.size == 1)(written.head._2._1.schema.json)
+    val schema = written.values.headOption.filterNot(_ => hasFolders).map(_._1.schema.json)
     new Output(launch.run, files.asJava, schema.orNull, java.util.Map.of())
+      .withSaves(saves.values.map(it => if (hasFolders) it.inItsOwnFolder else it).toSeq.asJava)
       .withProgramRevision(PlanRevisions.OF_PROGRAMS)
   }
 

@@ -70,6 +70,12 @@ object Request {
   /** Makes a stage's rows a part of the job's output, under a name that it has not used before. */
   final case class Publish(number: Long, name: String) extends Request[Done[Seq[StoredFile]]]
 
+  /** Makes a `Save`, as JSON, a part of the job's output. It replaces an earlier one of its name. */
+  final case class ListSave(save: Array[Byte]) extends Request[Unit]
+
+  /** How many bytes its saves have put on the link so far, beside the copies of the job's output. */
+  final case class SavesSent(totalBytes: Long) extends Request[Unit]
+
   /** Takes what was published under that name out of the job's output. Its files can still be read. */
   final case class Withdraw(name: String) extends Request[Unit]
 
@@ -122,6 +128,7 @@ final case class Update(ids: IndexedSeq[Long], values: Array[Byte])
  * @param functionSalt is the same only for the tries that resume each other's work
  * @param neededOutputs changes when a job that it needs has another result
  * @param hasPeers whether it may ask about its [[Peers]], and hand over plans
+ * @param isNeeded whether another job needs this one, and so may read its output as a table
  * @param mayStay whether the host has use for the process afterwards: see [[Request.Finish]]
  */
 final case class Launch(
@@ -135,6 +142,7 @@ final case class Launch(
     functionSalt: String = "",
     neededOutputs: String = "",
     hasPeers: Boolean = false,
+    isNeeded: Boolean = false,
     mayStay: Boolean = false
 ) {
 
@@ -157,11 +165,12 @@ final case class Launch(
   def asReplayOf(complete: JobRecord, folder: Option[Path]): Launch = {
     val reads = Option(complete.decisions.programReads).getOrElse(ProgramReads.NONE)
     val parts = complete.output.files.asScala.map(file => file.name -> file.digest)
+    val saves = complete.output.saves.asScala.map(_.name).toSet
     copy(
       run = complete.output.fingerprint,
       pins = Some(complete.decisions.tableSegments.asScala.view.mapValues(_.asScala.toList).toMap),
       mandate = None,
-      replay = Some(ReplayInputs(Json.toBytes(reads), folder.map(_.toString), parts.toMap))
+      replay = Some(ReplayInputs(Json.toBytes(reads), folder.map(_.toString), parts.toMap, saves))
     )
   }
 }
@@ -171,11 +180,13 @@ final case class Launch(
  * @param folder where the reference's host keeps chunks, and the part files that it has written. A
  *   pod keeps them on its nodes instead.
  * @param output the files of the complete run's output, by their names
+ * @param saves the names of that output's `Save`s
  */
 final case class ReplayInputs(
     reads: Array[Byte],
     folder: Option[String],
-    output: Map[String, Digest]
+    output: Map[String, Digest],
+    saves: Set[String]
 ) {
 
   /** Whether the complete run wrote just these files. An output of one write has no folders. */

@@ -62,8 +62,8 @@ final class ShippedStage(
   /** An unfinished input would add too little to the program's accumulators. */
   override def mayBeSampled: Boolean = false
 
-  /** An action runs again on purpose. Unless it reads a table, it is a reducer that writes no file. */
-  override def countsAsMaps: Boolean = !spec.isAction || scans.nonEmpty
+  /** An action runs again on purpose. Unless it reads a loaded table, it is a reducer or a save's delivery. */
+  override def countsAsMaps: Boolean = !spec.isAction || tables.exists(_.partFormat.isEmpty)
 
   /** Whatever the action is called, the program's code in its last tasks may be sending rows. */
   override def reruns: Reruns =

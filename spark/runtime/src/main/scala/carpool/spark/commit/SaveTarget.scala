@@ -1,0 +1,121 @@
+package carpool.spark.commit
+
+import java.io.IOException
+import java.net.InetAddress
+import java.nio.file.{Files, Path => LocalPath}
+
+import scala.concurrent.duration._
+import scala.jdk.OptionConverters._
+import scala.util.{Try, Using}
+
+import carpool.metadata.common.Variable
+import org.apache.hadoop.fs.{BlockLocation, FileSystem, Path}
+import org.apache.hadoop.hdfs.client.HdfsDataOutputStream
+import org.apache.hadoop.net.NetUtils
+import org.apache.hadoop.security.UserGroupInformation
+
+/**
+ * What is known of the place that a save goes to. In doubt, tasks cannot reach it and it does not
+ * survive the loss of a node. See journal/direct-saves.md.
+ *
+ * @param path qualified
+ * @param durableFolders the local folders that the operator has declared to survive
+ */
+final class SaveTarget(
+    fs: FileSystem,
+    path: Path,
+    durableFolders: Seq[LocalPath] = SaveTarget.declaredFolders
+) {
+  import SaveTarget._
+
+  private val scheme = path.toUri.getScheme
+  private lazy val localFile = LocalSync.fileOf(fs, path)
+  private def isHdfs = HdfsSchemes(scheme) && localFile.isEmpty
+
+  /** Tasks have neither this process's temporary folder, nor its own file systems, nor its login. */
+  def isReachedByTasks: Boolean =
+    !HadoopWrites.isPrivate(path) &&
+      (localFile.nonEmpty || ObjectStores(scheme) || isHdfs && isThePoolsUser)
+
+  /** On HDFS it writes a hidden file to see, for a cluster may have fewer data nodes than replicas. */
+  def survivesANode(stagingPrefix: String): Boolean = localFile match {
+    case Some(file) =>
+      durableFolders.exists(folder => realPathOf(file).startsWith(realPathOf(folder)))
+    case None =>
+      ObjectStores(scheme) || isHdfs && Try(replicasOfANewFile(stagingPrefix) > 1).getOrElse(false)
+  }
+
+  /** For a file that has been closed. A data node that fails leaves a write with fewer replicas. */
+  def awaitSecondReplica(patience: FiniteDuration = ReplicaPatience): Unit = if (isHdfs) {
+    val deadline = patience.fromNow
+    while (blocks.exists(_.getNames.length < 2)) {
+      if (deadline.isOverdue())
+        throw new IOException(s"HDFS has only one replica of $path after $patience")
+      Thread.sleep(50)
+    }
+  }
+
+  /** What it took to put a file there from this machine. */
+  def bytesOnTheLink: Long = {
+    val status = fs.getFileStatus(path)
+    localFile match {
+      case Some(file) => if (LocalDisks(Files.getFileStore(file).`type`)) 0 else status.getLen
+      case None if isHdfs =>
+        val here = blocks.filter(_.getNames.exists(isThisMachine)).map(_.getLength).sum
+        status.getLen * status.getReplication - here
+      case None => status.getLen
+    }
+  }
+
+  private def blocks: Seq[BlockLocation] =
+    fs.getFileBlockLocations(path, 0, Long.MaxValue).toSeq.filter(_.getLength > 0)
+
+  private def replicasOfANewFile(stagingPrefix: String): Int = HadoopWrites.unobserved {
+    val folder = Iterator.iterate(path)(_.getParent).find(fs.exists).get
+    val probe = CommitFiles.below(folder, stagingPrefix + CommitLock.randomId())
+    try
+      Using.resource(fs.create(probe, false)) {
+        // An erasure-coded file is not synced.
+        case out: HdfsDataOutputStream if !fs.getFileStatus(probe).isErasureCoded =>
+          out.write(0)
+          out.hflush()
+          out.getCurrentBlockReplication
+        case _ => 0
+      }
+    finally fs.delete(probe, false)
+  }
+}
+
+object SaveTarget {
+  private val HdfsSchemes = Set("hdfs", "viewfs")
+
+  private val ObjectStores =
+    Set("s3", "s3a", "s3n", "gs", "abfs", "abfss", "adl", "wasb", "wasbs", "oss", "cosn", "obs")
+
+  /** Any other kind of file system is taken to be mounted from another machine. */
+  private val LocalDisks =
+    Set("ext2", "ext3", "ext4", "xfs", "btrfs", "zfs", "f2fs", "tmpfs", "overlay")
+
+  /** A name node starts to replace a missing replica within seconds. */
+  private val ReplicaPatience = 1.minute
+
+  /** A relative one would mean another folder in each process. */
+  private def declaredFolders: Seq[LocalPath] =
+    Variable.CARPOOL_DURABLE_PATHS.value.toScala.toSeq
+      .flatMap(_.split(':'))
+      .map(LocalPath.of(_))
+      .filter(_.isAbsolute)
+
+  /** A link in a durable folder may lead to any disk. */
+  private def realPathOf(file: LocalPath): LocalPath =
+    if (Files.exists(file)) file.toRealPath()
+    else realPathOf(file.getParent).resolve(file.getFileName)
+
+  private def isThePoolsUser: Boolean = !UserGroupInformation.isSecurityEnabled &&
+    UserGroupInformation.getCurrentUser.getUserName ==
+    sys.env.getOrElse("HADOOP_USER_NAME", sys.props("user.name"))
+
+  /** @param dataNode as in `10.0.0.7:9866` */
+  private def isThisMachine(dataNode: String): Boolean =
+    NetUtils.isLocalAddress(InetAddress.getByName(dataNode.take(dataNode.lastIndexOf(':'))))
+}
