@@ -92,7 +92,10 @@ private[spark] final class ApplicationRun(
     mayStay = mayStay
   )
   private lazy val programService =
-    new ProgramService(podContext.session, host, job, launch, s"${decided.salt} $name", peers)
+    new ProgramService(podContext.session, host, job, launch, s"${decided.salt} $name", planSalt, peers)
+
+  /** Jobs that may share kept runs may share the stages that they hand over as plans too. */
+  private def planSalt = s"${decided.salt} plans ${stageOptions.keeping.fold(name)(_.scope)}"
 
   /** A server that starts again resumes nothing: its queries are new ones. */
   private def functionSalt =

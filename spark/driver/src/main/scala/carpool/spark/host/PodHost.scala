@@ -22,7 +22,7 @@ import carpool.shuffle.tasks.Reruns
 import carpool.spark.plan.Stage
 import carpool.spark.plan.jobs.JobPlan
 import carpool.spark.program.protocol.{Host, Request}
-import carpool.spark.stage.{Fetch, ReplicaLocator, Shuffled, StageOptions, StageRun, StageRuns}
+import carpool.spark.stage.{Fetch, KeptStage, ReplicaLocator, Shuffled, StageOptions, StageRun, StageRuns}
 import carpool.spark.stage.job.JobRun
 import carpool.spark.task.{BlockSource, ChunkSource}
 
@@ -64,9 +64,16 @@ private[spark] final class PodHost(
 
   override def log(lines: String): Unit = podContext.pool.journal.logs.append(job, lines)
 
-  override def claim(stage: Stage): Unit = await {
+  override def claim(stage: Stage): Unit = claim(stage, stageOptions)
+
+  override def claimSorted(stage: Stage): Boolean = {
+    claim(stage, stageOptions.copy(keeping = stageOptions.keeping.map(_.copy(isSorted = true))))
+    KeptStage.isCandidate(stage) && KeptStage.whyNot(stage, stageOptions).isEmpty
+  }
+
+  private def claim(stage: Stage, options: StageOptions): Unit = await {
     claimed += stage
-    Future.successful(runs.claim(Seq(stage), _ => stageOptions))
+    Future.successful(runs.claim(Seq(stage), _ => options))
   }
 
   /** Claims a stage until the job ends, unless it has ended or has the stage. It does not block. */
@@ -165,6 +172,9 @@ private[spark] final class PodHost(
       _.ready.map(_.exchange.accumulatorUpdates.asScala.toSeq)
     }
   }
+
+  override def cpuSeconds(stage: Stage): Double =
+    await(Future.successful(runs.started(stage).fold(0.0)(_.cpuSeconds)))
 
   /** All the blocks of a small stage of one partition. For other threads. */
   def fetch(stage: Stage): Array[Byte] = await(runs.run(stage).blocks)

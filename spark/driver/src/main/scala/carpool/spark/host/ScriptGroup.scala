@@ -18,7 +18,6 @@ import carpool.spark.program.protocol.{Peers, PeerScript}
  * @param maxWait how long the forecast waits for previews once none is left to hand out
  */
 private[spark] final class ScriptGroup(
-    groupSalt: String,
     maxWait: FiniteDuration = ScriptGroup.MaxWait
 ) {
   private val members = mutable.LinkedHashMap.empty[String, Member]
@@ -40,8 +39,6 @@ private[spark] final class ScriptGroup(
 
   final class Member private[ScriptGroup] (val script: PeerScript, val hold: Stage => Unit)
       extends Peers {
-    override def salt: String = groupSalt
-
     override def nextToForesee(): Option[PeerScript] = ScriptGroup.this.synchronized {
       val open = members.keys.find(job => !foreseen.contains(job) && !previewers.contains(job))
       open.filter(_ => complete.isEmpty).map { job =>
@@ -100,7 +97,7 @@ private[spark] object ScriptGroup {
         val classPath = ProcessKind.classPathOf(job.files.asScala.toSeq)
         // A preview may log the script's text, and a job's log is rid of only its own passwords.
         val kind = (salt, job.settings, classPath, Redactor.of(job).secrets.asScala.toSet)
-        job.name -> groups.getOrElseUpdate(kind, new ScriptGroup(salt))
+        job.name -> groups.getOrElseUpdate(kind, new ScriptGroup)
     }.toMap
   }
 

@@ -111,8 +111,14 @@ private[spark] object KeptStage {
    * @param scope stages with different ones share no runs
    * @param mayReuse if false, the stage deletes the runs that it would have used, and makes new ones
    * @param oneOff present if its job may not be worth any new runs
+   * @param isSorted whether a program, whose later stages are not known yet, has asked for sorted runs
    */
-  final case class Options(scope: String, mayReuse: Boolean, oneOff: Option[OneOff] = None)
+  final case class Options(
+      scope: String,
+      mayReuse: Boolean,
+      oneOff: Option[OneOff] = None,
+      isSorted: Boolean = false
+  )
 
   /** Slices are joined until their runs have about so many rows. */
   private val MinRunRows = 256
@@ -130,14 +136,13 @@ private[spark] object KeptStage {
   def whyNot(stage: Stage, options: StageOptions): Option[String] =
     if (!isOn) Some("the driver was started with CARPOOL_KEEP_RUNS=0")
     else if (stage.isInstanceOf[IndexStage]) None
-    else if (options.keeping.isEmpty) Some("it belongs to a program or a recursion")
+    else if (options.keeping.isEmpty) Some("it belongs to a recursion")
     else Keepable.whyNot(stage)
 
   /** The columns that the stage's runs are sorted by, if it has these readers. */
   def sortedBy(stage: Stage, readers: Seq[Stage]): Seq[Int] = {
     val order = new RunOrder(stage)
-    def isWanted = readers.forall(order.isHarmlessTo) && readers.exists(order.helps)
-    if (stage.isInstanceOf[IndexStage] || isWanted) order.columns else Nil
+    if (stage.isInstanceOf[IndexStage] || order.suits(readers)) order.columns else Nil
   }
 
   /** Asks the nodes what they keep of the stage, and deletes what no later night will want. */
@@ -154,8 +159,10 @@ private[spark] object KeptStage {
     if (!isCandidate(stage) || !hasAnInputForEachChunk || whyNot(stage, options).nonEmpty)
       Future.successful(None)
     else {
-      val sortedBy = KeptStage.sortedBy(stage, options.readers)
-      val Options(scope, mayReuse, _) = options.keeping.getOrElse(Options("", mayReuse = true))
+      val Options(scope, mayReuse, _, isSorted) =
+        options.keeping.getOrElse(Options("", mayReuse = true))
+      val sortedBy =
+        if (isSorted) new RunOrder(stage).columns else KeptStage.sortedBy(stage, options.readers)
       for {
         family <- podContext.background(
           Family.of(stage, whole.bound.router, whole.fetched, sortedBy, scope)

@@ -266,6 +266,9 @@ private[spark] final class StageRun(
     new Fetch(podContext, done.exchange).blocks()
   }
 
+  /** What one run of each of its maps has taken. */
+  def cpuSeconds: Double = size.fold(0.0)(_.cpuSeconds)
+
   /** From 0 to 1. */
   def workDone: Double = if (ready.isCompleted) 1
   else CostEstimate.done(mapping.fold(0.0)(_.done), shuffle.fold(0.0)(_.partSent))

@@ -24,7 +24,7 @@ class ScriptGroupTest {
   private def forecastOf(member: Peers) = member.forecast().map(_.map(_.job))
 
   @Test def theForecastWaitsForEachPreviewAndIsInTheOrderOfTheJobs(): Unit = {
-    val members = membersOf(new ScriptGroup(""))
+    val members = membersOf(new ScriptGroup)
     val slow = members.head.nextToForesee().get
     previewTheRest(members.last)
     assertEquals(None, forecastOf(members.last))
@@ -33,7 +33,7 @@ class ScriptGroupTest {
   }
 
   @Test def aLostProcessHoldsUpNobody(): Unit = {
-    val members = membersOf(new ScriptGroup(""))
+    val members = membersOf(new ScriptGroup)
     members.head.nextToForesee()
     previewTheRest(members.last)
     members.head.leave()
@@ -41,7 +41,7 @@ class ScriptGroupTest {
   }
 
   @Test def aLatePreviewDoesNotChangeTheForecast(): Unit = {
-    val members = membersOf(new ScriptGroup("", maxWait = 0.seconds))
+    val members = membersOf(new ScriptGroup(maxWait = 0.seconds))
     val late = members.head.nextToForesee().get
     previewTheRest(members.last)
     assertEquals(Some(Seq("b", "c")), forecastOf(members.last))

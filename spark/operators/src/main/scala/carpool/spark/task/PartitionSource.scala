@@ -20,6 +20,14 @@ final class PartitionSource(first: PartitionSpec) extends ShufflePartition {
     spec = to
   }
 
+  /** The same rows in the order of those columns. Kept runs have only the order that they were made in. */
+  def sorted(columns: Seq[Int]): PartitionSource =
+    if (columns == sortedBy) this
+    else {
+      require(sortedBy.isEmpty && spec.kept.isEmpty, "the partition's runs have another order")
+      new PartitionSource(spec.copy(sortedBy = columns))
+    }
+
   override def batches(
       stored: StructType,
       columns: Array[Int],

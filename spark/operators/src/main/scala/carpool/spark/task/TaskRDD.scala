@@ -104,7 +104,7 @@ final class TaskRDD[R](
         throw new InternalError("a class could not be initialized for lack of memory", e)
       case e: Throwable if TaskRDD.isSurvivable(e) =>
         TaskRDD.logFailure(split.asInstanceOf[TaskRDD.Inputs], task, e)
-        Outcome(Some(TaskRDD.blame(e)), Nil)
+        Outcome(Some(TaskRDD.blame(e, passwords)), Nil)
     } finally {
       TaskNotes.takePrinted()
       Reference.reachabilityFence(codebooks)
@@ -151,7 +151,7 @@ object TaskRDD extends Logging {
     case _ => false
   }
 
-  private[task] def blame(failure: Throwable): StageFailure = {
+  private[task] def blame(failure: Throwable, passwords: Redactor): StageFailure = {
     Failures
       .causes(failure)
       .collectFirst {
@@ -164,6 +164,9 @@ object TaskRDD extends Logging {
         case e @ (_: IOException | _: OutOfMemoryError) if !isAboutAValue(failure) =>
           new StageFailure(FailureKind.NODE, s"$e")
       }
-      .getOrElse(new StageFailure(FailureKind.JOB, Failures.explain(failure)))
+      .getOrElse {
+        val thrown = Failures.pack(failure, passwords)
+        new StageFailure(FailureKind.JOB, Failures.explain(failure), thrown)
+      }
   }
 }

@@ -45,7 +45,11 @@ final class RunOrder(shuffle: Stage) {
   /** Whether it also spares the reader most of a sort. */
   def helps(reader: Stage): Boolean = isHarmlessTo(reader) && effects(reader).contains(SavesASort)
 
-  private def effects(reader: Stage): Seq[Effect] = effectsIn(reader.plan)
+  /** Whether runs that all these stages read are best kept sorted. */
+  def suits(readers: Seq[Stage]): Boolean = readers.forall(isHarmlessTo) && readers.exists(helps)
+
+  private def effects(reader: Stage): Seq[Effect] =
+    if (reader.readsSorted(shuffle.id)) Seq(SavesASort) else effectsIn(reader.plan)
 
   private def effectsIn(reader: SparkPlan): Seq[Effect] = {
     def under(plan: SparkPlan, above: List[SparkPlan]): Seq[Effect] = plan match {

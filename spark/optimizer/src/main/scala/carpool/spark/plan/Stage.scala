@@ -149,6 +149,9 @@ class Stage(
   /** Whether each input's rows all go to the partition of the same number, as a cache's do. */
   def keepsPartitions: Boolean = false
 
+  /** For a stage of code, whether all of it was compiled for sorted partitions of that stage. */
+  def readsSorted(from: Digest): Boolean = false
+
   def reruns: Reruns = Reruns.FREELY
 
   /** Whether all its tasks may run again, if a result was lost and then came out differently. */

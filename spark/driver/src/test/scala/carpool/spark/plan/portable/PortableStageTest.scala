@@ -5,6 +5,7 @@ import java.nio.file.Files
 import scala.collection.mutable
 
 import carpool.link.Digest
+import carpool.metadata.jobs.SparkSettings
 import carpool.spark.adaptive.LocalJobs
 import carpool.spark.plan._
 import carpool.spark.plan.jobs.{AdaptivePlanner, JobPlan, PlanRules}
@@ -28,11 +29,13 @@ class PortableStageTest {
 
   @AfterAll def stop(): Unit = jobs.close()
 
+  private def pack(stage: Stage) = PortableStage.pack(stage, query = stage)
+
   /** As a driver would have it, with a session and snapshots of its own. */
   private def inDriver(stage: Stage, known: mutable.Map[Digest, Stage] = mutable.Map.empty): Stage =
     known.getOrElse(
       stage.id, {
-        val packed = PortableStage.pack(stage).getOrElse(fail(s"not portable: ${stage.plan}"))
+        val packed = pack(stage).getOrElse(fail(s"not portable: ${stage.plan}"))
         val tables = packed.tables.map(it => new Snapshot(it.table))
         val session = packed.stage.newSession(jobs.session)
         known(stage.id) =
@@ -97,12 +100,40 @@ class PortableStageTest {
     ) {
       val sql = s"SELECT k, count(*) FROM (SELECT $key AS k FROM trips) GROUP BY k"
       val plan = jobs.plan(sql, Map(carpool.metadata.jobs.CodeInSql.SETTING -> "true"))
-      assertEquals(None, PortableStage.pack(plan.stages.inputs.head), key)
+      assertEquals(None, pack(plan.stages.inputs.head), key)
     }
 
+  @Test def aJobWithAJvmZoneOfItsOwnKeepsOnlyZonedFunctionsAsCode(): Unit = {
+    def isPacked(key: String) = {
+      val sql = s"SELECT k, count(*) FROM (SELECT $key AS k FROM trips) GROUP BY k"
+      val stage = jobs.plan(sql).stages.inputs.head
+      stage.plan.session.conf.set(SparkSettings.JVM_TIME_ZONE, "Europe/Oslo")
+      try pack(stage).nonEmpty
+      finally stage.plan.session.conf.unset(SparkSettings.JVM_TIME_ZONE)
+    }
+    assertTrue(isPacked("CAST(bus AS INT)"))
+    assertFalse(isPacked("date_format(at, 'EEE')"))
+  }
+
+  @Test def neitherAnAccumulatorNorAClassOfTheJobIsEncoded(): Unit = {
+    val ofTheJob = java.lang.reflect.Proxy
+      .newProxyInstance(new java.net.URLClassLoader(Array.empty), Array(classOf[Runnable]), (_, _, _) => null)
+    for (part <- Seq(jobs.session.sparkContext.longAccumulator, ofTheJob.getClass))
+      assertThrows(classOf[java.io.NotSerializableException], () => PlanCodec.encode(Some(part)))
+  }
+
+  @Test def runsAreSortedOnlyIfTheQueryGainsAndCannotTell(): Unit = {
+    def wantsSorted(sql: String) = {
+      val last = jobs.plan(sql).stages
+      PortableStage.pack(last.inputs.head, last).get.stage.wantsSortedRuns
+    }
+    assertTrue(wantsSorted(Takings))
+    assertFalse(wantsSorted("SELECT /*+ REPARTITION(bus) */ id, bus FROM trips"))
+  }
+
   @Test def aPlanThatComesOutOtherwiseIsRefused(): Unit = {
-    val packed = PortableStage.pack(jobs.plan(Gaps).stages.inputs.head).get
-    val other = PortableStage.pack(jobs.plan(Takings).stages.inputs.head).get
+    val packed = pack(jobs.plan(Gaps).stages.inputs.head).get
+    val other = pack(jobs.plan(Takings).stages.inputs.head).get
     val changed = packed.stage.copy(plan = other.stage.plan)
     assertThrows(
       classOf[IllegalArgumentException],

@@ -7,6 +7,7 @@ import scala.collection.mutable
 
 import carpool.spark.plan.{Snapshot, Stage}
 import org.apache.spark.sql.execution.SparkPlan
+import org.apache.spark.util.AccumulatorV2
 
 /**
  * Takes physical plans from one JVM to another. Only Spark's and Carpool's own operators and
@@ -30,7 +31,11 @@ private object PlanCodec {
     "java.util.*;java.util.concurrent.atomic.*;java.util.regex.*"
   ).mkString(";")
 
-  /** Throws if a part cannot be serialised. */
+  /** A job's own jars may have classes in Spark's packages, as Delta Lake's do. */
+  private val OwnLoaders = Set[ClassLoader](null, ClassLoader.getPlatformClassLoader) ++
+    Seq(classOf[SparkPlan], getClass).map(_.getClassLoader)
+
+  /** Throws if a part cannot be serialised, is an accumulator, or has a class of the job's. */
   def encode(value: AnyRef): Encoded = {
     val (tables, stages) = (mutable.Buffer.empty[Snapshot], mutable.Buffer.empty[Stage])
     def indexIn[T](all: mutable.Buffer[T], item: T)(isSame: T => Boolean) = {
@@ -40,12 +45,18 @@ private object PlanCodec {
     val bytes = new ByteArrayOutputStream
     val out = new ObjectOutputStream(bytes) {
       enableReplaceObject(true)
+      override def annotateClass(kind: Class[_]): Unit =
+        if (!OwnLoaders(kind.getClassLoader)) throw new NotSerializableException(kind.getName)
+
+      override def annotateProxyClass(kind: Class[_]): Unit = annotateClass(kind)
+
       override def replaceObject(part: AnyRef): AnyRef = part match {
         case plan: SparkPlan =>
           Operator(plan.getClass, plan.productIterator.map(_.asInstanceOf[AnyRef]).toArray)
         case it: Snapshot =>
           TableRef(indexIn(tables, it)(_.table eq it.table), it.places, it.rejectedFolders)
         case stage: Stage => StageRef(indexIn(stages, stage)(_.id == stage.id))
+        case _: AccumulatorV2[_, _] => throw new NotSerializableException("an accumulator")
         case _ => part
       }
     }

@@ -1,5 +1,9 @@
 package carpool.spark.plan.portable
 
+import scala.util.Try
+
+import carpool.metadata.jobs.SparkSettings
+import carpool.spark.common.Settings
 import carpool.spark.plan._
 import carpool.spark.plan.rules.{DisabledRules, UserFunctions}
 import carpool.spark.plan.sandbox.SandboxedFunctions
@@ -11,17 +15,21 @@ import org.apache.spark.sql.execution.SparkPlan
 import org.apache.spark.sql.internal.SQLConf
 
 /**
- * A stage that a script has planned, in a form from which the driver makes an ordinary [[Stage]]. The
+ * A stage that a program has planned, in a form from which the driver makes an ordinary [[Stage]]. The
  * driver can share such a stage between jobs, sample it and keep its runs, none of which it can do with
- * compiled code. See journal/scripts-that-share.md.
+ * compiled code. See journal/programs-hand-over-plans.md.
  *
  * @param fingerprint the driver's plan must have the same, or something was lost on the way
+ * @param isBroadcast whether every node should be sent its rows. Code brings its own copy of those.
+ * @param wantsSortedRuns whether the readers in its query would gain if its kept runs were sorted
  */
 final case class PortableStage(
     plan: Array[Byte],
     fingerprint: String,
     settings: Seq[(String, String)],
-    isSpreadOnPurpose: Boolean
+    isSpreadOnPurpose: Boolean,
+    isBroadcast: Boolean,
+    wantsSortedRuns: Boolean
 ) {
   import PortableStage._
 
@@ -34,7 +42,7 @@ final case class PortableStage(
   }
 
   /**
-   * Throws unless the result computes what the script's stage does.
+   * Throws unless the result computes what the program's stage does.
    *
    * @param session from [[newSession]]
    * @param tables and `earlier` stand for those of [[Packed]], in order
@@ -43,7 +51,9 @@ final case class PortableStage(
     session.withActive {
       val parts = PlanCodec.decode[Parts](PlanCodec.Encoded(plan, tables, earlier))
       require(parts.fingerprint(earlier) == fingerprint, "its plan has changed on the way")
-      new Stage(parts.plan, parts.partitioning, parts.sample, salt, isSpreadOnPurpose)
+      // Those who share a stage share its runs too, so they must agree on their order.
+      val own = if (wantsSortedRuns) s"$salt sorted" else salt
+      new Stage(parts.plan, parts.partitioning, parts.sample, own, isSpreadOnPurpose, isBroadcast)
     }
 }
 
@@ -76,36 +86,62 @@ object PortableStage {
   private val NotOfStages =
     ("spark\\.sql\\.(adaptive|autoBroadcastJoinThreshold|broadcastTimeout|" +
       "binaryOutputStyle|catalog|cbo|cli|defaultCatalog|files|hive|legacy\\.parquet|orc|parquet|runSQLOnFiles|" +
+      "artifact|execution\\.(arrow|pandas|pyspark|python|pythonUDF|pythonUDTF)|pyspark|repl|streaming|ui|" +
       "shuffle\\.partitions|sources|statistics|storeAssignmentPolicy|variable)(\\..*)?").r
 
   /**
-   * None unless it is a shuffle of stored rows by Spark's own deterministic code. It may throw for a
-   * plan that cannot be serialised.
+   * None unless it is a shuffle of stored rows by Spark's own deterministic code.
+   *
+   * @param query the last stage of its query
    */
-  def pack(stage: Stage): Option[Packed] = Option.when(isPortable(stage)) {
-    val parts = Parts(stage.plan, stage.partitioning, stage.sample)
-    val PlanCodec.Encoded(bytes, tables, earlier) = PlanCodec.encode(parts)
-    val settings = settingsOf(stage.plan.session)
-    val portable =
-      PortableStage(bytes, parts.fingerprint(earlier), settings, stage.isSpreadOnPurpose)
-    Packed(portable, tables, earlier)
-  }
+  def pack(stage: Stage, query: Stage): Option[Packed] =
+    Some(Parts(stage.plan, stage.partitioning, stage.sample))
+      .filter(_ => isPortable(stage))
+      .flatMap(parts => Try(parts -> PlanCodec.encode(parts)).toOption)
+      .map { case (parts, PlanCodec.Encoded(bytes, tables, earlier)) =>
+        def readers(by: Stage => Seq[Stage]) = query.lineage.filter(by(_).exists(_.id == stage.id))
+        val portable = PortableStage(
+          bytes,
+          parts.fingerprint(earlier),
+          settingsOf(stage.plan.session),
+          stage.isSpreadOnPurpose,
+          stage.isBroadcast && readers(_.joined).forall(isPortable),
+          stage.scans.nonEmpty && new RunOrder(stage).suits(readers(_.inputs))
+        )
+        Packed(portable, tables, earlier)
+      }
 
-  /** Those that could change what a stage's tasks compute, or how. */
-  private[portable] def settingsOf(session: SparkSession): Seq[(String, String)] =
-    session.conf.getAll.toList.sorted.filter { case (key, _) =>
+  /**
+   * Those that could change what a stage's tasks compute, or how. A program that has unset one of
+   * the pool's has Spark's default, which the driver's session would not have.
+   */
+  private[portable] def settingsOf(session: SparkSession): Seq[(String, String)] = {
+    val free = Settings.Free.map(key => key -> session.conf.get(key))
+    (session.conf.getAll ++ free).toList.sorted.filter { case (key, _) =>
       key == DisabledRules.Key || key.startsWith("spark.sql.") && SettingsRegistry.hasSql(key) &&
       !SQLConf.isStaticConfigKey(key) && !NotOfStages.matches(key)
     }
+  }
 
-  private def isPortable(stage: Stage): Boolean =
+  private def isPortable(stage: Stage): Boolean = {
+    val keys = stage.partitioning.collect { case keys: Expression => keys }
+    def has(kind: Expression => Boolean) =
+      (stage.plan.flatMap(_.expressions) ++ keys).exists(_.exists(kind))
+    val hasOwnJvmZone = stage.plan.session.conf.getOption(SparkSettings.JVM_TIME_ZONE).nonEmpty
     stage.getClass == classOf[Stage] && stage.partitioning.nonEmpty && stage.mayBeSampled &&
-      !stage.mayReadTheDate && !UserFunctions.areIn(stage) &&
-      stage.plan.collectLeaves().forall(_.isInstanceOf[Placeholder]) &&
-      !stage.plan.exists(_.expressions.exists(_.exists(needsTheScript)))
+    !stage.mayReadTheDate && !UserFunctions.areIn(stage) &&
+    stage.plan.collectLeaves().forall(_.isInstanceOf[Placeholder]) &&
+    !has(needsTheProgram) && !(hasOwnJvmZone && has(mayAskForTheJvmZone))
+  }
+
+  /** A resident executor's JVM keeps its own zone, which Spark's legacy formatters use. */
+  private def mayAskForTheJvmZone(function: Expression): Boolean = function match {
+    case cast: Cast => cast.needsTimeZone
+    case _ => function.isInstanceOf[TimeZoneAwareExpression]
+  }
 
   /** Spark sets `binaryOutputStyle` as it prints a script's first result, so few scripts agree on it. */
-  private def needsTheScript(function: Expression): Boolean = function match {
+  private def needsTheProgram(function: Expression): Boolean = function match {
     case _: CsvToStructs | _: StructsToCsv | _: ToPrettyString => true
     case _: XmlToStructs | _: StructsToXml => true
     case _ => SandboxedFunctions.mayNeedFiles(function)

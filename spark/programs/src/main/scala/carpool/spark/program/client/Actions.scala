@@ -9,12 +9,14 @@ import scala.util.Using
 
 import carpool.link.Digest
 import carpool.metadata.spec.StoredFile
-import carpool.spark.plan.{Binder, Stage, ToHolders}
+import carpool.spark.plan.{Binder, RunOrder, Stage, ToHolders}
 import carpool.spark.plan.jobs.PlanRules
+import carpool.spark.plan.portable.PortableStage
 import carpool.spark.plan.rules.UserFunctions
+import carpool.spark.program.client.Actions.Query
 import carpool.spark.program.client.FileTables.Changes
 import carpool.spark.program.client.reads.{Locally, PartialReads}
-import carpool.spark.program.compat.{LocalProperties, SideEffects}
+import carpool.spark.program.compat.{LocalProperties, ProgramSettings, SideEffects}
 import carpool.spark.program.protocol.{Done, Records, Request}
 import carpool.spark.task.{BlockSource, Router, RowsBroadcast, Sampler}
 import org.apache.spark.{SparkContext, TaskContext}
@@ -118,7 +120,7 @@ private final class Actions(application: Application) extends Internals.Elsewher
   def publish(last: Stage, name: String, countsRows: Boolean): Seq[StoredFile] =
     asAction(last.plan.session.sparkContext) { action =>
       requireIntactFiles()
-      Using.resource(ship(last, changesUnder(last))) { stage =>
+      Using.resource(ship(last, queryOf(last))) { stage =>
         val files =
           perform(Request.Publish(stage.number, name), stage, action, isOutput = countsRows)
         action.throwIfCancelled() // The write has yet to deliver them.
@@ -147,64 +149,99 @@ private final class Actions(application: Application) extends Internals.Elsewher
   def withOneVersionOfFiles[T](actions: => T): T = new shipper.OneVersionOfFiles().apply(actions)
 
   /** Ships the stages that this one reads, and runs those whose rows its code must contain. */
-  def bind(stage: Stage): Stage.Bound = busy(bind(stage, changesUnder(stage)))
+  def bind(stage: Stage): Stage.Bound = busy(bind(stage, queryOf(stage)))
 
   /** Runs a stage of one partition, and gives its blocks. */
-  def fetch(from: Stage): Array[Byte] = fetch(from, changesUnder(from))
+  def fetch(from: Stage): Array[Byte] = fetch(from, queryOf(from))
 
   /** A stage's id says what its files held when its query was planned, which may be long ago. */
-  private def changesUnder(stage: Stage): Changes =
-    application.fileTables.changesTo(stage.lineage.flatMap(_.scans).map(_.snapshot))
+  private def queryOf(last: Stage): Query =
+    Query(last, application.fileTables.changesTo(last.lineage.flatMap(_.scans).map(_.snapshot)))
 
-  private def bind(stage: Stage, changes: Changes): Stage.Bound = stage.bind(new Binder {
+  private def bind(stage: Stage, query: Query): Stage.Bound = stage.bind(new Binder {
     override def rules = PlanRules
-    private val earlier = stage.inputs.map(input => input.id -> shipped(input, changes)).toMap
+    private val earlier = stage.inputs.map(input => input.id -> shipped(input, query)).toMap
     private val tables =
       stage.scans.flatMap(s => s.snapshot.chunks.map(_ -> s.snapshot)).toMap
 
-    // The host knows of the other tables from their chunks.
-    for (snapshot <- stage.scans.map(_.snapshot) if snapshot.chunks.isEmpty)
-      host(Request.ReadNothing(snapshot.table.name, snapshot.segmentIds.toList))
+    /** Only this process has the reader's plan, so it is the one to tell whether order matters. */
+    private val sortedBy = stage.inputs.map { input =>
+      val order = new RunOrder(input)
+      val isSorted = earlier(input.id).isSorted && order.isHarmlessTo(stage)
+      input.id -> (if (isSorted) order.columns else Nil)
+    }.toMap
+
+    reportEmptyScans(stage)
 
     override def chunk(file: StoredFile): BlockSource =
       new Wanted.Chunk(s"chunk ${file.digest}", tables(file), file)
 
     override def partition(from: Stage, partition: Int): BlockSource =
-      Wanted.partition(earlier(from.id), partition)
+      Wanted.partition(earlier(from.id), partition, sortedBy(from.id))
 
-    override def fetch(from: Stage): Array[Byte] = Actions.this.fetch(from, changes)
+    override def fetch(from: Stage): Array[Byte] = Actions.this.fetch(from, query)
   })
 
-  private def fetch(from: Stage, changes: Changes): Array[Byte] =
-    asAction(from.plan.session.sparkContext) { action =>
-      val stage = shipped(from, changes)
-      // A sample's rows are all computed again by the stage that is sampled.
-      val isSample = from.plan.isInstanceOf[Sampler]
-      val bytes =
-        holdingFiles(perform(Request.Run(stage.number), stage, action, isRehearsal = isSample))
+  /** The host knows of the other tables from their chunks. */
+  private def reportEmptyScans(stage: Stage): Unit =
+    for (snapshot <- stage.scans.map(_.snapshot) if snapshot.chunks.isEmpty)
+      host(Request.ReadNothing(snapshot.table.name, snapshot.segmentIds.toList))
+
+  private def fetch(from: Stage, query: Query): Array[Byte] = gathered(from, query) {
+    (stage, bytes) =>
       RowsBroadcast.requireSmall(bytes)
       blocksOf(stage, bytes).readAllBytes()
+  }
+
+  /** Runs a stage of one partition. `use` is given the size of its blocks. */
+  private def gathered[T](from: Stage, query: Query)(use: (Shipped, Long) => T): T =
+    asAction(from.plan.session.sparkContext) { action =>
+      val stage = shipped(from, query)
+      // A sample's rows are all computed again by the stage that is sampled.
+      val isSample = from.plan.isInstanceOf[Sampler]
+      use(
+        stage,
+        holdingFiles(perform(Request.Run(stage.number), stage, action, isRehearsal = isSample))
+      )
     }
 
-  private def shipped(stage: Stage, changes: Changes): Shipped = {
+  private def shipped(stage: Stage, query: Query): Shipped = {
     val sc = stage.plan.session.sparkContext
     val session =
       AddedFiles.isolatedSession(sc).filter(_ => stage.lineage.exists(UserFunctions.areIn))
-    val key = (stage.id, LocalProperties.of(sc).own, AddedFiles.of(sc), changes, session)
+    val key = (stage.id, LocalProperties.of(sc).own, AddedFiles.of(sc), query.changes, session)
     // A long query outlasts `recent`, and a second run of the stage could give it other rows.
     stage.runFor(key) {
       Option(recent.get(key)).getOrElse {
-        val asPlan = application.sharedWork.flatMap(_.handOver(stage)(shipped(_, changes)))
-        val fresh = asPlan.getOrElse(ship(stage, changes))
+        val fresh = asPlan(stage, query).getOrElse(ship(stage, query))
         recent.put(key, fresh)
         fresh
       }
     }
   }
 
-  private def ship(stage: Stage, changes: Changes): Shipped = shipper.ship(
+  /**
+   * Hands the host the stage's plan, which it can share, sample and keep. None if it needs code, as it
+   * does to read changed files in place.
+   */
+  private def asPlan(stage: Stage, query: Query): Option[Shipped] =
+    if (!application.launch.takesPlans || query.changes.nonEmpty) None
+    else
+      PortableStage.pack(stage, query.last).filter(_ => hostHoldsJoins(stage, query)).flatMap {
+        packed =>
+          reportEmptyScans(stage)
+          val readers = application.sharedWork.toSeq.flatMap(_.readersOf(stage))
+          shipper.shipPlan(stage, packed, packed.earlier.map(shipped(_, query)), readers)
+      }
+
+  /** Whoever compiles a join builds its table, and a program may have a larger heap than the host. */
+  private def hostHoldsJoins(stage: Stage, query: Query): Boolean =
+    !application.job.settings.containsKey(ProgramSettings.HeapKey) ||
+      stage.joined.forall(gathered(_, query)((_, bytes) => bytes <= Actions.MaxHostedBroadcastBytes))
+
+  private def ship(stage: Stage, query: Query): Shipped = shipper.ship(
     s"$stage",
-    bind(stage, changes),
+    bind(stage, query),
     stage.schema,
     stage.isDeterministic,
     holdsFunctions = UserFunctions.areIn(stage),
@@ -248,6 +285,12 @@ private object Actions {
    * the notebook's session in whose working folder its functions run.
    */
   private type Key = (Digest, Seq[(String, String)], Seq[(String, Path)], Changes, Option[String])
+
+  /** A query's last stage, and those of its tables whose files have changed since it was planned. */
+  private final case class Query(last: Stage, changes: Changes)
+
+  /** The host's heap surely holds a join's table whose blocks are no larger. */
+  private val MaxHostedBroadcastBytes = 4 << 20
 
   private val MaxRecentStages = 32
   private val IdleNanos = 5000000000L

@@ -18,16 +18,20 @@ private object Wanted {
       extends NamedSource(key)
       with Wanted
 
-  final class Partition(key: String, @transient val stage: Shipped, val partition: Int)
-      extends NamedSource(key)
+  final class Partition(
+      key: String,
+      @transient val stage: Shipped,
+      val partition: Int,
+      override val sortedBy: Seq[Int] = Nil
+  ) extends NamedSource(key)
       with Wanted
 
   /** [[Lineage]] finds the stage that holds it. */
   final class Cached(key: String, @transient val cache: Cache, val partition: Int)
       extends NamedSource(key)
 
-  def partition(stage: Shipped, index: Int): Partition =
-    new Partition(s"stage ${stage.id} $index", stage, index)
+  def partition(stage: Shipped, index: Int, sortedBy: Seq[Int] = Nil): Partition =
+    new Partition(s"stage ${stage.id} $index${sortedBy.map(" " + _).mkString}", stage, index, sortedBy)
 }
 
 /** What each partition of an RDD reads, back as far as its tables, shuffles and caches. */

@@ -1,12 +1,11 @@
 package carpool.spark.program.client
 
 import scala.collection.concurrent.TrieMap
-import scala.util.Try
 
 import carpool.link.Digest
 import carpool.spark.lake.ScriptPreview
 import carpool.spark.plan.{Shortcuts, Stage}
-import carpool.spark.plan.portable.{ForeseenScan, PortableStage, ScanForecast}
+import carpool.spark.plan.portable.{ForeseenScan, ScanForecast}
 import carpool.spark.program.protocol.Request
 import org.apache.spark.sql.classic.SparkSession
 import org.apache.spark.sql.execution.SparkPlan
@@ -15,7 +14,7 @@ import org.apache.spark.sql.execution.SparkPlan
  * A script's side of sharing shuffles with the other scripts of its night, and with later nights.
  * See journal/scripts-that-share.md. Thread-safe.
  */
-private final class SharedWork(host: HostLine, shipper: Shipper) {
+private final class SharedWork(host: HostLine) {
   private val readers = TrieMap.empty[Digest, Seq[String]]
 
   /** The processes that wait for it divide the night's scripts among them. */
@@ -38,13 +37,6 @@ private final class SharedWork(host: HostLine, shipper: Shipper) {
     sharing.shortcuts
   }
 
-  /**
-   * Hands the host the stage's plan. None if it must be given compiled code instead.
-   *
-   * @param shipped hands over a stage that this one needs
-   */
-  def handOver(stage: Stage)(shipped: Stage => Shipped): Option[Shipped] =
-    Try(PortableStage.pack(stage)).toOption.flatten.flatMap { packed =>
-      shipper.shipPlan(stage, packed, packed.earlier.map(shipped), readers.getOrElse(stage.id, Nil))
-    }
+  /** The jobs that are expected to read the stage, if it is shared. */
+  def readersOf(stage: Stage): Seq[String] = readers.getOrElse(stage.id, Nil)
 }

@@ -19,6 +19,7 @@ import carpool.spark.program.client.reads.OutsideFiles
 import carpool.spark.program.compat.{LocalProperties, ProgramSettings}
 import carpool.spark.program.protocol.{
   Code,
+  DefinedPlan,
   InputSpec,
   Read,
   Records,
@@ -45,6 +46,8 @@ import org.apache.spark.sql.types.StructType
 /**
  * A stage that the host knows. It keeps the data until this is closed, or is garbage. Until then it
  * may have to compute some again, from `earlier` and `tables`.
+ *
+ * @param isSorted whether code that cannot tell the order should read its partitions sorted
  */
 private final class Shipped(
     val number: Long,
@@ -53,7 +56,8 @@ private final class Shipped(
     @volatile private var earlier: Seq[Shipped],
     @volatile private var tables: Seq[Snapshot],
     val shown: ShownStage,
-    host: HostLine
+    host: HostLine,
+    val isSorted: Boolean = false
 ) extends AutoCloseable {
   private val forgetting = Shipped.forgetAfter(this, number, host)
 
@@ -159,7 +163,7 @@ private final class Shipper(host: HostLine, job: Job, standIns: () => RDD[_] => 
       val named = reads.map {
         case c: Wanted.Chunk =>
           c.key -> Read.Chunk(tables.indexOf(c.table), c.file.name, c.file.digest)
-        case p: Wanted.Partition => p.key -> Read.Partition(p.stage.number, p.partition)
+        case p: Wanted.Partition => p.key -> Read.Partition(p.stage.number, p.partition, p.sortedBy.toList)
       }
       InputSpec(pack(split), named.toMap)
     }
@@ -255,9 +259,10 @@ private final class Shipper(host: HostLine, job: Job, standIns: () => RDD[_] => 
     val number = numbers.incrementAndGet()
     val tables = packed.tables.map(jsonOf)
     host(Request.DefinePlan(number, packed.stage, tables, earlier.map(_.number), readers)).map {
-      id =>
-        val shown = new ShownStage(stage.plan.session.sparkContext, s"$stage", 0, Nil)
-        new Shipped(number, id, stage.partitions, earlier, packed.tables, shown, host)
+      case DefinedPlan(id, inputs, isSorted) =>
+        val context = stage.plan.session.sparkContext
+        val shown = new ShownStage(context, s"$stage", inputs, earlier.map(_.shown))
+        new Shipped(number, id, stage.partitions, earlier, packed.tables, shown, host, isSorted)
     }
   }
 

@@ -77,7 +77,7 @@ final class ProgramSettings(fixed: Map[String, String], tell: String => Unit) {
 }
 
 object ProgramSettings {
-  private val HeapKey = "spark.driver.memory"
+  val HeapKey = "spark.driver.memory"
   private val NeededByCarpool = "Carpool needs its own value to run the program on the pool"
 
   /** The SQL settings that keep the pool's values in a program. It may query files by their paths. */

@@ -21,6 +21,12 @@ trait Host {
   def claim(stage: Stage): Unit
   def release(stage: Stage): Unit
 
+  /** A claim that asks for the stage's kept runs to be sorted. False if it will have none. */
+  def claimSorted(stage: Stage): Boolean = {
+    claim(stage)
+    false
+  }
+
   /** Lets the nodes evict the rows of a claimed stage. They are made again if they are needed. */
   def demote(stage: Stage): Unit
 
@@ -41,6 +47,9 @@ trait Host {
 
   /** By input, the memos of a stage that has run. None if it left no map outputs. */
   def memos(stage: Stage): Seq[Array[Byte]]
+
+  /** What one run of each map has taken, for a stage that has run. */
+  def cpuSeconds(stage: Stage): Double = 0
 
   /** Some lines for the job's log. */
   def log(lines: String): Unit

@@ -6,9 +6,6 @@ import carpool.spark.plan.portable.ForeseenScan
 /** The scripts that one script may share shuffles with, itself included. Thread-safe. */
 trait Peers {
 
-  /** Part of the name of each stage that is handed over as a plan. Only those with the same share. */
-  def salt: String
-
   /** See the [[Request]]s of these names. */
   def nextToForesee(): Option[PeerScript]
   def foresaw(job: String, scans: Seq[ForeseenScan]): Unit

@@ -33,6 +33,7 @@ import com.google.common.cache.CacheBuilder
 import org.apache.spark.broadcast.Broadcast
 import org.apache.spark.carpool.{AttachedBroadcast, PackedValue}
 import org.apache.spark.carpool.core.Internals
+import org.apache.spark.scheduler.carpool.InputMetrics
 import org.apache.spark.sql.SparkSession
 import org.apache.spark.util.CollectionAccumulator
 
@@ -40,6 +41,7 @@ import org.apache.spark.util.CollectionAccumulator
  * Answers one application's requests, and remembers what the job's record needs. Thread-safe.
  *
  * @param salt part of the name of every stage that comes as code
+ * @param planSalt the same for the stages that come as plans. Programs with the same one share those.
  * @param peers present for a script that may share its stages
  */
 final class ProgramService(
@@ -48,6 +50,7 @@ final class ProgramService(
     job: Job,
     launch: Launch,
     salt: String,
+    planSalt: String = "",
     peers: Option[Peers] = None
 ) {
   private val sc = session.sparkContext
@@ -55,6 +58,9 @@ final class ProgramService(
 
   /** The numbers of the stages that are held until the job ends, since later statements may read them. */
   private val sharedNumbers = ConcurrentHashMap.newKeySet[Long]
+
+  /** The stages that came as plans, with their numbers, until the program has had their news. */
+  private val untoldPlans = TrieMap.empty[Stage, Long]
   private val holds = new StageHolds
   private val localData = new LocalData(ProgramService.MaxHeldBytes)
   private val leases = new HeldLeases
@@ -187,14 +193,30 @@ final class ProgramService(
 
   private def release(number: Long): Unit =
     for (stage <- Option(stages.remove(number)) if !sharedNumbers.remove(number)) {
+      untoldPlans -= stage
       host.release(stage)
       Some(stage).collect { case code: ShippedStage => localData.release(code.shippedId) }
     }
 
   private def done[A](stage: Stage)(run: Stage => A): Done[A] = {
     val value = run(stage)
-    val news = stage.lineage.collect { case each: ShippedStage => each.takeNews(host.memos(each)) }
-    Done(value, news.flatten)
+    val news = stage.lineage.flatMap {
+      case code: ShippedStage => code.takeNews(host.memos(code))
+      case plan => untoldPlans.remove(plan).map(StageNews(_, metricsOf(plan), updates = Nil))
+    }
+    Done(value, news)
+  }
+
+  /**
+   * Another job or an earlier night may have run the tasks of a plan. So each input is said to have
+   * read its chunks, and to have taken an equal part of the stage's time.
+   */
+  private def metricsOf(plan: Stage): Seq[(Int, Array[Byte])] = {
+    val inputs = plan.chunksRead
+    val cpuNanos = (host.cpuSeconds(plan) * 1e9 / inputs.size.max(1)).round
+    inputs.zipWithIndex.map { case (chunks, index) =>
+      index -> InputMetrics.ofScan(chunks.map(_.rows).sum, chunks.map(_.bytes).sum, cpuNanos).encoded
+    }
   }
 
   private def tableOf(json: Array[Byte]): Snapshot = {
@@ -204,24 +226,26 @@ final class ProgramService(
     snapshot
   }
 
-  private def definePlan(request: DefinePlan): Option[Digest] = {
+  private def definePlan(request: DefinePlan): Option[DefinedPlan] = {
     val DefinePlan(number, portable, tables, earlier, readers) = request
     val opened = Try {
       val own = once(s"session ${portable.settings}")(portable.newSession(session))
-      portable.open(own, tables.map(tableOf), earlier.map(stages.get), peers.get.salt)
+      portable.open(own, tables.map(tableOf), earlier.map(stages.get), planSalt)
     }
     for (failure <- opened.failed)
       host.log(redactor.redact(s"a stage is neither shared nor kept: ${Failures.explain(failure)}"))
     opened.toOption.map { stage =>
       holds.add(number, earlier)
-      if (readers.isEmpty) {
+      val isSorted = if (readers.isEmpty) {
         stages.put(number, stage)
-        host.claim(stage)
+        untoldPlans(stage) = number
+        if (portable.wantsSortedRuns) host.claimSorted(stage) else { host.claim(stage); false }
       } else {
         sharedNumbers.add(number)
         stages.put(number, peers.get.share(stage, readers))
+        false
       }
-      stage.id
+      DefinedPlan(stage.id, stage.chunksRead.size, isSorted)
     }
   }
 

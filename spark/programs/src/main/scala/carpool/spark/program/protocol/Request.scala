@@ -32,8 +32,8 @@ object Request {
   final case class Define(number: Long, stage: StageSpec) extends Request[Unit]
 
   /**
-   * Like [[Define]], for a stage that the host compiles itself. Gives the stage's id, or none if the
-   * host cannot use the plan.
+   * Like [[Define]], for a stage that the host compiles itself. Gives none if the host cannot
+   * use the plan.
    *
    * @param tables as JSON
    * @param readers the jobs that are expected to read it, if it is shared
@@ -44,7 +44,7 @@ object Request {
       tables: Seq[Array[Byte]],
       earlier: Seq[Long],
       readers: Seq[String]
-  ) extends Request[Option[Digest]]
+  ) extends Request[Option[DefinedPlan]]
 
   /** Gives one of its [[Peers]] whose shuffles nobody has looked at. [[Foresaw]] must follow. */
   case object NextToForesee extends Request[Option[PeerScript]]
@@ -109,6 +109,13 @@ object Request {
   final case class Print(bytes: Array[Byte]) extends Request[Unit]
 }
 
+/**
+ * @param id the host's name for the stage
+ * @param inputs how many tasks the program's listeners will hear of
+ * @param isSorted whether its kept runs are sorted, so that code may be compiled for that order
+ */
+final case class DefinedPlan(id: Digest, inputs: Int, isSorted: Boolean)
+
 /** With the news of the stage and of those before it. Each stage's is told once. */
 final case class Done[A](value: A, news: Seq[StageNews])
 
@@ -127,7 +134,7 @@ final case class Update(ids: IndexedSeq[Long], values: Array[Byte])
  * @param replay for a replay alone
  * @param functionSalt is the same only for the tries that resume each other's work
  * @param neededOutputs changes when a job that it needs has another result
- * @param hasPeers whether it may ask about its [[Peers]], and hand over plans
+ * @param hasPeers whether it may ask about its [[Peers]]
  * @param isNeeded whether another job needs this one, and so may read its output as a table
  * @param mayStay whether the host has use for the process afterwards: see [[Request.Finish]]
  */
@@ -160,6 +167,9 @@ final case class Launch(
 
   /** Whether it is the replay that makes a lost output again. Unlike the reference, it has no sandbox. */
   def isReplayOnPod: Boolean = replay.exists(_.folder.isEmpty)
+
+  /** The reference runs nothing but code, and so checks what a pod has made of the plans. */
+  def takesPlans: Boolean = !isReference || isReplayOnPod
 
   /** @param folder see [[ReplayInputs]] */
   def asReplayOf(complete: JobRecord, folder: Option[Path]): Launch = {
@@ -283,5 +293,7 @@ sealed trait Read extends Serializable
 
 object Read {
   final case class Chunk(table: Int, name: String, digest: Digest) extends Read
-  final case class Partition(stage: Long, partition: Int) extends Read
+
+  /** @param sortedBy the order that the code was compiled for. The host delivers it, or fails. */
+  final case class Partition(stage: Long, partition: Int, sortedBy: Seq[Int]) extends Read
 }

@@ -219,7 +219,7 @@ private object ShippedRDD {
         throw new StageFailure(
           FailureKind.JOB,
           redactor.redact(explain(e)),
-          Refusal.pack(e, redactor)
+          Failures.pack(e, redactor)
         )
     }
 

@@ -9,7 +9,7 @@ import carpool.metadata.spec.StoredFile
 import carpool.shuffle.tasks.Reruns
 import carpool.spark.common.Identified
 import carpool.spark.plan.{Binder, BroadcastCost, ChunkScan, Snapshot, Stage, StageScan, ToHolders}
-import carpool.spark.task.RowSource
+import carpool.spark.task.{PartitionSource, RowSource}
 import org.apache.spark.SparkContext
 import org.apache.spark.broadcast.Broadcast
 import org.apache.spark.carpool.PackedValue
@@ -81,9 +81,15 @@ final class ShippedStage(
 
   override def keepsPartitions: Boolean = spec.keepsPartitions
 
+  override def readsSorted(from: Digest): Boolean = isOnlyReadSorted.getOrElse(from, false)
+
+  private lazy val isOnlyReadSorted: Map[Digest, Boolean] = spec.inputs
+    .flatMap(_.reads.values.collect { case read: Read.Partition => read })
+    .groupMapReduce(read => earlier(read.stage).id)(_.sortedBy.nonEmpty)(_ && _)
+
   override def partitionsRead: Seq[Seq[(Digest, Int)]] = spec.inputs.map {
     _.reads.values.toSeq.collect {
-      case Read.Partition(stage, p) if ToHolders.of(earlier(stage)).isEmpty =>
+      case Read.Partition(stage, p, _) if ToHolders.of(earlier(stage)).isEmpty =>
         earlier(stage).id -> p
     }
   }
@@ -106,7 +112,11 @@ final class ShippedStage(
     val chunks = chunksByTable
     def sourceOf(read: Read): RowSource = read match {
       case Read.Chunk(table, name, digest) => binder.chunk(chunks(table)((name, digest)))
-      case Read.Partition(stage, partition) => binder.partition(earlier(stage), partition)
+      case Read.Partition(stage, partition, sortedBy) =>
+        binder.partition(earlier(stage), partition) match {
+          case source: PartitionSource => source.sorted(sortedBy)
+          case source => source.ensuring(_.sortedBy == sortedBy)
+        }
     }
     val inputs = spec.inputs.zipWithIndex.map { case (input, index) =>
       ShippedInput(index, packed.splits(index), input.reads.transform((_, read) => sourceOf(read)))

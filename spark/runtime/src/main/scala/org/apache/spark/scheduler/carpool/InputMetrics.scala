@@ -40,6 +40,11 @@ object InputMetrics {
   /** After the counters come the rows that the input gave, its time, and its CPU time. */
   val Bytes: Int = (Counters.size + 3) * java.lang.Long.BYTES
 
+  /** For an input that was not measured by itself, but is known to have read so much. */
+  def ofScan(rows: Long, bytes: Long, cpuNanos: Long): InputMetrics = new InputMetrics(
+    Array(rows, bytes).padTo(Counters.size + 1, 0L) :+ cpuNanos / 1000000 :+ cpuNanos
+  )
+
   def decode(bytes: Array[Byte]): InputMetrics = {
     val values = new Array[Long](Bytes / java.lang.Long.BYTES)
     ByteBuffer.wrap(bytes).asLongBuffer.get(values)
