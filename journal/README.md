@@ -156,6 +156,7 @@ mostly taken once, on a busy machine; [BENCHMARKS.md](../BENCHMARKS.md) has the 
 - [Working on a Hive metastore](metastore.md)
 - [Caching a lake](lake-cache.md)
 - [Scripts that share their shuffles](scripts-that-share.md)
+- [Every program hands over plans](programs-hand-over-plans.md)
 - [Streaming jobs](streaming.md)
 - [A save to a path that is whole](saving-to-paths.md)
 - [Writes that last, and are repeated only when allowed](lasting-writes.md)

@@ -3,9 +3,11 @@ package carpool.system.lake;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import carpool.system.harness.FileTree;
+import carpool.system.harness.Host;
 import carpool.system.harness.InjectsFaults;
 import carpool.system.harness.Meanwhile;
 import carpool.system.harness.Outcome;
+import carpool.system.harness.Parcels;
 import carpool.system.harness.Report;
 import carpool.system.harness.TestNode;
 import carpool.system.harness.TestPool;
@@ -73,6 +75,22 @@ class SharedScriptsTest {
 
     night("moving", "d1", "--no-share").succeeds();
     assertThat(most(pool.report(), "shared_by")).isEqualTo(1);
+  }
+
+  @Test
+  void aProgramKeepsItsRunsAndStillObservesItsRowsAndCatchesItsErrors() {
+    pool.load(Parcels.table(pool.oracle(), "parcels", 50_000, 0), 3);
+    Path program = Host.ROOT.resolve("system-tests/src/test/resources/programs/plans.py");
+    String query = "SELECT id, seal - lag(seal) OVER (PARTITION BY parcel ORDER BY id) FROM parcels";
+    Object[] arguments = {program, "--", query, pool.folder().root().resolve("gaps")};
+
+    for (int night = 0; night < 2; night++) {
+      assertThat(pool.carpool("run", arguments).succeeds().out())
+          .isEqualTo("50000 rows\nDIVIDE_BY_ZERO\n");
+    }
+
+    assertThat(most(pool.report().job("plans"), "kept_chunks")).isPositive();
+    pool.get("plans").assertIdenticalTo(pool.reference("plans"));
   }
 
   @Test
