@@ -4,7 +4,9 @@ import carpool.metadata.journal.KeptProgram;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
@@ -31,6 +33,8 @@ import java.util.stream.Stream;
  * @param script null unless it is an SQL script that a later try may resume
  * @param failedTries the latest {@link JobRecord#failedTries} of earlier runs under the job's name
  * @param clock null unless it runs in a retry
+ * @param indexesByQuery the indexes that its first queries of large tables were given. They stay
+ *     with its {@code functionSalt}, since they decide which stages a later try can reuse.
  * @param restoredFrom null unless a late retry has kept this run, whose output is then gone
  */
 public record ProgramState(
@@ -49,6 +53,7 @@ public record ProgramState(
     @JsonInclude(JsonInclude.Include.NON_NULL) ScriptProgress script,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> failedTries,
     @JsonInclude(JsonInclude.Include.NON_NULL) ClockUse clock,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, List<String>> indexesByQuery,
     @JsonInclude(JsonInclude.Include.NON_NULL) RunReceipt restoredFrom) {
   public static final ProgramState NONE =
       new ProgramState(
@@ -67,6 +72,7 @@ public record ProgramState(
           null,
           List.of(),
           null,
+          Map.of(),
           null);
 
   /** For a program that an older release began. That release did not record writes. */
@@ -76,6 +82,7 @@ public record ProgramState(
 
   private static final int MAX_STAGING_FOLDERS = 100;
   private static final int MAX_TRIES = 10;
+  private static final int MAX_INDEXED_QUERIES = 100;
   private static final int MAX_FAILED_TRIES = 100;
 
   /** The driver that started a try. */
@@ -120,6 +127,7 @@ public record ProgramState(
     tries = tries == null ? List.of() : List.copyOf(last(MAX_TRIES, tries));
     failedTries =
         failedTries == null ? List.of() : List.copyOf(last(MAX_FAILED_TRIES, failedTries));
+    indexesByQuery = indexesByQuery == null ? Map.of() : Map.copyOf(indexesByQuery);
     otherRuns = List.copyOf(otherRuns);
     stagingFolders = List.copyOf(stagingFolders);
   }
@@ -217,6 +225,7 @@ public record ProgramState(
         null,
         failedTries,
         null,
+        functionSalt.equals(salt) ? indexesByQuery : Map.of(),
         null);
   }
 
@@ -243,6 +252,14 @@ public record ProgramState(
 
   public ProgramState withClock(ClockUse use) {
     return edited(draft -> draft.clock = use);
+  }
+
+  public ProgramState withIndexes(String query, List<String> indexes) {
+    Map<String, List<String>> all = new HashMap<>(indexesByQuery);
+    if (all.size() < MAX_INDEXED_QUERIES) {
+      all.putIfAbsent(query, List.copyOf(indexes));
+    }
+    return edited(draft -> draft.indexesByQuery = all);
   }
 
   public ProgramState withRestoredFrom(RunReceipt receipt) {
@@ -288,6 +305,7 @@ public record ProgramState(
         draft.script,
         draft.failedTries,
         draft.clock,
+        draft.indexesByQuery,
         draft.restoredFrom);
   }
 
@@ -305,6 +323,7 @@ public record ProgramState(
     ScriptProgress script = script();
     List<String> failedTries = failedTries();
     ClockUse clock = clock();
+    Map<String, List<String>> indexesByQuery = indexesByQuery();
     RunReceipt restoredFrom = restoredFrom();
   }
 }

@@ -9,6 +9,7 @@ import scala.util.{Try, Using}
 
 import carpool.link.Threads
 import carpool.metadata.common.{Json, UserError}
+import carpool.metadata.index.{Demand, TableIndex}
 import carpool.metadata.jobs.{ApplicationSpec, Decisions, JobRecord, Output, ProgramState, Redactor}
 import carpool.metadata.journal.Recomputation
 import carpool.metadata.membership.DriverAddress
@@ -24,11 +25,10 @@ import carpool.spark.program.protocol.{
   Launch,
   NodeFault,
   OutputSpool,
-  PeerScript,
   ProgramChild,
   ProgramService
 }
-import carpool.spark.stage.{ReplicaLocator, StageOptions, StageRuns}
+import carpool.spark.stage.{KeptStage, ReplicaLocator, StageOptions, StageRuns}
 import org.apache.spark.scheduler.carpool.PinnedCluster
 
 /** One try at an application: from the start of its process to an output that is fit to commit. */
@@ -38,8 +38,7 @@ private[spark] final class ApplicationRun(
     record: JobRecord,
     decided: Decisions,
     stageOptions: StageOptions,
-    priority: Int,
-    group: Option[ScriptGroup]
+    priority: Int
 ) extends HostedRun(
       podContext,
       runs,
@@ -53,12 +52,6 @@ private[spark] final class ApplicationRun(
   private val tryId = UUID.randomUUID.toString.replace("-", "")
   private val mandate = podContext.attempt.mandate(name, tryId)
   private val ended = Promise[Unit]()
-
-  private val peers = group.map { it =>
-    val spec = ApplicationSpec.of(record.job)
-    it.join(PeerScript(name, spec.main, spec.sql), host.hold)
-  }
-  output.onComplete(_ => peers.foreach(_.leave()))(ExecutionContext.parasitic)
 
   private lazy val ticket =
     podContext.programPlaces.enqueue(record, priority)(() => podContext.nodesWithExecutors)
@@ -87,15 +80,22 @@ private[spark] final class ApplicationRun(
     Some(mandate),
     functionSalt = functionSalt,
     neededOutputs = record.identity.neededOutputs.asScala.toSeq.sorted.mkString,
-    hasPeers = peers.nonEmpty,
     isNeeded = stageOptions.isNeeded,
     mayStay = mayStay
   )
   private lazy val programService =
-    new ProgramService(podContext.session, host, job, launch, s"${decided.salt} $name", planSalt, peers)
+    new ProgramService(podContext.session, host, job, launch, s"${decided.salt} $name", planSalt, indexes)
 
   /** Jobs that may share kept runs may share the stages that they hand over as plans too. */
   private def planSalt = s"${decided.salt} plans ${stageOptions.keeping.fold(name)(_.scope)}"
+
+  private def indexes: Seq[Demand] => Seq[TableIndex] =
+    if (!KeptStage.isOn || !stageOptions.keeping.exists(_.scope.isEmpty)) _ => Nil
+    else {
+      val journal = launch.mandate.filter(_ => !ApplicationSpec.isServer(job)).map(podContext.pool.journal.under)
+      val record = journal.map(it => (change: ProgramState => ProgramState) => it.update(change(_)): Unit)
+      new ProgramIndexes(podContext.pool.indexes, found, record).serving
+    }
 
   /** A server that starts again resumes nothing: its queries are new ones. */
   private def functionSalt =

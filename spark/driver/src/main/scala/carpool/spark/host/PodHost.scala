@@ -76,11 +76,6 @@ private[spark] final class PodHost(
     Future.successful(runs.claim(Seq(stage), _ => options))
   }
 
-  /** Claims a stage until the job ends, unless it has ended or has the stage. It does not block. */
-  def hold(stage: Stage): Unit = podContext.loop.execute { () =>
-    if (!isClosed && claimed.add(stage)) runs.claim(Seq(stage), _ => stageOptions)
-  }
-
   /** A stage that a later try could reuse is only deleted when the job completes. */
   override def release(stage: Stage): Unit = await {
     val unused = letGo(stage, keepData = false)

@@ -41,7 +41,7 @@ private[spark] object ProcessKind {
     ProcessKind(shape, Map.empty, Nil, NodeJars(Nil))
 
   /** Those of a job's files that may bring classes or settings. */
-  def classPathOf(files: Seq[StoredFile]): Seq[(String, Digest)] =
+  private def classPathOf(files: Seq[StoredFile]): Seq[(String, Digest)] =
     files.collect { case file if Workspace.isOnClassPath(file.name) => file.name -> file.digest }
 
   /** None if it needs a new process. Only a script can take over another job's classes. */

@@ -10,7 +10,7 @@ import carpool.metadata.jobs.{Decisions, JobRecord, Night, Preparation, Redactor
 import carpool.metadata.journal.CrashMarkers.Phase
 import carpool.planner.Prices
 import carpool.spark.common.RedactedConsole
-import carpool.spark.host.{ApplicationRun, ProgramTries, ScriptGroup}
+import carpool.spark.host.{ApplicationRun, ProgramTries}
 import carpool.spark.kept.DroppedTables
 import carpool.spark.plan.jobs.JobPlan
 import carpool.spark.stage._
@@ -214,8 +214,6 @@ final class NightRunner(podContext: NightContext) {
       prices <- pricesFor(jobs, bytesToRead = 0)
       suspicion <- crashLoopGuard.suspicions(Phase.RUNNING)
     } yield {
-      val decided = jobs.zip(tries).collect { case (job, Success(its)) => job.record.job -> its }
-      val groups = ScriptGroup.of(decided, night.share)
       jobs.zip(tries).foreach {
         case (job, Failure(failure)) => until(job, job.fail(failure))
         case (job, Success(decisions)) =>
@@ -238,8 +236,7 @@ final class NightRunner(podContext: NightContext) {
               job.record,
               decisions,
               stageOptions,
-              job.priority,
-              groups.get(job.name)
+              job.priority
             )
           )
       }

@@ -8,6 +8,7 @@ import org.apache.spark.sql.catalyst.plans.physical.{HashPartitioning, RangePart
 import org.apache.spark.sql.execution._
 import org.apache.spark.sql.execution.aggregate.BaseAggregateExec
 import org.apache.spark.sql.execution.joins.BroadcastHashJoinExec
+import org.apache.spark.sql.execution.python.BatchEvalPythonExec
 import org.apache.spark.sql.types._
 
 /**
@@ -98,6 +99,8 @@ private object RunOrder {
             }
             effect(same, rest)
           case _: FilterExec | _: GenerateExec | _: StableSortExec => passedOn
+          // It calls a function with one row at a time. A pandas function would see its batches.
+          case _: BatchEvalPythonExec => passedOn
           // Its other side is a broadcast, and it leaves the rows of this one in their order.
           case _: BroadcastHashJoinExec => passedOn
           case _ => Changes

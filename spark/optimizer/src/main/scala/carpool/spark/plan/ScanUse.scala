@@ -8,6 +8,7 @@ import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.execution._
 import org.apache.spark.sql.execution.aggregate.HashAggregateExec
 import org.apache.spark.sql.execution.exchange.{ENSURE_REQUIREMENTS, ShuffleExchangeExec}
+import org.apache.spark.sql.execution.python.BatchEvalPythonExec
 import org.apache.spark.sql.execution.window.{Partial, WindowGroupLimitExec}
 
 /**
@@ -129,7 +130,7 @@ private[plan] object ScanUse extends PredicateHelper {
 
   def scanUnder(plan: SparkPlan): Option[ChunkScan] = plan match {
     case scan: ChunkScan => Some(scan)
-    case _: ProjectExec | _: FilterExec | _: ExpandExec
+    case _: ProjectExec | _: FilterExec | _: ExpandExec | _: BatchEvalPythonExec
         if plan.expressions.forall(_.deterministic) =>
       scanUnder(plan.children.head)
     case _ => None

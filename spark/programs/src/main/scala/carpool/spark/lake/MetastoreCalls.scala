@@ -26,13 +26,6 @@ object MetastoreCalls {
       Interception.around(patch)(handle)
 
   private def handle(call: Call): AnyRef = Metastore.current.fold(call.proceed()) { metastore =>
-    // A function brings its jars into this process.
-    if (
-      ScriptPreview.isOn && (Changes.matches(
-        call.method.getName
-      ) || call.method.getName == "getFunction")
-    )
-      throw new IllegalStateException(s"a preview must not call ${call.method.getName}")
     try
       mindingRenames(call, metastore) {
         if (!Changes.matches(call.method.getName)) checked(call.proceed())

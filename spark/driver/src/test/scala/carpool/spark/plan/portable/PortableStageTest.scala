@@ -5,11 +5,15 @@ import java.nio.file.Files
 import scala.collection.mutable
 
 import carpool.link.Digest
+import carpool.metadata.index.TableIndex
 import carpool.metadata.jobs.SparkSettings
 import carpool.spark.adaptive.LocalJobs
 import carpool.spark.plan._
-import carpool.spark.plan.jobs.{AdaptivePlanner, JobPlan, PlanRules}
+import carpool.spark.plan.jobs.{AdaptivePlanner, JobCatalog, JobPlan, PlanRules}
+import carpool.spark.plan.sharing.Indexes
+import org.apache.spark.sql.DataFrame
 import org.apache.spark.sql.execution.SparkPlan
+import org.apache.spark.sql.functions.{col, expr, udf}
 import org.junit.jupiter.api.Assertions._
 import org.junit.jupiter.api.{AfterAll, Test, TestInstance}
 
@@ -26,6 +30,8 @@ class PortableStageTest {
   private val Gaps =
     "SELECT id, id - lag(id) OVER (PARTITION BY bus ORDER BY id) FROM trips WHERE stop > 1"
   private val Takings = "SELECT id, sum(fare) OVER (PARTITION BY bus ORDER BY id) FROM trips"
+
+  private val NotAnsi = Map("spark.sql.ansi.enabled" -> "false")
 
   @AfterAll def stop(): Unit = jobs.close()
 
@@ -51,14 +57,15 @@ class PortableStageTest {
     jobs.newReference().fetch(new StageCutter(PlanRules, "", _ => None).gather(last)).toSeq
   }
 
-  private def sharing(
-      sql: String,
-      forecast: Seq[ForeseenScan],
-      settings: Map[String, String] = Map.empty
-  ) = {
+  private def onIndex(sql: String, settings: Map[String, String]): Stage = {
     val query = queryOf(sql, settings)
-    val sharing = ScanForecast.sharing(query, sql, forecast)
-    query.session.withActive(JobPlan.stagesOf(query, sql, sharing.shortcuts)) -> sharing.readers
+    query.session.withActive {
+      val physical = PlanRules.beforeCutting(query)
+      val demand = Indexes.demands("job", physical).head
+      val columns = java.util.List.copyOf(demand.widths.keySet)
+      val index = TableIndex.founded(demand.table, demand.key, demand.routing, columns, 0)
+      JobPlan.stagesOf(query, sql, Indexes.shortcuts(physical, Seq(index), sql))
+    }
   }
 
   @Test def theDriversStagesGiveTheScriptsBytes(): Unit = for {
@@ -143,29 +150,33 @@ class PortableStageTest {
     assertThrows(classOf[java.io.InvalidClassException], () => PlanCodec.decode[AnyRef](foreign))
   }
 
-  @Test def queriesThatArePlannedApartArriveAtOneStageAndKeepTheirBytes(): Unit = {
-    val forecast =
-      ScanForecast.of("gaps", queryOf(Gaps)) ++ ScanForecast.of("takings", queryOf(Takings))
-    val ids = for (sql <- Seq(Gaps, Takings)) yield {
-      val (last, readers) = sharing(sql, forecast)
-      assertEquals(Seq("gaps", "takings"), readers(last.inputs.head.id))
-      assertEquals(bytesOf(jobs.plan(sql, Map.empty).stages.plan), bytesOf(last.plan))
-      inDriver(last.inputs.head).id
+  @Test def queriesThatArePlannedApartArriveAtOneIndexStageAndKeepTheirBytes(): Unit = {
+    val ids = for ((sql, settings) <- Seq(Gaps -> Map.empty[String, String], Takings -> NotAnsi)) yield {
+      val last = onIndex(sql, settings)
+      assertEquals(bytesOf(jobs.plan(sql, settings).stages.plan), bytesOf(last.plan))
+      assertInstanceOf(classOf[IndexStage], inDriver(last.inputs.head)).id
     }
     assertEquals(ids.head, ids.last)
   }
 
-  @Test def aQueryThatIsNotAsForeseenHasAStageOfItsOwn(): Unit = {
-    val forecast =
-      Seq(Gaps, Gaps.replace("> 1", "> 2")).flatMap(sql => ScanForecast.of(sql, queryOf(sql)))
-    def shares(sql: String, settings: (String, String)*) = {
-      val (last, readers) = sharing(sql, forecast, settings.toMap)
-      readers.contains(last.inputs.head.id)
+  @Test def aFunctionRunsAboveAnIndexUnlessItCountsOrWouldRunTwice(): Unit = {
+    val count = jobs.session.sparkContext.longAccumulator
+    def readsTheIndex(function: Long => Long)(query: DataFrame => DataFrame) = {
+      val session = jobs.plan(Gaps).physical.session
+      val rows = session
+        .table("trips")
+        .select(col("bus"), udf(function).apply(col("id")).as("n"))
+        .withColumn("total", expr("sum(n) OVER (PARTITION BY bus ORDER BY n)"))
+      session.withActive {
+        val stored = JobCatalog.withStoredTables(query(rows).queryExecution.analyzed)
+        val planned = session.sessionState.executePlan(stored).executedPlan
+        val physical = PlanRules.beforeCutting(planned)
+        Indexes.demands("job", physical).nonEmpty
+      }
     }
-    assertTrue(shares(Gaps))
-    assertFalse(shares(Gaps.replace("> 1", "> 0")))
-    assertFalse(shares(Gaps.replace("SELECT id,", "SELECT route,")))
-    assertFalse(shares(Gaps, "spark.sql.shuffle.partitions" -> "3"))
-    assertFalse(shares(Gaps, "spark.sql.ansi.enabled" -> "false"))
+    assertTrue(readsTheIndex(_ + 1)(identity))
+    assertFalse(readsTheIndex(id => { count.add(1); id })(identity))
+    assertFalse(readsTheIndex(_ + 1)(_.orderBy("total")))
+    assertFalse(readsTheIndex(_ + 1)(rows => rows.union(rows)))
   }
 }

@@ -2,6 +2,7 @@ package carpool.spark.plan.portable
 
 import scala.util.Try
 
+import carpool.metadata.index.TableIndex
 import carpool.metadata.jobs.SparkSettings
 import carpool.spark.common.Settings
 import carpool.spark.plan._
@@ -22,6 +23,7 @@ import org.apache.spark.sql.internal.SQLConf
  * @param fingerprint the driver's plan must have the same, or something was lost on the way
  * @param isBroadcast whether every node should be sent its rows. Code brings its own copy of those.
  * @param wantsSortedRuns whether the readers in its query would gain if its kept runs were sorted
+ * @param index present if it is an [[IndexStage]]
  */
 final case class PortableStage(
     plan: Array[Byte],
@@ -29,7 +31,8 @@ final case class PortableStage(
     settings: Seq[(String, String)],
     isSpreadOnPurpose: Boolean,
     isBroadcast: Boolean,
-    wantsSortedRuns: Boolean
+    wantsSortedRuns: Boolean,
+    index: Option[TableIndex]
 ) {
   import PortableStage._
 
@@ -50,10 +53,15 @@ final case class PortableStage(
   def open(session: SparkSession, tables: Seq[Snapshot], earlier: Seq[Stage], salt: String): Stage =
     session.withActive {
       val parts = PlanCodec.decode[Parts](PlanCodec.Encoded(plan, tables, earlier))
-      require(parts.fingerprint(earlier) == fingerprint, "its plan has changed on the way")
       // Those who share a stage share its runs too, so they must agree on their order.
       val own = if (wantsSortedRuns) s"$salt sorted" else salt
-      new Stage(parts.plan, parts.partitioning, parts.sample, own, isSpreadOnPurpose, isBroadcast)
+      val stage = (index, parts.plan) match {
+        case (Some(it), scan: ChunkScan) => IndexStage.of(it, scan.snapshot, salt).fold(sys.error, identity)
+        case _ =>
+          new Stage(parts.plan, parts.partitioning, parts.sample, own, isSpreadOnPurpose, isBroadcast)
+      }
+      require(partsOf(stage).fingerprint(earlier) == fingerprint, "its plan has changed on the way")
+      stage
     }
 }
 
@@ -82,6 +90,8 @@ object PortableStage {
     }
   }
 
+  private def partsOf(stage: Stage) = Parts(stage.plan, stage.partitioning, stage.sample)
+
   /** Settings that are of no concern to a stage that is already planned, and that touches no files. */
   private val NotOfStages =
     ("spark\\.sql\\.(adaptive|autoBroadcastJoinThreshold|broadcastTimeout|" +
@@ -95,18 +105,20 @@ object PortableStage {
    * @param query the last stage of its query
    */
   def pack(stage: Stage, query: Stage): Option[Packed] =
-    Some(Parts(stage.plan, stage.partitioning, stage.sample))
+    Some(partsOf(stage))
       .filter(_ => isPortable(stage))
       .flatMap(parts => Try(parts -> PlanCodec.encode(parts)).toOption)
       .map { case (parts, PlanCodec.Encoded(bytes, tables, earlier)) =>
         def readers(by: Stage => Seq[Stage]) = query.lineage.filter(by(_).exists(_.id == stage.id))
+        val index = Some(stage).collect { case it: IndexStage => it.index }
         val portable = PortableStage(
           bytes,
           parts.fingerprint(earlier),
-          settingsOf(stage.plan.session),
+          if (index.isEmpty) settingsOf(stage.plan.session) else Nil,
           stage.isSpreadOnPurpose,
           stage.isBroadcast && readers(_.joined).forall(isPortable),
-          stage.scans.nonEmpty && new RunOrder(stage).suits(readers(_.inputs))
+          index.nonEmpty || stage.scans.nonEmpty && new RunOrder(stage).suits(readers(_.inputs)),
+          index
         )
         Packed(portable, tables, earlier)
       }
@@ -115,7 +127,7 @@ object PortableStage {
    * Those that could change what a stage's tasks compute, or how. A program that has unset one of
    * the pool's has Spark's default, which the driver's session would not have.
    */
-  private[portable] def settingsOf(session: SparkSession): Seq[(String, String)] = {
+  private def settingsOf(session: SparkSession): Seq[(String, String)] = {
     val free = Settings.Free.map(key => key -> session.conf.get(key))
     (session.conf.getAll ++ free).toList.sorted.filter { case (key, _) =>
       key == DisabledRules.Key || key.startsWith("spark.sql.") && SettingsRegistry.hasSql(key) &&
@@ -128,7 +140,7 @@ object PortableStage {
     def has(kind: Expression => Boolean) =
       (stage.plan.flatMap(_.expressions) ++ keys).exists(_.exists(kind))
     val hasOwnJvmZone = stage.plan.session.conf.getOption(SparkSettings.JVM_TIME_ZONE).nonEmpty
-    stage.getClass == classOf[Stage] && stage.partitioning.nonEmpty && stage.mayBeSampled &&
+    (stage.getClass == classOf[Stage] || stage.isInstanceOf[IndexStage]) && stage.partitioning.nonEmpty && stage.mayBeSampled &&
     !stage.mayReadTheDate && !UserFunctions.areIn(stage) &&
     stage.plan.collectLeaves().forall(_.isInstanceOf[Placeholder]) &&
     !has(needsTheProgram) && !(hasOwnJvmZone && has(mayAskForTheJvmZone))

@@ -9,7 +9,6 @@ import scala.util.control.NonFatal
 import carpool.link.Digest
 import carpool.metadata.catalog.LakeUse
 import carpool.metadata.common.UserError
-import carpool.spark.lake.ScriptPreview
 import carpool.spark.load.ChunkRecipe
 import carpool.spark.plan.{Snapshot, StoredTable}
 import org.apache.hadoop.conf.Configuration
@@ -121,7 +120,7 @@ final class LakeCache(
       table: Candidate,
       place: ScanPlace
   ): Option[LogicalPlan] = {
-    def mayPay = job.cachesUnlisted && !ScriptPreview.isOn && place.isShuffled && table.isLarge()
+    def mayPay = job.cachesUnlisted && place.isShuffled && table.isLarge()
     def attempt(isAsked: Boolean) =
       try fromCopy(session, table, place, isAsked)
       catch {
@@ -129,7 +128,6 @@ final class LakeCache(
           val reason = Option(obstacle.getMessage)
             .flatMap(_.linesIterator.nextOption())
             .getOrElse(s"$obstacle")
-          if (!ScriptPreview.isOn)
             job.note(s"${table.title} was read in place, and not from the cache: $reason")
           None
       }
@@ -180,7 +178,7 @@ final class LakeCache(
     (isAsked || bytes >= MinUnlistedBytes && !place.mayBePrunedBy(scan.prunedAtRunTimeBy)) && {
       val cover = store.coverOf(scan)
       val nowMillis = System.currentTimeMillis
-      val read = Option.when(place.isShuffled && !ScriptPreview.isOn) {
+      val read = Option.when(place.isShuffled) {
         val query = Piece.hashOf(s"${job.run} ${place.outline}")
         new LakeUse.Read(query, (bytes * place.share).round, place.share, nowMillis)
       }

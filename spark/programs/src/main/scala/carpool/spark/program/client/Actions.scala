@@ -230,8 +230,7 @@ private final class Actions(application: Application) extends Internals.Elsewher
       PortableStage.pack(stage, query.last).filter(_ => hostHoldsJoins(stage, query)).flatMap {
         packed =>
           reportEmptyScans(stage)
-          val readers = application.sharedWork.toSeq.flatMap(_.readersOf(stage))
-          shipper.shipPlan(stage, packed, packed.earlier.map(shipped(_, query)), readers)
+          shipper.shipPlan(stage, packed, packed.earlier.map(shipped(_, query)))
       }
 
   /** Whoever compiles a join builds its table, and a program may have a larger heap than the host. */

@@ -78,7 +78,6 @@ private final class Application(inherited: Option[(Job, Workspace)]) {
   val fileTables = new FileTables(this)
   val lakeCache: LakeCache = new CacheUser(this).newCache()
   val shipper = new Shipper(host, job, () => fileTables.standIns())
-  val sharedWork: Option[SharedWork] = Option.when(launch.hasPeers)(new SharedWork(host))
   val actions = new Actions(this)
   private val outputs = new Outputs(this)
   val writes = new Writes(this, outputs)

@@ -5,6 +5,7 @@ import java.util.UUID
 import carpool.spark.plan.{ChunkScan, Recursion, Shortcuts, Stage}
 import carpool.spark.plan.exchanges.{QueryUse, Replies}
 import carpool.spark.plan.jobs.{AdaptivePlanner, Choices, JobPlan, PlanRules}
+import carpool.spark.program.client.reads.IndexReads
 import carpool.spark.program.protocol.Request
 import org.apache.spark.sql.catalyst.plans.physical.HashPartitioning
 import carpool.spark.plan.rules.UserFunctions
@@ -80,23 +81,35 @@ private final case class PoolExec(@transient query: SparkPlan, isWritten: Boolea
     def planOf(level: LogicalPlan) =
       PoolExec.inside(session.sessionState.executePlan(level).executedPlan)
     val recursion = new Recursion(PlanRules, salt, planOf, Application.current.actions.fetch)
-    val shortcuts =
-      Application.current.sharedWork
-        .fold[Shortcuts](Shortcuts.Absent)(_.shortcutsFor(withExchanges, salt))
-    session.withActive(JobPlan.stagesOf(recursion.unroll(withExchanges), salt, shortcuts))
+    session.withActive {
+      val shortcuts = indexReads(salt)
+      JobPlan.stagesOf(recursion.unroll(withExchanges), salt, shortcuts)
+    }
   }
+
+  /** Files that have changed are read in place, and so have no index. */
+  private def indexReads(salt: String): Shortcuts = {
+    val application = Application.current
+    IndexReads.of(application.job.name, withExchanges, salt) { demands =>
+      if (!application.launch.takesPlans || hasChangedFiles) Nil
+      else application.host(Request.AskForIndexes(demands))
+    }
+  }
+
+  private def hasChangedFiles: Boolean = Application.current.fileTables
+    .changesTo(query.collect { case scan: ChunkScan => scan.snapshot })
+    .nonEmpty
 
   /**
    * The query with Carpool's exchanges. It keeps no reply if its files have changed, since a reply needs
    * the very chunks that the request came from. No rule may ask that, for the asking can fail.
    */
   @transient lazy val withExchanges: SparkPlan = {
-    def tables = query.collect { case scan: ChunkScan => scan.snapshot }
     val use = QueryUse(isOnlySaved = isWritten, isObserved = children.nonEmpty)
     val planned = session.withActive(PlanRules.exchanges(query, use))
     Replies
       .originalOf(planned)
-      .filter(_ => Application.current.fileTables.changesTo(tables).nonEmpty)
+      .filter(_ => hasChangedFiles)
       .getOrElse(planned)
   }
 

@@ -253,12 +253,11 @@ private final class Shipper(host: HostLine, job: Job, standIns: () => RDD[_] => 
   def shipPlan(
       stage: Stage,
       packed: PortableStage.Packed,
-      earlier: Seq[Shipped],
-      readers: Seq[String]
+      earlier: Seq[Shipped]
   ): Option[Shipped] = {
     val number = numbers.incrementAndGet()
     val tables = packed.tables.map(jsonOf)
-    host(Request.DefinePlan(number, packed.stage, tables, earlier.map(_.number), readers)).map {
+    host(Request.DefinePlan(number, packed.stage, tables, earlier.map(_.number))).map {
       case DefinedPlan(id, inputs, isSorted) =>
         val context = stage.plan.session.sparkContext
         val shown = new ShownStage(context, s"$stage", inputs, earlier.map(_.shown))

@@ -54,7 +54,7 @@ object Channel {
 
   private val Classes = "carpool.spark.program.protocol.*;carpool.link.Digest;" +
     "org.apache.spark.carpool.JvmState;" +
-    "carpool.spark.plan.portable.PortableStage;carpool.spark.plan.portable.ForeseenScan;" +
+    "carpool.spark.plan.portable.PortableStage;carpool.metadata.index.*;" +
     "carpool.metadata.spec.StoredFile;carpool.metadata.jobs.FencingToken;carpool.shuffle.tasks.Reruns;" +
     "scala.*;scala.util.*;scala.runtime.*;scala.collection.**;java.lang.*;java.util.*;java.net.*"
 }

@@ -14,6 +14,7 @@ import scala.util.Try
 import carpool.link.Digest
 import carpool.metadata.catalog.Table
 import carpool.metadata.common.{Json, Names}
+import carpool.metadata.index.{Demand, TableIndex}
 import carpool.metadata.jobs.{
   ApplicationSpec,
   Job,
@@ -42,7 +43,7 @@ import org.apache.spark.util.CollectionAccumulator
  *
  * @param salt part of the name of every stage that comes as code
  * @param planSalt the same for the stages that come as plans. Programs with the same one share those.
- * @param peers present for a script that may share its stages
+ * @param indexes answers [[Request.AskForIndexes]]
  */
 final class ProgramService(
     session: SparkSession,
@@ -51,13 +52,10 @@ final class ProgramService(
     launch: Launch,
     salt: String,
     planSalt: String = "",
-    peers: Option[Peers] = None
+    indexes: Seq[Demand] => Seq[TableIndex] = _ => Nil
 ) {
   private val sc = session.sparkContext
   private val stages = new ConcurrentHashMap[Long, Stage]
-
-  /** The numbers of the stages that are held until the job ends, since later statements may read them. */
-  private val sharedNumbers = ConcurrentHashMap.newKeySet[Long]
 
   /** The stages that came as plans, with their numbers, until the program has had their news. */
   private val untoldPlans = TrieMap.empty[Stage, Long]
@@ -100,9 +98,7 @@ final class ProgramService(
       holds.add(number, spec.earlier)
       host.claim(stage)
     case plan: DefinePlan => definePlan(plan)
-    case NextToForesee => peers.get.nextToForesee()
-    case Foresaw(peer, scans) => peers.get.foresaw(peer, scans)
-    case Forecast => peers.get.forecast()
+    case AskForIndexes(demands) => indexes(demands)
     case Run(number, mostBytes) => done(stages.get(number))(host.run(_, mostBytes, cancelled))
     case Stretch(number, from) => host.stretch(stages.get(number), from)
     case Stow(bytes) =>
@@ -188,11 +184,10 @@ final class ProgramService(
     workspaces.clear()
   }
 
-  private def demote(number: Long): Unit =
-    for (stage <- Option(stages.get(number)) if !sharedNumbers.contains(number)) host.demote(stage)
+  private def demote(number: Long): Unit = Option(stages.get(number)).foreach(host.demote)
 
   private def release(number: Long): Unit =
-    for (stage <- Option(stages.remove(number)) if !sharedNumbers.remove(number)) {
+    for (stage <- Option(stages.remove(number))) {
       untoldPlans -= stage
       host.release(stage)
       Some(stage).collect { case code: ShippedStage => localData.release(code.shippedId) }
@@ -227,7 +222,7 @@ final class ProgramService(
   }
 
   private def definePlan(request: DefinePlan): Option[DefinedPlan] = {
-    val DefinePlan(number, portable, tables, earlier, readers) = request
+    val DefinePlan(number, portable, tables, earlier) = request
     val opened = Try {
       val own = once(s"session ${portable.settings}")(portable.newSession(session))
       portable.open(own, tables.map(tableOf), earlier.map(stages.get), planSalt)
@@ -236,15 +231,10 @@ final class ProgramService(
       host.log(redactor.redact(s"a stage is neither shared nor kept: ${Failures.explain(failure)}"))
     opened.toOption.map { stage =>
       holds.add(number, earlier)
-      val isSorted = if (readers.isEmpty) {
-        stages.put(number, stage)
-        untoldPlans(stage) = number
+      stages.put(number, stage)
+      untoldPlans(stage) = number
+      val isSorted =
         if (portable.wantsSortedRuns) host.claimSorted(stage) else { host.claim(stage); false }
-      } else {
-        sharedNumbers.add(number)
-        stages.put(number, peers.get.share(stage, readers))
-        false
-      }
       DefinedPlan(stage.id, stage.chunksRead.size, isSorted)
     }
   }

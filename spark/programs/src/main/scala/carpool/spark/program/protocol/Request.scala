@@ -7,10 +7,11 @@ import scala.jdk.CollectionConverters._
 
 import carpool.link.Digest
 import carpool.metadata.common.Json
+import carpool.metadata.index.{Demand, TableIndex}
 import carpool.metadata.jobs.{FencingToken, JobRecord, ProgramReads}
 import carpool.metadata.spec.StoredFile
 import carpool.shuffle.tasks.Reruns
-import carpool.spark.plan.portable.{ForeseenScan, PortableStage}
+import carpool.spark.plan.portable.PortableStage
 import org.apache.spark.carpool.JvmState
 
 /** What an application asks of its host. `A` is the answer. */
@@ -36,23 +37,16 @@ object Request {
    * use the plan.
    *
    * @param tables as JSON
-   * @param readers the jobs that are expected to read it, if it is shared
    */
   final case class DefinePlan(
       number: Long,
       stage: PortableStage,
       tables: Seq[Array[Byte]],
-      earlier: Seq[Long],
-      readers: Seq[String]
+      earlier: Seq[Long]
   ) extends Request[Option[DefinedPlan]]
 
-  /** Gives one of its [[Peers]] whose shuffles nobody has looked at. [[Foresaw]] must follow. */
-  case object NextToForesee extends Request[Option[PeerScript]]
-
-  final case class Foresaw(job: String, scans: Seq[ForeseenScan]) extends Request[Unit]
-
-  /** Gives the shuffles of all its [[Peers]], or after a short wait none if some are not known yet. */
-  case object Forecast extends Request[Option[Seq[ForeseenScan]]]
+  /** Notes what one query's shuffles ask of the tables' indexes, and gives those that it may read. */
+  final case class AskForIndexes(demands: Seq[Demand]) extends Request[Seq[TableIndex]]
 
   /**
    * Runs a stage that has one partition, and gives the size of its blocks.
@@ -134,7 +128,6 @@ final case class Update(ids: IndexedSeq[Long], values: Array[Byte])
  * @param replay for a replay alone
  * @param functionSalt is the same only for the tries that resume each other's work
  * @param neededOutputs changes when a job that it needs has another result
- * @param hasPeers whether it may ask about its [[Peers]]
  * @param isNeeded whether another job needs this one, and so may read its output as a table
  * @param mayStay whether the host has use for the process afterwards: see [[Request.Finish]]
  */
@@ -148,7 +141,6 @@ final case class Launch(
     replay: Option[ReplayInputs] = None,
     functionSalt: String = "",
     neededOutputs: String = "",
-    hasPeers: Boolean = false,
     isNeeded: Boolean = false,
     mayStay: Boolean = false
 ) {
