@@ -7,7 +7,8 @@ import java.lang.reflect.{Executable, Method}
 import java.security.ProtectionDomain
 import java.util.concurrent.CopyOnWriteArrayList
 
-import scala.util.{Failure, Try}
+import scala.collection.mutable
+import scala.util.Try
 
 import javassist.{ClassPool, CtBehavior, CtClass, LoaderClassPath}
 
@@ -36,6 +37,9 @@ object Interception {
   private val handlers = new CopyOnWriteArrayList[(AnyRef, Array[AnyRef]) => AnyRef]
   private val isProceeding = ThreadLocal.withInitial[Boolean](() => false)
   @volatile private var instrumentation: Instrumentation = _
+
+  /** Present within [[together]]. */
+  private var deferred = Option.empty[mutable.Map[Class[_], CtClass => Unit]]
 
   /** The JVM calls this before `main`. */
   def premain(options: String, jvm: Instrumentation): Unit = instrumentation = jvm
@@ -83,9 +87,26 @@ object Interception {
     }
   }
 
+  /**
+   * The patches that `install` asks for take effect together, when it returns. Each change of classes
+   * stops the JVM and visits all that it has loaded, however few it changes.
+   */
+  def together(install: => Unit): Unit = synchronized {
+    val edits = mutable.LinkedHashMap.empty[Class[_], CtClass => Unit]
+    deferred = Some(edits)
+    try install
+    finally deferred = None
+    retransformAll(edits.toMap)
+  }
+
   private def retransform(owner: Class[_])(edit: CtClass => Unit): Unit = synchronized {
+    deferred.fold(retransformAll(Map(owner -> edit)))(_(owner) = edit)
+  }
+
+  private def retransformAll(edits: Map[Class[_], CtClass => Unit]): Unit = {
     // The JVM ignores what a transformer throws.
-    var outcome: Try[Array[Byte]] = Failure(new IllegalStateException(s"$owner was not changed"))
+    val outcomes = mutable.Map.empty[Class[_], Try[Array[Byte]]]
+    val pools = mutable.Map.empty[ClassLoader, ClassPool]
     val transformer = new ClassFileTransformer {
       override def transform(
           loader: ClassLoader,
@@ -93,15 +114,19 @@ object Interception {
           redefined: Class[_],
           domain: ProtectionDomain,
           bytes: Array[Byte]
-      ): Array[Byte] = {
-        if (redefined eq owner) outcome = Try(edited(bytes, loader, edit))
-        if (redefined eq owner) outcome.getOrElse(null) else null
-      }
+      ): Array[Byte] =
+        if (redefined == null || !edits.contains(redefined)) null
+        else {
+          outcomes(redefined) =
+            Try(edited(bytes, pools.getOrElseUpdate(loader, poolOf(loader)), edits(redefined)))
+          outcomes(redefined).getOrElse(null)
+        }
     }
     instrumentation.addTransformer(transformer, true)
-    try instrumentation.retransformClasses(owner)
+    try instrumentation.retransformClasses(edits.keys.toSeq: _*)
     finally instrumentation.removeTransformer(transformer)
-    outcome.get
+    for (owner <- edits.keys)
+      outcomes.getOrElse(owner, throw new IllegalStateException(s"$owner was not changed")).get
   }
 
   def loadedClasses: Seq[Class[_]] = instrumentation.getAllLoadedClasses.toSeq
@@ -120,9 +145,13 @@ object Interception {
     handlers.size - 1
   }
 
-  private def edited(bytes: Array[Byte], loader: ClassLoader, edit: CtClass => Unit) = {
+  private def poolOf(loader: ClassLoader): ClassPool = {
     val classes = new ClassPool(false)
     classes.appendClassPath(new LoaderClassPath(Option(loader).getOrElse(getClass.getClassLoader)))
+    classes
+  }
+
+  private def edited(bytes: Array[Byte], classes: ClassPool, edit: CtClass => Unit) = {
     val code = classes.makeClass(new ByteArrayInputStream(bytes))
     edit(code)
     code.toBytecode

@@ -20,6 +20,7 @@ import carpool.spark.commit.{HadoopWrites, WriteRecorder}
 import carpool.spark.clock.{ClockGap, ProgramClock, ProgramCode}
 import carpool.spark.common.{Settings, ZstdLibrary}
 import carpool.spark.lake.{Metastore, MetastoreCalls, Script, ScriptRunner, ScriptSandbox}
+import carpool.spark.patch.Interception
 import carpool.spark.program.client.reads.{InputFiles, ListedColumns, PartialReads}
 import carpool.spark.program.compat.{
   DeltaOptimizedWrites,
@@ -130,7 +131,7 @@ object ApplicationMain {
   }
 
   /** Hadoop reads its security settings here, so only a plain job's process may do this in advance. */
-  private lazy val patches: Unit = {
+  private lazy val patches: Unit = Interception.together {
     MetastoreCalls.install()
     MapReduceRefusal.install()
     LibrarySorts.makeStable()
