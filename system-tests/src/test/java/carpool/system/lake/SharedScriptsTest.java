@@ -23,7 +23,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 
-/** Scripts on a cached table share their shuffles, with each other and with the next night. */
+/** Scripts and programs share their shuffles, with each other and with the next night. */
 @InjectsFaults
 class SharedScriptsTest {
   private static final String TRIPS = " FROM trips WHERE day >= '${since}'";
@@ -34,6 +34,7 @@ class SharedScriptsTest {
                   + TRIPS
                   + " AND stop > 1",
           "takings", "SELECT id, sum(fare) OVER (PARTITION BY bus ORDER BY id)" + TRIPS,
+          "ranks", "SELECT id, rank() OVER (PARTITION BY bus ORDER BY stop)" + TRIPS,
           "stops", "SELECT stop, count(DISTINCT bus)" + TRIPS + " GROUP BY stop");
 
   private final TestPool pool = new TestPool("shared-scripts");
@@ -57,8 +58,10 @@ class SharedScriptsTest {
   @Test
   void theNextNightShufflesOnlyThePartitionsThatHaveChanged() {
     createTrips("moving", 18_000); // Smaller partitions would have their runs in common.
-    night("moving", "d0").succeeds();
-    assertThat(most(pool.report().job("gaps"), "shared_by")).isGreaterThanOrEqualTo(2);
+    var night = withGapsHeldUntilTheOthersEnd("moving");
+    holds.resolve("held create moving.gaps").delete();
+    night.join().succeeds();
+    assertGapsReusedChunks();
     assertAsReadInPlace("moving", "d0");
 
     upstream(
@@ -75,6 +78,7 @@ class SharedScriptsTest {
 
     night("moving", "d1", "--no-share").succeeds();
     assertThat(most(pool.report(), "shared_by")).isEqualTo(1);
+    assertThat(most(pool.report(), "kept_chunks")).isZero();
   }
 
   @Test
@@ -91,6 +95,29 @@ class SharedScriptsTest {
 
     assertThat(most(pool.report().job("plans"), "kept_chunks")).isPositive();
     pool.get("plans").assertIdenticalTo(pool.reference("plans"));
+  }
+
+  @Test
+  void aProgramsQueriesFoundAnIndexAndAFunctionRunsAboveIt() {
+    pool.load(Parcels.table(pool.oracle(), "crates", 50_000, 0), 3);
+    String script =
+        """
+        import sys
+        from pyspark.sql import SparkSession
+        spark = SparkSession.builder.getOrCreate()
+        spark.udf.register("digits", lambda seal: len(str(seal)), "int")
+        for name, value in ("own", "lag(seal)"), ("founder", "max(seal)"), ("function", "sum(digits(seal))"):
+            query = f"SELECT id, {value} OVER (PARTITION BY parcel ORDER BY id) AS v FROM crates"
+            spark.sql(query).write.parquet(f"{sys.argv[1]}/{name}")
+        """;
+    Path out = pool.folder().root().resolve("crates-out");
+
+    pool.carpool("run", pool.folder().write("indexed.py", script), "--", out).succeeds();
+
+    assertThat(pool.report().job("indexed").json().findValuesAsText("description"))
+        .filteredOn(stage -> stage.startsWith("crates to hash"))
+        .hasSize(2);
+    pool.get("indexed").assertIdenticalTo(pool.reference("indexed"));
   }
 
   @Test
@@ -130,7 +157,7 @@ class SharedScriptsTest {
     holds.resolve("held create lost.gaps").delete();
 
     night.join().succeeds();
-    assertThat(most(pool.report().job("gaps"), "shared_by")).isGreaterThanOrEqualTo(2);
+    assertGapsReusedChunks();
     assertAsReadInPlace("lost", "d0");
     pool.carpool("up").succeeds();
   }
@@ -156,7 +183,7 @@ class SharedScriptsTest {
     var night = CompletableFuture.supplyAsync(() -> night(database, "d0"));
     FileTree held = holds.resolve("held create %s.gaps".formatted(database));
     Meanwhile.await("gaps to be held", () -> Files.exists(held.root()));
-    for (String job : List.of("takings", "stops")) {
+    for (String job : List.of("takings", "ranks", "stops")) {
       Meanwhile.await(
           job + " to end", () -> pool.report().job(job).text("state").equals("complete"));
     }
@@ -208,6 +235,11 @@ class SharedScriptsTest {
     assertThat(pool.carpool("sql", metastore.options(), "-e", counts).succeeds().out().lines())
         .hasSameSizeAs(jobs)
         .containsOnly("0");
+  }
+
+  /** It has never run before, so those can only be the runs of an index that the others have made. */
+  private void assertGapsReusedChunks() {
+    assertThat(most(pool.report().job("gaps"), "kept_chunks")).isPositive();
   }
 
   private static int most(Report report, String figure) {

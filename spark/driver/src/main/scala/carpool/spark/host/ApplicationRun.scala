@@ -91,11 +91,7 @@ private[spark] final class ApplicationRun(
 
   private def indexes: Seq[Demand] => Seq[TableIndex] =
     if (!KeptStage.isOn || !stageOptions.keeping.exists(_.scope.isEmpty)) _ => Nil
-    else {
-      val journal = launch.mandate.filter(_ => !ApplicationSpec.isServer(job)).map(podContext.pool.journal.under)
-      val record = journal.map(it => (change: ProgramState => ProgramState) => it.update(change(_)): Unit)
-      new ProgramIndexes(podContext.pool.indexes, found, record).serving
-    }
+    else ProgramIndexes.of(podContext.pool, found, launch.mandate.filter(_ => !ApplicationSpec.isServer(job))).serving
 
   /** A server that starts again resumes nothing: its queries are new ones. */
   private def functionSalt =

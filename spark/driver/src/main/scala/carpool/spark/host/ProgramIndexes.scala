@@ -4,8 +4,9 @@ import scala.collection.concurrent.TrieMap
 import scala.jdk.CollectionConverters._
 import scala.util.control.NonFatal
 
-import carpool.metadata.index.{Demand, IndexPolicy, IndexRegister, TableIndex}
-import carpool.metadata.jobs.ProgramState
+import carpool.metadata.Pool
+import carpool.metadata.index.{Demand, IndexPolicy, TableIndex}
+import carpool.metadata.jobs.{FencingToken, ProgramState}
 import org.apache.spark.internal.Logging
 
 /**
@@ -13,11 +14,12 @@ import org.apache.spark.internal.Logging
  * lacked, and so finds the map outputs which that try has left. See
  * journal/programs-hand-over-plans.md. Thread-safe.
  *
+ * @param ask notes demands in the register, and gives all the indexes of their tables
  * @param found the program's state when this try began
  * @param record changes that state. It is absent if no later try could resume this one.
  */
 private[spark] final class ProgramIndexes(
-    register: IndexRegister,
+    ask: Seq[Demand] => Seq[TableIndex],
     found: ProgramState,
     record: Option[(ProgramState => ProgramState) => Unit]
 ) extends Logging {
@@ -31,8 +33,7 @@ private[spark] final class ProgramIndexes(
    */
   def serving(demands: Seq[Demand]): Seq[TableIndex] =
     try {
-      val all = register.demand(demands.asJava, System.currentTimeMillis).asScala.toList
-      val usable = all.filter(it => it.routing.stripes == null && demands.exists(it.serves))
+      val usable = ask(demands).filter(it => it.routing.stripes == null && demands.exists(it.serves))
       val isLarge = demands.exists(_.scannedBytes >= IndexPolicy.minTableBytes)
       record.filter(_ => isLarge).fold(usable) { change =>
         val (query, names) = (demands.head.reader, usable.map(nameOf).asJava)
@@ -47,4 +48,15 @@ private[spark] final class ProgramIndexes(
     }
 
   private def nameOf(index: TableIndex) = s"${index.table} by ${index.key.asScala.mkString(", ")}"
+}
+
+private[spark] object ProgramIndexes {
+
+  /** @param mandate of the try, if a later one could resume it */
+  def of(pool: Pool, found: ProgramState, mandate: Option[FencingToken]): ProgramIndexes =
+    new ProgramIndexes(
+      demands => pool.indexes.demand(demands.asJava, System.currentTimeMillis).asScala.toList,
+      found,
+      mandate.map(it => change => pool.journal.under(it).update(change(_)))
+    )
 }

@@ -102,7 +102,9 @@ object Indexes {
         case Right(stage) =>
           val read = new SharedScan(stage, stage.keys, blanksColumns = false).readBy(use)
           val reader = physical.transformDown { case it if it eq use.exchange => read }
-          Option.unless(new RunOrder(stage).isHarmlessIn(reader))(SeesTheOrder)
+          Option
+            .unless(new RunOrder(stage).isHarmlessIn(reader))(SeesTheOrder)
+            .orElse(MovedFunctions.whyNot(physical, use))
       }
     }
 

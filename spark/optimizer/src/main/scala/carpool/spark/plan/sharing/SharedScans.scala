@@ -107,8 +107,6 @@ final class SharedScans private[plan] (queries: Seq[SharedScans.Query], indexes:
   private[plan] def shortcutsOf(physical: SparkPlan): Shortcuts =
     new OfJob(queries.indexWhere(_.physical eq physical), physical, Nil)
 
-  private[plan] def stageOf(use: ScanUse): Option[Stage] = scans.get(keyOf(0, use)).map(_.stage)
-
   private final class OfJob(query: Int, physical: SparkPlan, avoided: Seq[Shortcuts.Keys])
       extends Shortcuts {
     override def in(plan: SparkPlan): ShuffleExchangeExec => Option[SparkPlan] = {
