@@ -85,7 +85,8 @@ class SharedScriptsTest {
   void aProgramKeepsItsRunsAndStillObservesItsRowsAndCatchesItsErrors() {
     pool.load(Parcels.table(pool.oracle(), "parcels", 50_000, 0), 3);
     Path program = Host.ROOT.resolve("system-tests/src/test/resources/programs/plans.py");
-    String query = "SELECT id, seal - lag(seal) OVER (PARTITION BY parcel ORDER BY id) FROM parcels";
+    String query =
+        "SELECT id, seal - lag(seal) OVER (PARTITION BY parcel ORDER BY id) FROM parcels";
     Object[] arguments = {program, "--", query, pool.folder().root().resolve("gaps")};
 
     for (int night = 0; night < 2; night++) {
@@ -237,7 +238,9 @@ class SharedScriptsTest {
         .containsOnly("0");
   }
 
-  /** It has never run before, so those can only be the runs of an index that the others have made. */
+  /**
+   * It has never run before, so those can only be the runs of an index that the others have made.
+   */
   private void assertGapsReusedChunks() {
     assertThat(most(pool.report().job("gaps"), "kept_chunks")).isPositive();
   }

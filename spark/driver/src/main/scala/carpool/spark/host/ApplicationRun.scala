@@ -3,7 +3,7 @@ package carpool.spark.host
 import java.io.IOException
 import java.util.UUID
 
-import scala.concurrent.{ExecutionContext, Promise}
+import scala.concurrent.Promise
 import scala.jdk.CollectionConverters._
 import scala.util.{Try, Using}
 
@@ -84,14 +84,25 @@ private[spark] final class ApplicationRun(
     mayStay = mayStay
   )
   private lazy val programService =
-    new ProgramService(podContext.session, host, job, launch, s"${decided.salt} $name", planSalt, indexes)
+    new ProgramService(
+      podContext.session,
+      host,
+      job,
+      launch,
+      s"${decided.salt} $name",
+      planSalt,
+      indexes
+    )
 
   /** Jobs that may share kept runs may share the stages that they hand over as plans too. */
   private def planSalt = s"${decided.salt} plans ${stageOptions.keeping.fold(name)(_.scope)}"
 
   private def indexes: Seq[Demand] => Seq[TableIndex] =
     if (!KeptStage.isOn || !stageOptions.keeping.exists(_.scope.isEmpty)) _ => Nil
-    else ProgramIndexes.of(podContext.pool, found, launch.mandate.filter(_ => !ApplicationSpec.isServer(job))).serving
+    else
+      ProgramIndexes
+        .of(podContext.pool, found, launch.mandate.filter(_ => !ApplicationSpec.isServer(job)))
+        .serving
 
   /** A server that starts again resumes nothing: its queries are new ones. */
   private def functionSalt =

@@ -22,7 +22,15 @@ import carpool.shuffle.tasks.Reruns
 import carpool.spark.plan.Stage
 import carpool.spark.plan.jobs.JobPlan
 import carpool.spark.program.protocol.{Host, Request}
-import carpool.spark.stage.{Fetch, KeptStage, ReplicaLocator, Shuffled, StageOptions, StageRun, StageRuns}
+import carpool.spark.stage.{
+  Fetch,
+  KeptStage,
+  ReplicaLocator,
+  Shuffled,
+  StageOptions,
+  StageRun,
+  StageRuns
+}
 import carpool.spark.stage.job.JobRun
 import carpool.spark.task.{BlockSource, ChunkSource}
 

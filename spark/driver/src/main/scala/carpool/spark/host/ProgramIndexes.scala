@@ -33,7 +33,8 @@ private[spark] final class ProgramIndexes(
    */
   def serving(demands: Seq[Demand]): Seq[TableIndex] =
     try {
-      val usable = ask(demands).filter(it => it.routing.stripes == null && demands.exists(it.serves))
+      val usable =
+        ask(demands).filter(it => it.routing.stripes == null && demands.exists(it.serves))
       val isLarge = demands.exists(_.scannedBytes >= IndexPolicy.minTableBytes)
       record.filter(_ => isLarge).fold(usable) { change =>
         val (query, names) = (demands.head.reader, usable.map(nameOf).asJava)

@@ -117,8 +117,9 @@ object Interception {
       ): Array[Byte] =
         if (redefined == null || !edits.contains(redefined)) null
         else {
-          outcomes(redefined) =
-            Try(edited(bytes, pools.getOrElseUpdate(loader, poolOf(loader)), edits(redefined)))
+          outcomes(redefined) = Try(
+            edited(bytes, pools.getOrElseUpdate(loader, poolOf(loader)), edits(redefined))
+          )
           outcomes(redefined).getOrElse(null)
         }
     }

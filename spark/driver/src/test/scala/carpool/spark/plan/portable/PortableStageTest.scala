@@ -50,7 +50,7 @@ class PortableStageTest {
       }
     )
 
-  private def queryOf(sql: String, settings: Map[String, String] = Map.empty): SparkPlan =
+  private def queryOf(sql: String, settings: Map[String, String]): SparkPlan =
     jobs.plan(sql, settings).stages.asInstanceOf[LastStage].draft.get.executed
 
   private def bytesOf(last: SparkPlan): Seq[Byte] = last.session.withActive {
@@ -124,7 +124,11 @@ class PortableStageTest {
 
   @Test def neitherAnAccumulatorNorAClassOfTheJobIsEncoded(): Unit = {
     val ofTheJob = java.lang.reflect.Proxy
-      .newProxyInstance(new java.net.URLClassLoader(Array.empty), Array(classOf[Runnable]), (_, _, _) => null)
+      .newProxyInstance(
+        new java.net.URLClassLoader(Array.empty),
+        Array(classOf[Runnable]),
+        (_, _, _) => null
+      )
     for (part <- Seq(jobs.session.sparkContext.longAccumulator, ofTheJob.getClass))
       assertThrows(classOf[java.io.NotSerializableException], () => PlanCodec.encode(Some(part)))
   }
@@ -151,11 +155,12 @@ class PortableStageTest {
   }
 
   @Test def queriesThatArePlannedApartArriveAtOneIndexStageAndKeepTheirBytes(): Unit = {
-    val ids = for ((sql, settings) <- Seq(Gaps -> Map.empty[String, String], Takings -> NotAnsi)) yield {
-      val last = onIndex(sql, settings)
-      assertEquals(bytesOf(jobs.plan(sql, settings).stages.plan), bytesOf(last.plan))
-      assertInstanceOf(classOf[IndexStage], inDriver(last.inputs.head)).id
-    }
+    val ids =
+      for ((sql, settings) <- Seq(Gaps -> Map.empty[String, String], Takings -> NotAnsi)) yield {
+        val last = onIndex(sql, settings)
+        assertEquals(bytesOf(jobs.plan(sql, settings).stages.plan), bytesOf(last.plan))
+        assertInstanceOf(classOf[IndexStage], inDriver(last.inputs.head)).id
+      }
     assertEquals(ids.head, ids.last)
   }
 

@@ -56,9 +56,17 @@ final case class PortableStage(
       // Those who share a stage share its runs too, so they must agree on their order.
       val own = if (wantsSortedRuns) s"$salt sorted" else salt
       val stage = (index, parts.plan) match {
-        case (Some(it), scan: ChunkScan) => IndexStage.of(it, scan.snapshot, salt).fold(sys.error, identity)
+        case (Some(it), scan: ChunkScan) =>
+          IndexStage.of(it, scan.snapshot, salt).fold(sys.error, identity)
         case _ =>
-          new Stage(parts.plan, parts.partitioning, parts.sample, own, isSpreadOnPurpose, isBroadcast)
+          new Stage(
+            parts.plan,
+            parts.partitioning,
+            parts.sample,
+            own,
+            isSpreadOnPurpose,
+            isBroadcast
+          )
       }
       require(partsOf(stage).fingerprint(earlier) == fingerprint, "its plan has changed on the way")
       stage
@@ -140,7 +148,8 @@ object PortableStage {
     def has(kind: Expression => Boolean) =
       (stage.plan.flatMap(_.expressions) ++ keys).exists(_.exists(kind))
     val hasOwnJvmZone = stage.plan.session.conf.getOption(SparkSettings.JVM_TIME_ZONE).nonEmpty
-    (stage.getClass == classOf[Stage] || stage.isInstanceOf[IndexStage]) && stage.partitioning.nonEmpty && stage.mayBeSampled &&
+    (stage.getClass == classOf[Stage] || stage
+      .isInstanceOf[IndexStage]) && stage.partitioning.nonEmpty && stage.mayBeSampled &&
     !stage.mayReadTheDate && !UserFunctions.areIn(stage) &&
     stage.plan.collectLeaves().forall(_.isInstanceOf[Placeholder]) &&
     !has(needsTheProgram) && !(hasOwnJvmZone && has(mayAskForTheJvmZone))

@@ -236,7 +236,9 @@ private final class Actions(application: Application) extends Internals.Elsewher
   /** Whoever compiles a join builds its table, and a program may have a larger heap than the host. */
   private def hostHoldsJoins(stage: Stage, query: Query): Boolean =
     !application.job.settings.containsKey(ProgramSettings.HeapKey) ||
-      stage.joined.forall(gathered(_, query)((_, bytes) => bytes <= Actions.MaxHostedBroadcastBytes))
+      stage.joined.forall(
+        gathered(_, query)((_, bytes) => bytes <= Actions.MaxHostedBroadcastBytes)
+      )
 
   private def ship(stage: Stage, query: Query): Shipped = shipper.ship(
     s"$stage",

@@ -31,7 +31,12 @@ private object Wanted {
       extends NamedSource(key)
 
   def partition(stage: Shipped, index: Int, sortedBy: Seq[Int] = Nil): Partition =
-    new Partition(s"stage ${stage.id} $index${sortedBy.map(" " + _).mkString}", stage, index, sortedBy)
+    new Partition(
+      s"stage ${stage.id} $index${sortedBy.map(" " + _).mkString}",
+      stage,
+      index,
+      sortedBy
+    )
 }
 
 /** What each partition of an RDD reads, back as far as its tables, shuffles and caches. */

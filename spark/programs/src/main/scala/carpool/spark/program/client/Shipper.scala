@@ -163,7 +163,8 @@ private final class Shipper(host: HostLine, job: Job, standIns: () => RDD[_] => 
       val named = reads.map {
         case c: Wanted.Chunk =>
           c.key -> Read.Chunk(tables.indexOf(c.table), c.file.name, c.file.digest)
-        case p: Wanted.Partition => p.key -> Read.Partition(p.stage.number, p.partition, p.sortedBy.toList)
+        case p: Wanted.Partition =>
+          p.key -> Read.Partition(p.stage.number, p.partition, p.sortedBy.toList)
       }
       InputSpec(pack(split), named.toMap)
     }

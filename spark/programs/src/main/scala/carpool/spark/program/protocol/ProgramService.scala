@@ -210,7 +210,9 @@ final class ProgramService(
     val inputs = plan.chunksRead
     val cpuNanos = (host.cpuSeconds(plan) * 1e9 / inputs.size.max(1)).round
     inputs.zipWithIndex.map { case (chunks, index) =>
-      index -> InputMetrics.ofScan(chunks.map(_.rows).sum, chunks.map(_.bytes).sum, cpuNanos).encoded
+      index -> InputMetrics
+        .ofScan(chunks.map(_.rows).sum, chunks.map(_.bytes).sum, cpuNanos)
+        .encoded
     }
   }
 
