@@ -82,15 +82,15 @@ private final case class PoolExec(@transient query: SparkPlan, isWritten: Boolea
       PoolExec.inside(session.sessionState.executePlan(level).executedPlan)
     val recursion = new Recursion(PlanRules, salt, planOf, Application.current.actions.fetch)
     session.withActive {
-      val shortcuts = indexReads(salt)
+      val shortcuts = indexReads
       JobPlan.stagesOf(recursion.unroll(withExchanges), salt, shortcuts)
     }
   }
 
   /** Files that have changed are read in place, and so have no index. */
-  private def indexReads(salt: String): Shortcuts = {
+  private def indexReads: Shortcuts = {
     val application = Application.current
-    IndexReads.of(application.job.name, withExchanges, salt) { demands =>
+    IndexReads.of(application.job.name, withExchanges) { demands =>
       if (!application.launch.takesPlans || hasChangedFiles) Nil
       else application.host(Request.AskForIndexes(demands))
     }

@@ -17,7 +17,7 @@ private[client] object IndexReads {
    * @param query with Carpool's exchanges
    * @param ask notes the demands in the register, and gives the indexes that the query may read
    */
-  def of(job: String, query: SparkPlan, salt: String)(
+  def of(job: String, query: SparkPlan)(
       ask: Seq[Demand] => Seq[TableIndex]
   ): Shortcuts = {
     val shufflesATable =
@@ -25,7 +25,8 @@ private[client] object IndexReads {
     lazy val physical = PlanRules.beforeCutting(query)
     val demands = if (shufflesATable) Indexes.demands(readerName(job, physical), physical) else Nil
     val indexes = if (demands.isEmpty) Nil else ask(demands.toList)
-    if (indexes.isEmpty) Shortcuts.Absent else Indexes.shortcuts(physical, indexes, salt)
+    // No setting or function changes an index's stage, so all the program's queries have the same one.
+    if (indexes.isEmpty) Shortcuts.Absent else Indexes.shortcuts(physical, indexes, salt = "")
   }
 
   /**
