@@ -128,7 +128,7 @@ final class LakeCache(
           val reason = Option(obstacle.getMessage)
             .flatMap(_.linesIterator.nextOption())
             .getOrElse(s"$obstacle")
-            job.note(s"${table.title} was read in place, and not from the cache: $reason")
+          job.note(s"${table.title} was read in place, and not from the cache: $reason")
           None
       }
     if (!table.isListed && !Try(mayPay).getOrElse(false)) None
