@@ -34,6 +34,9 @@ Stripes for every growing key were not taken: they code less well (5.5 against a
 Two different jobs must have asked within eight days, and the rows that they are sure to shuffle must add up to a third of the index. The same test, among the jobs that lack a column, widens it.
 
 - **A filter counts as selective** unless it only tests for nulls, rejects some values or chooses folders. The catalog knows nothing of a column's values, and four selective jobs must not shuffle a whole table.
+- **One guess is made,** for a job that comes alone: a list of values of a string column lets through their number over 2^bits of the rows, where the bits are those that the load measured for a row.
+  Without it the benchmark's first jobs, which want two of a few kinds of scan, paid for nothing, and the index came only with the sixth job by its key, after 53 MB of separate shuffles.
+  A whole night makes no such guess, since its jobs can share an exact filter.
 - **Measuring what filtered jobs really sent was rejected.** The index would be founded after their first night, and their second night would then shuffle the whole table in place of reading their own kept runs.
 - **Spare columns.** An index takes all the table's columns if they are at most three times those demanded, so that a new query finds its own. A whole night has shown what it needs, and gets only 1.5 times.
 - **Widening needs no limit in time.** Each step is paid for, and a table has only so many columns.

@@ -19,7 +19,10 @@ private[night] final class NightIndexes(pool: Pool) extends Logging {
   /** Notes all the jobs' demands at once, so that a first night already reads the indexes that it pays for. */
   def demand(night: Night, jobs: Seq[(JobRecord, JobPlan)]): Seq[TableIndex] = asked(night) {
     val demands = jobs.filter(_._2.mayShareStages).flatMap { case (record, plan) =>
-      Indexes.demands(Preparation.nameServed(record.job), plan.physical, plan.mayHaveStripes)
+      // A job that failed with a shared scan is to find that scan's maps again.
+      val isAlone = night.jobs.size == 1 && record.sharedStages == null
+      Indexes
+        .demands(Preparation.nameServed(record.job), plan.physical, plan.mayHaveStripes, isAlone)
     }
     pool.indexes.demand(demands.asJava, System.currentTimeMillis)
   }

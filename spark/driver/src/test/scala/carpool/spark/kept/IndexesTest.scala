@@ -124,7 +124,25 @@ class IndexesTest extends NightAfterNight {
     driver.serve()
     new Log("few", days = 2)
     run(driver, (1 to 4).map(hub => s"hub$hub" -> window("few", "ts", s"hub = $hub AND ts < 900")))
+    for (n <- 1 to 2)
+      run(driver, Seq(s"rare$n" -> window("few", "ts", s"note IN ('note $n', 'note 9')")))
     assertEquals(Nil, indexes("few"))
+  }
+
+  @Test def aListOfCommonValuesPaysUnlessItsNightCanShareAFilter(): Unit = local.withDriver() {
+    driver =>
+      driver.serve()
+      val file = root.resolve("kinds.csv")
+      val columns = "hash(range) % 999 AS parcel, range AS ts, 'k' || hash(-range) % 4 AS kind"
+      sql(s"CREATE TABLE kinds AS SELECT $columns FROM range(20000)")
+      sql(s"COPY kinds TO '$file'")
+      local.load("kinds", file)
+      def jobs(name: String) =
+        (1 to 2).map(n => s"$name$n" -> window("kinds", "ts", s"kind IN ('k0', 'k$n')"))
+      run(driver, jobs("together"))
+      assertEquals(Nil, indexes("kinds"))
+      jobs("apart").foreach(job => run(driver, Seq(job)))
+      assertEquals(1, indexes("kinds").size)
   }
 
   @Test def aSortGivesAnIndexStripesWhoseWidthOutlastsTheTablesGrowth(): Unit = local.withDriver() {

@@ -18,6 +18,7 @@ import org.apache.spark.sql.catalyst.expressions.{
 }
 import org.apache.spark.sql.execution.SparkPlan
 import org.apache.spark.sql.execution.exchange.{Exchange, ShuffleExchangeExec}
+import org.apache.spark.sql.types.StringType
 
 /**
  * Says which of a query's exchanges can become reads of an index. Such a read has the same rows in each
@@ -35,10 +36,23 @@ object Indexes {
   /** Of the rows, the part that is taken to pass a test which rejects only some values. */
   private val PartNotEqual = 0.75
 
-  /** What the query asks of the register. */
-  def demands(reader: String, physical: SparkPlan, takesStripes: Boolean = false): Seq[Demand] =
+  /** No list of values is taken to let a greater part of the rows pass. */
+  private val MaxPartInAList = 0.5
+
+  /**
+   * What the query asks of the register.
+   *
+   * @param isAlone false if it could share a filtered shuffle with the jobs of its night. That is the
+   *   safer choice for a filter whose effect can only be guessed.
+   */
+  def demands(
+      reader: String,
+      physical: SparkPlan,
+      takesStripes: Boolean = false,
+      isAlone: Boolean = true
+  ): Seq[Demand] =
     physical.session.withActive {
-      candidatesIn(physical).map(demandOf(reader, _, takesStripes)).distinct
+      candidatesIn(physical).map(demandOf(reader, _, takesStripes, isAlone)).distinct
     }
 
   /** Has each exchange that one of these indexes serves read it. */
@@ -150,7 +164,12 @@ object Indexes {
   private[plan] def routingOf(use: ScanUse): Routing =
     use.stripes.fold(Routing.hash(use.partitions))(_.routing)
 
-  private def demandOf(reader: String, use: ScanUse, takesStripes: Boolean): Demand = {
+  private def demandOf(
+      reader: String,
+      use: ScanUse,
+      takesStripes: Boolean,
+      isAlone: Boolean = false
+  ): Demand = {
     val table = use.scan.snapshot
     val widths = table.measuredWidths.getOrElse(table.schema.map(_.dataType.defaultSize.toDouble))
     new Demand(
@@ -163,13 +182,13 @@ object Indexes {
       columnsOf(use),
       table.plannedRows,
       table.bytes,
-      (table.plannedRows * partSent(use)).round,
+      (table.plannedRows * partSent(use, isAlone)).round,
       ListMap.from(table.schema.fieldNames.zip(widths.map(Double.box))).asJava
     )
   }
 
-  /** Nothing is known of a column's values, so a test that may be selective is taken to be. */
-  private def partSent(use: ScanUse): Double = {
+  /** Little is known of a column's values, so a test that may be selective is taken to be. */
+  private def partSent(use: ScanUse, guesses: Boolean): Double = {
     val table = use.scan.snapshot
     lazy val folderColumns = table.folderColumns
     def onlyChoosesFolders(test: Expression) = test
@@ -178,8 +197,21 @@ object Indexes {
     val parts = use.condition.map {
       case _: IsNotNull => 1.0
       case Not(_: EqualTo | _: EqualNullSafe | _: In | _: InSet) => PartNotEqual
-      case test => if (onlyChoosesFolders(test)) 1.0 else 0.0
+      case test if onlyChoosesFolders(test) => 1.0
+      case In(column: BoundReference, values) if guesses => partInList(table, column, values.size)
+      case _ => 0.0
     }
     if (use.isPlain) parts.product else 0
   }
+
+  /**
+   * A column of strings that takes b bits a row has about 2^b common values. That does not hold for one
+   * that takes under a bit, whose values come in runs, nor for numbers, which may be stored as steps. A
+   * test for a single value is often for a rare one.
+   */
+  private def partInList(table: Snapshot, column: BoundReference, values: Int): Double =
+    table.measuredWidths
+      .map(_(column.ordinal) * java.lang.Byte.SIZE)
+      .filter(bits => bits >= 1 && values > 1 && column.dataType == StringType)
+      .fold(0.0)(bits => (values / math.pow(2, bits)).min(MaxPartInAList))
 }
