@@ -48,6 +48,7 @@ mostly taken once, on a busy machine; [BENCHMARKS.md](../BENCHMARKS.md) has the 
 - [Kept runs: the next night shuffles only what is new](kept-runs.md)
 - [Indexes: the shuffle belongs to the table](indexes.md)
 - [Shuffling an append before the night](prepare.md)
+- [Asking for indexes, and keeping them current](index-upkeep.md)
 - [The sweep: jobs read a partition together](sweep.md)
 - [Admitting jobs by bytes, and refusing those that cannot fit](admission.md)
 - [Stage files are a cache](stage-cache.md)

@@ -37,6 +37,7 @@ import carpool.cli.command.pool.RotateSecretCommand;
 import carpool.cli.command.pool.StatusCommand;
 import carpool.cli.command.pool.UpCommand;
 import carpool.cli.command.table.DropCommand;
+import carpool.cli.command.table.IndexCommand;
 import carpool.cli.command.table.LoadCommand;
 import carpool.cli.command.table.TablesCommand;
 import carpool.cli.host.LinkRate;
@@ -112,6 +113,7 @@ public final class Main implements RootCommand {
           StatusCommand.class,
           DashboardCommand.class,
           TablesCommand.class,
+          IndexCommand.class,
           DropCommand.class,
           DownCommand.class,
           PlanCommand.class,

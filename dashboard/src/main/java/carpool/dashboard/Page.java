@@ -11,7 +11,8 @@ import java.util.stream.Collectors;
 /** The dashboard as one HTML file, which loads nothing from anywhere. */
 public final class Page {
   private static final List<String> SCRIPTS =
-      List.of("format.js", "dom.js", "summary.js", "timeline.js", "nodes.js", "main.js");
+      List.of(
+          "format.js", "dom.js", "summary.js", "timeline.js", "indexes.js", "nodes.js", "main.js");
 
   private Page() {}
 

@@ -1,6 +1,12 @@
 package carpool.dashboard;
 
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.summingLong;
+
 import carpool.metadata.Pool;
+import carpool.metadata.index.IndexKey;
+import carpool.metadata.index.TableIndex;
+import carpool.metadata.jobs.IndexUse;
 import carpool.metadata.journal.NightClock;
 import carpool.metadata.membership.DriverAddress;
 import java.util.List;
@@ -20,15 +26,18 @@ record Records(
     NightRecords night,
     Set<Integer> members,
     Map<Integer, DriverAddress> drivers,
+    List<TableIndex> indexes,
     LongSupplier clock) {
-  static final Records NONE = new Records(null, Set.of(), Map.of(), System::currentTimeMillis);
+  static final Records NONE =
+      new Records(null, Set.of(), Map.of(), List.of(), System::currentTimeMillis);
 
   static Records of(Pool pool, NightRecords night) {
     Map<Integer, DriverAddress> drivers = new TreeMap<>();
     for (int pod : pool.spec().pods()) {
       pool.membership().driver(pod).ifPresent(driver -> drivers.put(pod, driver));
     }
-    return new Records(night, pool.membership().live(), drivers, clockOf(pool, night));
+    return new Records(
+        night, pool.membership().live(), drivers, pool.indexes().list(), clockOf(pool, night));
   }
 
   /** Asks ZooKeeper now, so that reading the clock later never blocks. */
@@ -43,6 +52,27 @@ record Records(
 
   List<Snapshot.Job> jobs(DriverView drivers, long nowMillis) {
     return night == null ? List.of() : night.views(drivers, nowMillis);
+  }
+
+  List<Snapshot.Index> indexViews() {
+    List<IndexUse> uses = night == null ? List.of() : IndexUse.of(night.jobs());
+    return indexes.stream()
+        .collect(
+            groupingBy(
+                it -> IndexKey.of(it).toString(), TreeMap::new, summingLong(TableIndex::bytes)))
+        .entrySet()
+        .stream()
+        .map(
+            sized -> {
+              String name = sized.getKey();
+              IndexUse use =
+                  uses.stream()
+                      .filter(it -> it.index().equals(name))
+                      .findAny()
+                      .orElse(new IndexUse(name, List.of(), 0, 0));
+              return new Snapshot.Index(name, sized.getValue(), use.readers(), use.savedBytes());
+            })
+        .toList();
   }
 
   /** Null if there is no night. */

@@ -20,7 +20,8 @@ public record Snapshot(
     List<Job> jobs,
     Link link,
     List<Pod> pods,
-    List<Node> nodes) {
+    List<Node> nodes,
+    List<Index> indexes) {
   private static final ObjectMapper MAPPER =
       Json.MAPPER.copy().setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE);
 
@@ -50,6 +51,13 @@ public record Snapshot(
 
   /** The processor time of a stage's tasks. */
   public record Stage(String description, double longestTaskSeconds, double medianTaskSeconds) {}
+
+  /**
+   * @param bytes 0 until it is built
+   * @param readers the night's finished jobs that have read it
+   * @param savedBytes what they did not have to shuffle
+   */
+  public record Index(String name, long bytes, List<String> readers, long savedBytes) {}
 
   /** The bytes of all nodes in each of some consecutive steps of time. */
   public record Link(long firstMillis, long stepMillis, List<LinkUse> steps) {}

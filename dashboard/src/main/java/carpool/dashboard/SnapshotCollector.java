@@ -103,7 +103,8 @@ public final class SnapshotCollector implements Closeable {
         known.jobs(view, nowMillis),
         link(ticks),
         pods,
-        nodes);
+        nodes,
+        known.indexViews());
   }
 
   private static String whereIs(DriverAddress driver, PoolSpec spec) {

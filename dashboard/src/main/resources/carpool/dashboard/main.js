@@ -15,7 +15,7 @@ function draw(snapshot) {
     h("span", night ? `${night.name || "Night"} · ${day(night.submitted_millis)}, from ${clock(night.submitted_millis)}` : ""),
     h("small", isLive ? `As of ${clock(now, true)}` : `Saved ${day(now)}, ${clock(now)}`));
   document.querySelector("main").replaceChildren(
-    ...[masthead, ...summary(snapshot), timeline(snapshot), nodeMap(snapshot, isLive)].filter(Boolean));
+    ...[masthead, ...summary(snapshot), timeline(snapshot), indexList(snapshot), nodeMap(snapshot, isLive)].filter(Boolean));
   document.querySelector(".scrolls")?.scrollTo(scrolled, 0);
   document.title = `${document.querySelector("h1").textContent} · Carpool`;
 }

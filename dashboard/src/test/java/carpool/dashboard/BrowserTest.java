@@ -45,7 +45,8 @@ class BrowserTest {
   @Test
   void theLinkSignsInAndThePageKeepsItselfFresh() throws Exception {
     var link = new Snapshot.Link(0, 1, List.of());
-    var idle = new Snapshot("pool", 0, true, null, List.of(), link, List.of(), List.of());
+    var idle =
+        new Snapshot("pool", 0, true, null, List.of(), link, List.of(), List.of(), List.of());
     var next = new AtomicReference<>(idle);
 
     try (var site = new TestSite(() -> next.getAndSet(LARKSPUR))) {

@@ -49,7 +49,13 @@ final class Samples {
         jobs,
         new Snapshot.Link(START, ticks.stepMillis(), steps),
         IntStream.range(0, 40).mapToObj(pod -> new Snapshot.Pod(pod, "large" + pod)).toList(),
-        IntStream.range(0, 600).mapToObj(id -> node(id, random)).toList());
+        IntStream.range(0, 600).mapToObj(id -> node(id, random)).toList(),
+        List.of(
+            new Snapshot.Index(
+                "scans(parcel)",
+                31_000_000_000_000L,
+                List.of("dwell", "legs"),
+                29_000_000_000_000L)));
   }
 
   private static Snapshot.Job job(int index, long now, Random random) {

@@ -6,6 +6,7 @@ import carpool.cli.setup.TomlFile;
 import carpool.link.Digest;
 import carpool.metadata.common.Json;
 import carpool.metadata.common.UserError;
+import carpool.metadata.index.IndexKey;
 import carpool.metadata.jobs.RestartOptions;
 import carpool.metadata.jobs.SparkSettings;
 import com.fasterxml.jackson.annotation.JsonPropertyDescription;
@@ -46,6 +47,10 @@ public final class NightFile {
                   + " --cache` overrides it.")
           List<String> cache,
       @JsonPropertyDescription(
+              "The [indexes](indexes.md) that the pool's tables are to have, such as"
+                  + " `\"scans(parcel)\"`.")
+          List<String> index,
+      @JsonPropertyDescription(
               "Parameters whose `--set` values are pasted as they are, and so can be SQL or shell"
                   + " code. Others are quoted or refused.")
           List<String> verbatim,
@@ -59,6 +64,7 @@ public final class NightFile {
       parameters = requireNonNullElse(parameters, Map.of());
       conf = requireNonNullElse(conf, Map.of());
       cache = requireNonNullElse(cache, List.of());
+      index = requireNonNullElse(index, List.of());
       verbatim = requireNonNullElse(verbatim, List.of());
       include = requireNonNullElse(include, List.of());
       jobs = requireNonNullElse(jobs, Map.of());
@@ -154,7 +160,8 @@ public final class NightFile {
         orders,
         deadline == null ? 0 : Deadlines.parse(deadline, now).toEpochMilli(),
         dependencies.priorities(priorities),
-        new RestartOptions(restartable, false, Digest.of(identity).hex()));
+        new RestartOptions(restartable, false, Digest.of(identity).hex()),
+        contents.index().stream().map(parameters::fill).map(IndexKey::parse).toList());
   }
 
   /** A job's own settings prevail over the night's. */

@@ -1,6 +1,7 @@
 package carpool.cli.night;
 
 import carpool.metadata.common.UserError;
+import carpool.metadata.index.IndexKey;
 import carpool.metadata.jobs.RestartOptions;
 import carpool.metadata.jobs.Verdict;
 import java.util.HashMap;
@@ -13,13 +14,28 @@ import java.util.stream.Collectors;
  * A night as the user described it. See {@link carpool.metadata.jobs.Night} for the fields.
  *
  * @param jobs each after those that it needs
+ * @param indexes are declared before it is submitted
  */
 public record NightOrder(
     String name,
     List<JobOrder> jobs,
     long deadlineMillis,
     Map<String, Integer> priorities,
-    RestartOptions restarts) {
+    RestartOptions restarts,
+    List<IndexKey> indexes) {
+
+  public NightOrder(
+      String name,
+      List<JobOrder> jobs,
+      long deadlineMillis,
+      Map<String, Integer> priorities,
+      RestartOptions restarts) {
+    this(name, jobs, deadlineMillis, priorities, restarts, List.of());
+  }
+
+  public NightOrder withIndexes(List<IndexKey> keys) {
+    return new NightOrder(name, jobs, deadlineMillis, priorities, restarts, keys);
+  }
 
   /** Of jobs that were simply listed. */
   public static NightOrder of(List<JobOrder> jobs) {
@@ -59,6 +75,6 @@ public record NightOrder(
             : restarts.restartable();
     var options =
         new RestartOptions(restartable, forgetWrites, restarts.parameters(), byJob, realClock);
-    return new NightOrder(name, jobs, deadlineMillis, priorities, options);
+    return new NightOrder(name, jobs, deadlineMillis, priorities, options, indexes);
   }
 }

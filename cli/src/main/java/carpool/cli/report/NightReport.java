@@ -5,6 +5,7 @@ import carpool.cli.text.Units;
 import carpool.metadata.common.Json;
 import carpool.metadata.jobs.ApplicationSpec;
 import carpool.metadata.jobs.CodeInSql;
+import carpool.metadata.jobs.IndexUse;
 import carpool.metadata.jobs.Job;
 import carpool.metadata.jobs.JobRecord;
 import carpool.metadata.jobs.WriteLog;
@@ -18,12 +19,23 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 
 /** What a night's jobs cost. The night's figures are the sum of its jobs'. */
 public record NightReport(List<JobRecord> jobs) {
   public String toJson() {
     ObjectNode night = put(Json.MAPPER.createObjectNode(), total());
     night.put("output_bytes", jobs.stream().mapToLong(NightReport::outputBytes).sum());
+    ArrayNode indexes = night.putArray("indexes");
+    for (IndexUse use : IndexUse.of(jobs)) {
+      ObjectNode json =
+          indexes
+              .addObject()
+              .put("index", use.index())
+              .put("saved_bytes", use.savedBytes())
+              .put("shuffle_bytes", use.shuffledBytes());
+      use.readers().forEach(json.putArray("readers")::add);
+    }
     ArrayNode list = night.putArray("jobs");
     jobs.forEach(job -> put(list.addObject(), job));
     return Json.pretty(night) + "\n";
@@ -60,11 +72,25 @@ public record NightReport(List<JobRecord> jobs) {
                 Units.count(total.mapsReused()),
                 total.nodesUsed(),
                 Units.bytes(total.outputCopyBytes()))
+        + indexes()
         + fetchedChunks(total)
         + sweptRuns(total.runBytes())
         + countedOnce(total)
         + remarks
         + new FaultReport(jobs).toText();
+  }
+
+  private String indexes() {
+    return IndexUse.of(jobs).stream()
+        .map(
+            use ->
+                "The index %s served %s. It had %s of rows already, and %s were sent for the rest.\n"
+                    .formatted(
+                        use.index(),
+                        IndexDescription.some(use.readers()),
+                        Units.bytes(use.savedBytes()),
+                        Units.bytes(use.shuffledBytes())))
+        .collect(Collectors.joining());
   }
 
   private static String fetchedChunks(CostMetrics total) {
@@ -183,6 +209,7 @@ public record NightReport(List<JobRecord> jobs) {
               .put("coding", stage.coding())
               .put("uncoded_reason", stage.uncodedReason())
               .put("shared_by", stage.sharedBy())
+              .put("index", stage.keptRuns() == null ? null : stage.keptRuns().index())
               .put("kept_chunks", stage.keptRuns() == null ? 0 : stage.keptRuns().reusedChunks())
               .put(
                   "not_kept_reason",

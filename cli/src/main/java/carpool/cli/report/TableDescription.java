@@ -7,6 +7,7 @@ import carpool.metadata.catalog.PartitionFolder;
 import carpool.metadata.catalog.Segment;
 import carpool.metadata.catalog.Table;
 import carpool.metadata.catalog.Trust;
+import carpool.metadata.index.TableIndex;
 import carpool.metadata.spec.PoolSpec;
 import carpool.metadata.spec.StoredFile;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies.SnakeCaseStrategy;
@@ -30,7 +31,8 @@ public record TableDescription(
     List<Columns.Column> columns,
     List<String> partitionColumns,
     List<String> trust,
-    List<Row> segments) {
+    List<Row> segments,
+    List<IndexDescription> indexes) {
   /** The last ones: the segments that one program saved all begin alike. */
   private static final int SHORT_ID_CHARS = 8;
 
@@ -49,13 +51,14 @@ public record TableDescription(
       List<String> folders,
       Map<String, Long> heldBytes) {}
 
-  public static TableDescription of(Table table, PoolSpec pool) {
+  public static TableDescription of(Table table, PoolSpec pool, List<TableIndex> indexes) {
     return new TableDescription(
         table.name(),
         Columns.of(table),
         table.definition().partitionColumns(),
         table.history().conventions().trust().stream().map(Trust::word).toList(),
-        table.segments().stream().map(s -> row(s, pool)).toList());
+        table.segments().stream().map(s -> row(s, pool)).toList(),
+        indexes.stream().map(IndexDescription::of).toList());
   }
 
   private static Row row(Segment segment, PoolSpec pool) {
@@ -103,7 +106,7 @@ public record TableDescription(
             : "\nPartitioned by " + String.join(", ", partitionColumns) + "\n";
     String promises =
         trust.isEmpty() ? "" : "\nLoaded with --trust " + String.join(",", trust) + "\n";
-    return types + partitions + promises + "\n" + text;
+    return types + partitions + promises + "\n" + text + IndexDescription.toText(indexes);
   }
 
   private static String range(List<String> folders) {

@@ -17,6 +17,9 @@ public enum Variable {
   CARPOOL_KEEP_RUNS(
       "`0`: the drivers that `up` and `node` start keep no shuffled rows for later nights, and use"
           + " none that were kept."),
+  CARPOOL_INDEX_UPKEEP(
+      "`0`: the drivers that `up` and `node` start do not add appended rows to [indexes](indexes.md)"
+          + " while they are idle. The next job that reads an index then adds them."),
   CARPOOL_STRICT_RULES(
       "`1`: an optional planning rule that throws fails its job, instead of being left out. It is for"
           + " tests. Set it for `up` and for every other command."),

@@ -3,7 +3,9 @@ package carpool.metadata.index;
 import carpool.metadata.index.TableIndexes.Noted;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -42,6 +44,37 @@ public final class IndexPolicy {
   /** A smaller table is shuffled again in less time than a stage takes to start. */
   public static long minTableBytes() {
     return Math.max(1, Long.getLong("carpool.kept.min.bytes", 16L << 20));
+  }
+
+  /**
+   * For a user who has asked for the indexes of some jobs: one for each table, by the key that they
+   * shuffle most rows by, however few they are. Small tables get none, but for the largest.
+   */
+  public static List<TableIndex> forALoad(List<Demand> demands, long nowMillis) {
+    List<Demand> paying = demands.stream().filter(it -> it.sentRows() > 0).toList();
+    long largest = paying.stream().mapToLong(Demand::scannedBytes).max().orElse(0);
+    Map<List<Object>, List<Demand>> byIndex =
+        paying.stream()
+            .filter(it -> it.scannedBytes() >= Math.min(largest, minTableBytes()))
+            .collect(
+                Collectors.groupingBy(
+                    it -> List.of(it.table(), it.key(), it.routing()),
+                    LinkedHashMap::new,
+                    Collectors.toList()));
+    Set<String> provided = new HashSet<>();
+    return byIndex.values().stream()
+        .sorted(Comparator.comparingLong(all -> -all.stream().mapToLong(Demand::sentRows).sum()))
+        .filter(all -> provided.add(all.get(0).table()))
+        .map(
+            all -> {
+              Demand first = all.get(0);
+              List<String> columns =
+                  new IndexPolicy(first.widths(), nowMillis)
+                      .inOrder(all.stream().flatMap(it -> it.columns().stream()).toList());
+              return TableIndex.founded(
+                  first.table(), first.key(), first.routing(), columns, nowMillis);
+            })
+        .toList();
   }
 
   /**

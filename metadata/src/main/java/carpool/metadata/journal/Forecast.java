@@ -9,7 +9,8 @@ import java.util.List;
  * @param error why it can't be told, or null
  * @param fallbacks a sentence for each operator that is left to Spark's slower one, with the reason
  * @param hotKeys a sentence for each join or window that has hot keys, split or not
- * @param keptRuns a sentence for each shuffle of a large table: whether it is kept for later nights
+ * @param keptRuns a sentence for each shuffle of a large table: whether it is kept for later
+ *     nights, and which index it reads
  * @param rules the planning rules that changed its plan, and those that failed
  */
 public record Forecast(

@@ -16,6 +16,7 @@ import carpool.metadata.jobs.JobRecord;
 import carpool.metadata.jobs.JobStore;
 import carpool.metadata.jobs.NeededRun;
 import carpool.metadata.jobs.Night;
+import carpool.metadata.jobs.Preparation;
 import carpool.metadata.jobs.ProgramState.ClockUse;
 import carpool.metadata.jobs.RestartOptions;
 import carpool.metadata.jobs.RunIdentity;
@@ -127,7 +128,7 @@ final class NightSubmitter {
         records.stream()
             .filter(it -> names.contains(it.job().name()) && !ApplicationSpec.isServer(it.job()))
             .filter(it -> it.hasCompleted() || !it.state().finished())
-            .filter(it -> it.identity().submitter() != null)
+            .filter(it -> it.identity().submitter() != null && !Preparation.isOfIndexes(it.job()))
             .filter(it -> !it.identity().submitter().equals(night.submitter()))
             .filter(it -> !joins(it, night, upset))
             .filter(it -> !isRetried.test(it) || !night.jobs().contains(it.job()) || night.again())

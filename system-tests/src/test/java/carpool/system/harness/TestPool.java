@@ -33,6 +33,8 @@ public final class TestPool implements AutoCloseable {
     oracle = new Oracle(folder.root().resolve("data"));
     export("PYSPARK_PYTHON", Python.COMMAND);
     export("CARPOOL_STRICT_RULES", 1);
+    // Or what a night has left to shuffle would depend on how long the test took to submit it.
+    export("CARPOOL_INDEX_UPKEEP", 0);
     // Without this, a JVM under faketime returns from every timed wait at once, and spins.
     export("FAKETIME_FORCE_MONOTONIC_FIX", 0);
     export("CARPOOL_DIR", folder.root().resolve("pool"));

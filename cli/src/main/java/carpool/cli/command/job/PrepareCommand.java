@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
@@ -41,17 +42,21 @@ public final class PrepareCommand extends PoolCommand {
   @Override
   public int run(LocalPool local) throws IOException, InterruptedException {
     var night = settings.applyTo(choice.read(paths, Programs.PLAIN, settings.metastore(local)));
+    return submitting.run(local, preparationOf(night, Preparation::of));
+  }
+
+  static NightOrder preparationOf(NightOrder night, UnaryOperator<Job> preparing) {
     List<JobOrder> preparations = new ArrayList<>();
     for (JobOrder order : night.jobs()) {
       Job job = order.job();
       Preparation.whyNot(job)
           .ifPresentOrElse(
               reason -> System.err.printf("%s is not prepared, because %s.%n", job.name(), reason),
-              () -> preparations.add(new JobOrder(Preparation.of(job), order.files())));
+              () -> preparations.add(new JobOrder(preparing.apply(job), order.files())));
     }
     if (preparations.isEmpty()) {
       throw new UserError("none of these jobs can be prepared.");
     }
-    return submitting.run(local, NightOrder.of(preparations));
+    return NightOrder.of(preparations).withIndexes(night.indexes());
   }
 }

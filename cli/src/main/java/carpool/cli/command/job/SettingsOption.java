@@ -48,6 +48,7 @@ final class SettingsOption {
         applyTo(night.jobs()),
         night.deadlineMillis(),
         night.priorities(),
-        night.restarts());
+        night.restarts(),
+        night.indexes());
   }
 }

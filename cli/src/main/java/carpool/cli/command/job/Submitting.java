@@ -95,13 +95,19 @@ final class Submitting {
    * @param isAttended see {@link Night#attended}
    */
   static Submitting likeSpark(String runId, boolean isAttended) {
-    var submitting = new Submitting();
-    submitting.coding = Coding.parse("auto");
+    var submitting = plain();
     submitting.runId = runId;
     submitting.detach = !isAttended;
     submitting.isAttended = isAttended;
     submitting.isNewWorkByDefault = true;
     submitting.requireValidRunId();
+    return submitting;
+  }
+
+  /** As if no option had been given. */
+  static Submitting plain() {
+    var submitting = new Submitting();
+    submitting.coding = Coding.parse("auto");
     return submitting;
   }
 
@@ -133,7 +139,12 @@ final class Submitting {
       // After Ctrl-C, the edited job need not wait until ZooKeeper has given this client up.
       Runtime.getRuntime().addShutdownHook(new Thread(pool::close));
       UnfinishedLoad.allOf(pool).forEach(load -> System.err.println("warning: " + load.toText()));
-      Night night = submit(pool, order.in(pool), progress);
+      NightOrder ordered = order.in(pool);
+      int declared = Indexing.declareMissing(local, pool, ordered.indexes());
+      if (declared != ExitCode.OK) {
+        return declared;
+      }
+      Night night = submit(pool, ordered, progress);
       if (detach) {
         System.out.println(night.id());
         requireNoneRefused(pool, night);
@@ -184,7 +195,7 @@ final class Submitting {
    */
   private static void showNotes(Pool pool, Night night) {
     for (Job job : night.jobs()) {
-      boolean showsAll = job.isProgram() || Preparation.isOne(job);
+      boolean showsAll = job.isProgram() || Preparation.isOne(job) && !Preparation.isForALoad(job);
       pool.journal().job(job.name()).stream()
           .flatMap(record -> record.notes().stream())
           .filter(note -> showsAll || note.startsWith(StageReport.WARNING))

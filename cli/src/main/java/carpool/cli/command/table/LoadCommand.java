@@ -4,24 +4,34 @@ import carpool.cli.command.Child;
 import carpool.cli.command.Coding;
 import carpool.cli.command.Location;
 import carpool.cli.command.PoolCommand;
+import carpool.cli.command.job.Indexing;
 import carpool.cli.host.LocalPool;
+import carpool.cli.night.NightOrder;
 import carpool.cli.plan.PlannedTables;
 import carpool.cli.plan.PlannedTables.Storage;
+import carpool.cli.report.UnfinishedLoad;
 import carpool.cli.setup.ChunkSize;
+import carpool.metadata.Pool;
 import carpool.metadata.catalog.Shard;
 import carpool.metadata.catalog.Trust;
 import carpool.metadata.common.Names;
+import carpool.metadata.common.UnavailableException;
 import carpool.metadata.common.UserError;
+import carpool.metadata.index.IndexKey;
+import carpool.metadata.index.TableIndex;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
@@ -39,6 +49,8 @@ import picocli.CommandLine.Spec;
     footer = {
       "  carpool load scans data/scans",
       "  carpool load --format csv --schema 'id BIGINT, city STRING' depots depots.csv",
+      "  carpool load --key parcel scans data/scans",
+      "  carpool load --all data --for jobs",
       "  carpool load --pods 0,1 audits data/audits",
       "  carpool load --append scans data/scans/day=2026-03-08",
       "  carpool load --append --trust new-rows orders exports/today.csv",
@@ -51,13 +63,16 @@ import picocli.CommandLine.Spec;
     exitCodeListHeading = "%nExit status:%n",
     exitCodeList = {
       "0:The rows are stored. With --shard, jobs see them once all shards are.",
-      "1:The files or the request are wrong, or it is not known whether --again took effect.",
+      "1:The files or the request are wrong, an index could not be built, or it is not known whether --again took effect.",
       "2:The command line is wrong.",
       "3:The pool is down or silent. It is safe to try again."
     })
 public final class LoadCommand extends PoolCommand {
   /** The loader takes this name for each folder in its path. */
   private static final String ALL_TABLES = "*";
+
+  private static final String STORED_BUT =
+      "the rows are stored, but not all their indexes are built: ";
 
   private enum Format {
     parquet,
@@ -208,9 +223,30 @@ public final class LoadCommand extends PoolCommand {
           "Take one folder in place of TABLE and PATH, and load each folder in it as a table.")
   private boolean all;
 
+  @Option(
+      names = "--key",
+      paramLabel = "COLUMNS",
+      description = {
+        "Also build an index by these columns, which are separated by commas. Repeatable.",
+        "With --all it is for each table that has them. See docs/indexes.md."
+      })
+  private List<String> keys = List.of();
+
+  @Option(
+      names = "--for",
+      arity = "1..*",
+      paramLabel = "JOB",
+      description =
+          "Also build the indexes that these jobs would read: .sql files, folders of them, or one night file.")
+  private List<String> jobs = new ArrayList<>();
+
   @Spec private CommandSpec command;
 
-  @Parameters(index = "0", paramLabel = "TABLE", description = "The name that jobs know it by.")
+  @Parameters(
+      index = "0",
+      arity = "0..1",
+      paramLabel = "TABLE",
+      description = "The name that jobs know it by.")
   private String table;
 
   @Parameters(
@@ -223,9 +259,59 @@ public final class LoadCommand extends PoolCommand {
 
   @Override
   public int run(LocalPool local) throws IOException, InterruptedException {
+    takeOperandsFromJobs();
     requireConsistentOptions();
     String name = all ? ALL_TABLES : Names.table(table);
+    List<List<String>> columns = keys.stream().map(IndexKey::columnsIn).toList();
     requireRunning(local);
+    NightOrder readers =
+        jobs.isEmpty() ? null : Indexing.readJobs(local, jobs.stream().map(Path::of).toList());
+    int status = store(local, name, columns);
+    return status != ExitCode.OK || columns.isEmpty() && readers == null
+        ? status
+        : buildIndexes(local, name, columns, readers);
+  }
+
+  /** In {@code --for a.sql b.sql TABLE PATH}, the option has taken all four words. */
+  private void takeOperandsFromJobs() {
+    int count = all ? 1 : 2;
+    if (table == null && jobs.size() > count) {
+      path = all ? null : jobs.remove(jobs.size() - 1);
+      table = jobs.remove(jobs.size() - 1);
+    }
+  }
+
+  /**
+   * @param readers null without {@code --for}
+   */
+  private int buildIndexes(
+      LocalPool local, String name, List<List<String>> columns, NightOrder readers)
+      throws IOException, InterruptedException {
+    Predicate<TableIndex> isOfThisLoad = index -> all || index.table().equals(name);
+    try (Pool pool = connect(local)) {
+      if (UnfinishedLoad.allOf(pool).stream()
+          .anyMatch(load -> load.table().equals(name) && load.loadId().equals(loadId))) {
+        return ExitCode.OK;
+      }
+      Indexing.build(
+          local,
+          pool,
+          isOfThisLoad.and(
+              index ->
+                  columns.stream().anyMatch(it -> new IndexKey(index.table(), it).names(index))));
+      int status = readers == null ? ExitCode.OK : Indexing.prepare(local, pool, readers);
+      Indexing.show(pool, isOfThisLoad);
+      return status;
+    } catch (UnavailableException silent) {
+      // Status 3 promises that the load is safe to repeat.
+      throw again ? new UserError(STORED_BUT + silent.getMessage()) : silent;
+    } catch (UserError failure) {
+      throw new UserError(STORED_BUT + failure.getMessage());
+    }
+  }
+
+  private int store(LocalPool local, String name, List<List<String>> columns)
+      throws IOException, InterruptedException {
     String source = Location.toHadoop(all ? table : path);
     Map<String, Storage> plan = PlannedTables.of(local.dir());
     // Only the loader can list the folder, so it is also told what to do for each planned table.
@@ -238,6 +324,7 @@ public final class LoadCommand extends PoolCommand {
       arguments.addAll(arguments.isEmpty() ? List.of() : List.of("--and"));
       arguments.addAll(List.of(local.dir().toString(), each, source));
       arguments.addAll(loaderOptions(planned));
+      columns.forEach(key -> arguments.addAll(List.of("--key", String.join(",", key))));
       extraHeapBytes =
           Math.max(extraHeapBytes, chunkSizeOf(planned).map(ChunkSize::loaderHeapBytes).orElse(0L));
     }
@@ -289,7 +376,7 @@ public final class LoadCommand extends PoolCommand {
   }
 
   private void requireConsistentOptions() {
-    if (all != (path == null)) {
+    if (table == null || all != (path == null)) {
       throw new ParameterException(
           command.commandLine(), "Give TABLE and PATH, or --all and a folder.");
     }

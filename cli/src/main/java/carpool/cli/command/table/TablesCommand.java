@@ -2,6 +2,7 @@ package carpool.cli.command.table;
 
 import carpool.cli.command.PoolCommand;
 import carpool.cli.host.LocalPool;
+import carpool.cli.report.IndexDescription;
 import carpool.cli.report.TableDescription;
 import carpool.cli.report.UnfinishedLoad;
 import carpool.cli.text.TextTable;
@@ -10,6 +11,7 @@ import carpool.metadata.Pool;
 import carpool.metadata.catalog.Table;
 import carpool.metadata.common.Json;
 import carpool.metadata.common.UserError;
+import carpool.metadata.index.TableIndex;
 import carpool.metadata.spec.PoolSpec;
 import carpool.metadata.spec.StoredFile;
 import java.util.List;
@@ -21,7 +23,8 @@ import picocli.CommandLine.Parameters;
 
 @Command(
     name = "tables",
-    description = "List the stored tables and the unfinished loads, or describe a table.",
+    description =
+        "List the stored tables, their indexes and the unfinished loads, or describe a table.",
     footerHeading = "%nExample:%n",
     footer = "  carpool tables scans")
 public final class TablesCommand extends PoolCommand {
@@ -39,8 +42,15 @@ public final class TablesCommand extends PoolCommand {
    * @param copies of the chunk that has the fewest, in all pods together
    * @param pods those that store all of it
    */
-  record Summary(String name, long rows, long bytes, int chunks, int copies, List<Integer> pods) {
-    static Summary of(Table table, PoolSpec pool) {
+  record Summary(
+      String name,
+      long rows,
+      long bytes,
+      int chunks,
+      int copies,
+      List<Integer> pods,
+      List<IndexDescription> indexes) {
+    static Summary of(Table table, PoolSpec pool, List<TableIndex> indexes) {
       List<StoredFile> chunks = table.chunks();
       return new Summary(
           table.name(),
@@ -48,7 +58,11 @@ public final class TablesCommand extends PoolCommand {
           chunks.stream().mapToLong(StoredFile::bytes).sum(),
           chunks.size(),
           chunks.stream().mapToInt(chunk -> chunk.holders().size()).min().orElse(0),
-          pool.pods().stream().filter(pod -> table.inPod(pool, pod).isPresent()).toList());
+          pool.pods().stream().filter(pod -> table.inPod(pool, pod).isPresent()).toList(),
+          indexes.stream()
+              .filter(index -> index.table().equals(table.name()))
+              .map(IndexDescription::of)
+              .toList());
     }
   }
 
@@ -56,12 +70,17 @@ public final class TablesCommand extends PoolCommand {
   public int run(LocalPool local) {
     try (Pool pool = connect(local)) {
       if (name != null) {
-        TableDescription table = TableDescription.of(find(pool, name), pool.spec());
+        Table found = find(pool, name);
+        TableDescription table =
+            TableDescription.of(found, pool.spec(), pool.indexes().of(found.name()));
         System.out.print(json ? Json.pretty(table) + "\n" : table.toText());
         return ExitCode.OK;
       }
+      List<TableIndex> indexes = pool.indexes().list();
       List<Summary> tables =
-          pool.catalog().tables().stream().map(table -> Summary.of(table, pool.spec())).toList();
+          pool.catalog().tables().stream()
+              .map(table -> Summary.of(table, pool.spec(), indexes))
+              .toList();
       List<UnfinishedLoad> loads = UnfinishedLoad.allOf(pool);
       if (json) {
         System.out.println(Json.pretty(Map.of("tables", tables, "unfinished_loads", loads)));
@@ -91,6 +110,8 @@ public final class TablesCommand extends PoolCommand {
           table.copies(),
           table.pods().size());
     }
-    return text.toString();
+    return text
+        + IndexDescription.toText(
+            tables.stream().flatMap(table -> table.indexes().stream()).toList());
   }
 }

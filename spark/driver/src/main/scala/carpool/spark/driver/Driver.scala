@@ -11,7 +11,7 @@ import scala.concurrent.duration.Duration
 import carpool.link.Calls
 import carpool.metadata.Pool
 import carpool.metadata.client.FencedException
-import carpool.metadata.common.UnavailableException
+import carpool.metadata.common.{UnavailableException, Variable}
 import carpool.metadata.journal.Attempt
 import carpool.metadata.membership.DriverAddress
 import carpool.metadata.spec.{NodeSpec, SparkSite}
@@ -23,6 +23,7 @@ import carpool.spark.common.Failures
 import carpool.spark.executors.ExecutorSets
 import carpool.spark.host.{ProgramPlaces, ProgramProcesses}
 import carpool.spark.night.{CrashSuspectQueue, Leader, NightRunner, WarmUp}
+import carpool.spark.stage.KeptStage
 import org.apache.spark.carpool.BlockFolders
 import org.apache.spark.internal.Logging
 import org.apache.spark.scheduler.carpool.{PinnedCluster, StartingDriver}
@@ -64,7 +65,9 @@ final class Driver(
     val url = PinnedCluster.driverUrl(session.sparkContext)
     val clusters = attempts.map { case (pod, attempt) => new PodContext(this, pod, attempt) }
     clusters.foreach(new HealthMonitor(_).start())
-    val runners = clusters.map(new NightRunner(_))
+    val keepsIndexesCurrent =
+      KeptStage.isOn && Variable.CARPOOL_INDEX_UPKEEP.value.orElse("") != "0"
+    val runners = clusters.map(new NightRunner(_, keepsIndexesCurrent))
     new DriverStatusServer(this, clusters.zip(runners)).serve(url)
     clusters
       .lazyZip(runners)

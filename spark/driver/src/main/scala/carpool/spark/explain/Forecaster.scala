@@ -6,6 +6,7 @@ import scala.jdk.CollectionConverters._
 import scala.jdk.OptionConverters._
 import scala.util.control.NonFatal
 
+import carpool.metadata.index.IndexKey
 import carpool.spark.kept.Keepable
 import carpool.coding.Family
 import carpool.metadata.Pool
@@ -17,6 +18,7 @@ import carpool.node.client.MulticastCheck
 import carpool.spark.OneProcess
 import carpool.spark.columnar.Shares
 import carpool.spark.common.Failures
+import carpool.spark.plan.sharing.{Indexes, SharedSorts}
 import carpool.spark.plan.{Snapshot, Stage, StageBroadcast}
 import carpool.spark.plan.jobs.{Choices, JobPlan}
 import carpool.spark.plan.rules.RuleLog
@@ -47,6 +49,7 @@ private final class Forecaster(
     secondsLeft: Option[Long]
 ) {
   private val stored = pool.catalog.tables.asScala.toSeq
+  private val indexes = pool.indexes.list.asScala.toSeq
   private val pod =
     pool.spec.pods.asScala.maxBy(pod => stored.count(_.inPod(pool.spec, pod).isPresent))
   private val loaded = stored.map(table => table.inPod(pool.spec, pod).orElse(table))
@@ -65,7 +68,10 @@ private final class Forecaster(
       }
       val tables = pool.journal.inputs.tablesOf(job, loaded.asJava).asScala.toSeq
       val log = new RuleLog
-      val plan = log.watch(JobPlan(process.session, job, tables, decide))
+      val plan = log.watch {
+        val alone = JobPlan(process.session, job, tables, decide)
+        SharedSorts.follow(Seq(alone), _ => false, indexes).head
+      }
       if (plan.isRecursive)
         throw new UserError("a recursion's shuffles are known only once it has run")
       val earlier = pool.journal.job(job.name).toScala.flatMap(record => Option(record.output))
@@ -82,10 +88,31 @@ private final class Forecaster(
         shuffles.asJava,
         Fallbacks.of(plan.stages).asJava,
         Choices.fromRows(foreseen).map(HotKeyNotes.of(_, secondsLeft)).asJava,
-        plan.stages.lineage.filter(KeptStage.isCandidate).map(keptRunsOf).asJava,
+        (plan.stages.lineage.filter(KeptStage.isCandidate).map(keptRunsOf) ++ indexUses(
+          plan
+        )).asJava,
         FiredRules.of(foreseen, log)
       )
     } catch { case NonFatal(e) => new Forecast(job.name, Failures.explain(e), java.util.List.of()) }
+
+  /** A sentence for each shuffle of a table that has an index. */
+  private def indexUses(plan: JobPlan): Seq[String] =
+    if (indexes.isEmpty || !plan.mayShareStages) Nil
+    else
+      Indexes
+        .verdicts(plan.physical, indexes)
+        .filter(verdict => indexes.exists(_.table == verdict.table))
+        .map { case Indexes.Verdict(table, key, read) =>
+          val shuffle =
+            s"Its shuffle of $table${if (key.isEmpty) "" else key.mkString(" by ", ", ", "")}"
+          read.fold(
+            why => s"$shuffle reads no index, because $why.",
+            index =>
+              s"$shuffle reads the index ${IndexKey.of(index)}, and sends only the rows that this " +
+                "lacks. The figures above are for a night without it."
+          )
+        }
+        .distinct
 
   private def keptRunsOf(stage: Stage): String = Keepable.whyNot(stage) match {
     case Some(why) => s"Stage ${stage.shortId} is shuffled in full every night, because $why."
@@ -116,7 +143,11 @@ private final class Forecaster(
   }
 
   private def decide(tables: Seq[Snapshot]) =
-    new Decisions(Snapshot.partitionsFor(tables, cores), "", JobPlan.segmentsOf(tables))
+    new Decisions(
+      Indexes.partitionsFor(tables, Snapshot.partitionsFor(tables, cores), indexes),
+      "",
+      JobPlan.segmentsOf(tables)
+    )
 
   /** A job goes to the outputs that it needs, if that pod has its tables too. */
   private def nodesFor(job: Job, plan: JobPlan): Seq[NodeSpec] = {

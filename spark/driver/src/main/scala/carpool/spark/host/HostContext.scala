@@ -41,6 +41,9 @@ trait HostContext extends StageContext {
 
   final override def latestTable(name: String): Option[Table] = pool.catalog.table(name).toScala
 
+  final override def noteIndexSize(index: TableIndex, bytes: Long): Unit =
+    pool.indexes.noteSize(index, bytes)
+
   final override def freezeStripes(index: TableIndex, shift: Int): Unit =
     pool.indexes.freeze(index, shift)
 }

@@ -4,6 +4,7 @@ import scala.jdk.CollectionConverters._
 import scala.util.control.NonFatal
 
 import carpool.metadata.Pool
+import carpool.metadata.index.IndexPolicy
 import carpool.metadata.index.TableIndex
 import carpool.metadata.jobs.{JobRecord, Night, Preparation}
 import carpool.spark.plan.jobs.JobPlan
@@ -24,7 +25,27 @@ private[night] final class NightIndexes(pool: Pool) extends Logging {
       Indexes
         .demands(Preparation.nameServed(record.job), plan.physical, plan.mayHaveStripes, isAlone)
     }
-    pool.indexes.demand(demands.asJava, System.currentTimeMillis)
+    val indexes = pool.indexes.demand(demands.asJava, System.currentTimeMillis).asScala
+    val isForALoad = jobs.exists(job => Preparation.isForALoad(job._1.job))
+    val bare = if (isForALoad) demands.filterNot(it => indexes.exists(_.table == it.table)) else Nil
+    val founded = IndexPolicy.forALoad(bare.asJava, System.currentTimeMillis).asScala.map { it =>
+      pool.indexes.declare(it.table, it.key, it.routing, it.columns, it.foundedAtMillis)
+    }
+    (indexes ++ founded).asJava
+  }
+
+  /** For the job's report: why it shuffles a table although that has an index by one of its keys. */
+  def passedOver(night: Night, plan: JobPlan): Seq[String] = {
+    val tables = plan.decisions.tableSegments.keySet.asScala.toSeq
+    val indexes = asked(night)(tables.flatMap(pool.indexes.of(_).asScala).asJava)
+    def isNear(verdict: Indexes.Verdict) =
+      indexes.exists(it => it.table == verdict.table && verdict.key.exists(it.key.contains))
+    if (indexes.isEmpty || !plan.mayShareStages) Nil
+    else
+      Indexes.verdicts(plan.physical, indexes).filter(isNear).distinct.collect {
+        case Indexes.Verdict(table, key, Left(why)) =>
+          s"its shuffle of $table by ${key.mkString(", ")} read no index, because $why"
+      }
   }
 
   def tidy(): Unit = pool.indexes.tidy(

@@ -20,12 +20,13 @@ import carpool.spark.stage.job.JobRun
  * Runs whatever the journal says is unfinished and posted to its pod, whoever submitted it and whether or not a client
  * is still waiting. A new night and one that an earlier driver left take the same path.
  */
-final class NightRunner(podContext: NightContext) {
+final class NightRunner(podContext: NightContext, keepsIndexesCurrent: Boolean = false) {
   import NightRunner._
   import podContext.{onLoop, crashLoopGuard}
 
   private val journal = podContext.pool.journal
   private val planner = new JobPlanner(podContext)
+  private val register = new NightIndexes(podContext.pool)
   private val turns = podContext.turns
   private val runs = new StageRuns(podContext)
   private val inCare = mutable.Map.empty[String, Submission]
@@ -33,6 +34,8 @@ final class NightRunner(podContext: NightContext) {
   private val waiting = mutable.LinkedHashMap.empty[Submission, CrashSuspicion]
   private val running = mutable.Set.empty[Submission]
   private val admission = new JobAdmission(podContext, runs)
+  private val upkeep =
+    new IndexUpkeep(podContext, runs)(() => inCare.values.forall(_.isServer) && !runs.hasActions)
   private val droppedTables = new DroppedTables(podContext.pod)
 
   /** Jobs that the disks may be too small for. They go first, so that a refusal comes at once. */
@@ -69,7 +72,7 @@ final class NightRunner(podContext: NightContext) {
   def serve(): Unit = {
     podContext.loop.execute { () =>
       isServing = true
-      podContext.pod.setIdleWhen(() => running.isEmpty)
+      podContext.pod.setIdleWhen(() => running.isEmpty && !upkeep.isAtWork)
       startMore()
     }
     turns.onVacancy(() => podContext.loop.execute(() => startMore()))
@@ -84,11 +87,12 @@ final class NightRunner(podContext: NightContext) {
       podContext.attempt.requireCurrent()
       reading.request()
       podContext.loop.execute(() => runs.unusedStages.sweepPeriodically())
+      if (keepsIndexesCurrent) podContext.loop.execute(() => upkeep.look())
       podContext
         .background(podContext.files.tables().map(_.name).toSet)
         .foreach(droppedTables.keepOnly)
       if (podContext.podId == podContext.spec.pods.get(0))
-        podContext.background(new NightIndexes(podContext.pool).tidy())
+        podContext.background(register.tidy())
     }
   }
 
@@ -143,6 +147,7 @@ final class NightRunner(podContext: NightContext) {
   }
 
   private def takeCareOf(jobs: Seq[Submission]): Unit = if (jobs.nonEmpty) {
+    upkeep.stop()
     jobs.foreach(job => inCare(job.name) = job)
     val secrets = inCare.values.toSeq.flatMap(_.passwords.secrets.asScala)
     podContext.passwords = new Redactor(secrets.asJava)
@@ -189,10 +194,19 @@ final class NightRunner(podContext: NightContext) {
             val served = Preparation.nameServed(job.record.job)
             val keeping = Some(keepingOf(night, served, plan.decisions).copy(oneOff = oneOff))
             val options = stageOptions.andThen(_.copy(keeping = keeping))
-            if (Preparation.isOne(job.record.job))
+            if (Preparation.isOfIndexes(job.record.job))
+              PrepareRun.ofIndexes(podContext, runs, plan, last, options)
+            else if (Preparation.isOne(job.record.job))
               new PrepareRun(podContext, runs, plan, last, options)
             else {
-              val run = new JobRun(podContext, runs, plan, last, options)
+              val run = new JobRun(
+                podContext,
+                runs,
+                plan,
+                last,
+                options,
+                remarks = podContext.background(register.passedOver(night, plan))
+              )
               latestEfforts(name) = run.effort
               if (!isInherited) podContext.loop.execute(() => refuseEarly(job, run))
               run

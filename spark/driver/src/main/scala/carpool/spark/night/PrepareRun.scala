@@ -1,13 +1,14 @@
 package carpool.spark.night
 
 import scala.concurrent.{Future, Promise}
+import scala.jdk.CollectionConverters._
 
 import carpool.metadata.jobs.{Decisions, Output}
 import carpool.metadata.metrics.StageReport
 import carpool.metadata.spec.StoredFile
 import carpool.shuffle.health.{Setback, StageFailure}
 import carpool.shuffle.health.StageFailure.FailureKind
-import carpool.spark.plan.Stage
+import carpool.spark.plan.{IndexStage, Stage}
 import carpool.spark.plan.jobs.JobPlan
 import carpool.spark.stage._
 import carpool.spark.stage.context.StageContext
@@ -17,13 +18,16 @@ import org.apache.spark.sql.types.StructType
 /**
  * One try at `carpool prepare` for a job. It claims the stages that the job would, so that they get
  * the same owners and names, but runs only those whose runs are kept. See journal/prepare.md.
+ *
+ * @param more blocks, and gives stages that it runs too, though they are not the job's
  */
 private[spark] final class PrepareRun(
     podContext: StageContext,
     runs: StageRuns,
     plan: JobPlan,
     planned: Stage,
-    plannedOptions: Stage => StageOptions
+    plannedOptions: Stage => StageOptions,
+    more: () => Seq[Stage] = () => Nil
 ) extends Run {
   import podContext.onLoop
 
@@ -41,14 +45,21 @@ private[spark] final class PrepareRun(
   override def start(): Unit = if (!result.isCompleted) {
     result.completeWith(for {
       last <- stages.adapt(output)
-      kept = last.lineage.init.filter { stage =>
+      others <- podContext.background(more())
+      _ = if (!result.isCompleted) stages.add(others)
+      kept = (last.lineage.init ++ others).filter { stage =>
         KeptStage.isCandidate(stage) && KeptStage.whyNot(stage, stages.options(stage)).isEmpty
       }
       _ = if (!result.isCompleted)
-        makers = kept.map(stage => new RunMaker(podContext, runs, stage, stages.options(stage)))
+        makers = kept.map(stage => new RunMaker(podContext, runs, stage, optionsOf(stage, others)))
       _ <- Future.traverse(makers)(_.start())
     } yield PrepareRun.NoOutput)
   }
+
+  /** Nothing is known of what will read the other stages, so their outputs are taken to be large. */
+  private def optionsOf(stage: Stage, others: Seq[Stage]) =
+    if (!others.contains(stage)) stages.options(stage)
+    else stages.options(stage).copy(outputs = Seq(ExpectedOutput.Unknown))
 
   override def progress: String = s"${makers.count(_.isDone)} of ${makers.size} shuffles"
 
@@ -80,6 +91,25 @@ private[spark] final class PrepareRun(
 }
 
 private object PrepareRun {
+
+  /** For a job whose query only reads a table, of which it builds the indexes that users asked for. */
+  def ofIndexes(
+      podContext: NightContext,
+      runs: StageRuns,
+      plan: JobPlan,
+      planned: Stage,
+      options: Stage => StageOptions
+  ): PrepareRun = {
+    def declared() = planned.plan.session.withActive {
+      for {
+        table <- planned.scans.map(_.snapshot).take(1)
+        index <- podContext.pool.indexes.of(table.table.name).asScala if index.declared
+        // An index whose columns the table has lost must not stand in the others' way.
+        stage <- IndexStage.of(index, table).toOption
+      } yield stage
+    }
+    new PrepareRun(podContext, runs, plan, planned, options, () => declared())
+  }
 
   /** No plan has its fingerprint, so the next `prepare` always checks the runs again. */
   private val NoOutput =

@@ -6,6 +6,7 @@ import scala.jdk.FutureConverters._
 import scala.jdk.OptionConverters._
 
 import carpool.link.Digest
+import carpool.metadata.index.IndexKey
 import carpool.metadata.metrics.{CostMetrics, KeptRunsReport, StageReport, StageSize}
 import carpool.planner.BlockSizes
 import carpool.shuffle.coordinator.{AcceptedChecksums, Audience, Shuffle, ShuffleMetrics}
@@ -15,7 +16,7 @@ import carpool.shuffle.protocol.MapReport
 import carpool.spark.columnar.Shares
 import carpool.spark.columnar.codebook.Codebook
 import carpool.spark.kept.KeptPartitions
-import carpool.spark.plan.{RunOrder, Stage, ToHolders}
+import carpool.spark.plan.{IndexStage, RunOrder, Stage, ToHolders}
 import carpool.spark.runs.SortRule
 import carpool.spark.stage.context.StageContext
 import carpool.spark.task.{PieceWriter, RowsBroadcast}
@@ -48,6 +49,7 @@ private[spark] final class StageRun(
   private var charged = CostMetrics.NONE
   private var kept = Option.empty[KeptStage]
   private var whyNotWorthKeeping = Option.empty[String]
+  private var sizeNoted = Future.unit
   private var remakes = Seq.empty[StageRun]
 
   private val result = Promise[Shuffled]()
@@ -79,7 +81,9 @@ private[spark] final class StageRun(
       reason <- job.whyNotKept(stage, done.totalBytes)
     } yield reason
     _ = kept = found.filter(_ => whyNotWorthKeeping.isEmpty)
-  } yield kept.fold(done)(withKeptRuns(done, _)))
+    all = kept.fold(done)(withKeptRuns(done, _))
+    _ <- sizeNoted.recover(_ => ())
+  } yield all)
 
   /** Kept runs are sorted if all the readers that were known allowed it. A later one may not. */
   def readyFor(reader: Stage): Future[Shuffled] = ready.flatMap { done =>
@@ -130,7 +134,14 @@ private[spark] final class StageRun(
         metrics.pulls += fetched.getPulls
       }
     )
-    done.copy(kept = Some(partitions))
+    val whole = done.copy(kept = Some(partitions))
+    // A job that reads only some folders shows the least that the index has.
+    val table = stage.scans.head.snapshot
+    for (
+      own <- index if table.chunks.size == table.table.chunks.size || whole.totalBytes > own.bytes
+    )
+      sizeNoted = podContext.background(podContext.noteIndexSize(own, whole.totalBytes))
+    whole
   }
 
   private def remake(inputs: Future[(Digest, StageInputs)]): StageRun = {
@@ -333,11 +344,21 @@ private[spark] final class StageRun(
     )
   }
 
+  private def index = Some(stage).collect { case own: IndexStage => own.index }
+
   private def keptRuns: Option[KeptRunsReport] =
     if (isRemake || !KeptStage.isCandidate(stage)) None
     else
       kept
-        .map(it => new KeptRunsReport(null, it.chunks, it.reusedChunks, it.reusedBytes))
+        .map(it =>
+          new KeptRunsReport(
+            null,
+            it.chunks,
+            it.reusedChunks,
+            it.reusedBytes,
+            index.map(IndexKey.of(_).toString).orNull
+          )
+        )
         .orElse(
           whyNotWorthKeeping
             .orElse(KeptStage.whyNot(stage, stageOptions))

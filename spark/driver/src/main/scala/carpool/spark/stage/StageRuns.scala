@@ -47,14 +47,22 @@ private[spark] final class StageRuns(podContext: StageContext) {
   }
 
   /** A job says what it will need, which may be long before it starts. */
-  def claim(stages: Seq[Stage], stageOptions: Stage => StageOptions): Unit = stages.foreach {
-    stage =>
+  def claim(stages: Seq[Stage], stageOptions: Stage => StageOptions): Unit = {
+    beforeClaims()
+    stages.foreach { stage =>
       val entry = entries.getOrElseUpdate(stage.id, new Entry(stage.id, stageOptions(stage)))
       readers.add(stage, stageOptions(stage).readers)
       if (entry.demotions > 0) unusedStages.sweepSoon()
       entry.users += 1
       entry.mostUsers = math.max(entry.mostUsers, entry.users)
+    }
   }
+
+  /** Lets work that was only using idle time get out of the way. */
+  var beforeClaims: () => Unit = () => ()
+
+  /** Whether a program waits for some stage. */
+  def hasActions: Boolean = waiters.nonEmpty
 
   /**
    * Gives the job's share of the costs, and the data that may now be deleted. Data that is kept or

@@ -2,9 +2,12 @@ package carpool.spark.load
 
 import java.util.concurrent.CompletableFuture
 
+import scala.jdk.CollectionConverters._
+import scala.jdk.OptionConverters._
 import scala.util.chaining._
 
 import carpool.metadata.Pool
+import carpool.metadata.common.{UnavailableException, UserError}
 import carpool.spark.common.Settings
 import carpool.spark.hadoop.{FileSystems, ReadErrors, RecordLimit}
 import carpool.spark.load.source.{SourceLinks, Workers}
@@ -75,8 +78,33 @@ object LoadMain {
       catch { case ReadErrors.OutOfMemory(e) => throw ReadErrors.unreadable(request.path, e) }
     })
 
-    if (isForAll) AllTables.load(requests, conf)(loadTable)
-    else loadTable(requests.head)
+    var unusedKeys = requests.head.keys
+    def loadAndDeclare(request: LoadRequest): Unit = {
+      // With --all a key is for those tables that have its columns.
+      loadTable(if (isForAll) request.copy(keys = Nil) else request)
+      def lacksShards = request.shard.exists { case (_, id) =>
+        pool.shardedLoads.unfinished.asScala.exists(it => it.table == request.table && it.id == id)
+      }
+      for {
+        key <- request.keys if !lacksShards
+        table <- pool.catalog.table(request.table).toScala
+        if !isForAll || IndexMain.hasColumns(table, key)
+      } {
+        unusedKeys = unusedKeys.filter(_ != key)
+        try IndexMain.declare(pool, table, key)
+        catch {
+          case e: UserError if isForAll && !e.isInstanceOf[UnavailableException] =>
+            System.err.println(s"warning: ${e.getMessage}")
+        }
+      }
+    }
+    if (isForAll) AllTables.load(requests, conf)(loadAndDeclare)
+    else loadAndDeclare(requests.head)
+    for (key <- unusedKeys.headOption if isForAll)
+      throw new UserError(
+        s"the tables are stored, but none has all the columns of --key ${key.mkString(",")}. " +
+          "`carpool index` gives a table an index without loading it again."
+      )
   }
 
   private[load] def localSpark(threads: Int): SparkSession = SparkSession

@@ -43,6 +43,7 @@ import org.apache.spark.sql.types.StructType
  * @param addsAgain see [[AppendRules]]
  * @param trust what the user promises, beside what the table remembers
  * @param forgetsTrust whether the table's earlier promises are withdrawn
+ * @param keys of the indexes that the table is to have
  */
 final case class LoadRequest(
     poolDir: Path,
@@ -73,7 +74,8 @@ final case class LoadRequest(
     confirmsNew: Boolean = false,
     addsAgain: Boolean = false,
     trust: Set[Trust] = Set.empty,
-    forgetsTrust: Boolean = false
+    forgetsTrust: Boolean = false,
+    keys: Seq[Seq[String]] = Nil
 ) {
 
   /** Rows may be somewhat larger than they were estimated before their chunk is divided. */
@@ -86,7 +88,7 @@ object LoadRequest {
   private val Usage =
     "usage: POOLDIR TABLE PATH [--coding N] [--code FAMILY] [--planned] [--format F] [--option K=V]... " +
       "[--schema DDL] [--append [--again]] [--sync [--delete]] [--confirm-new] [--follow-links] " +
-      "[--trust PROMISE]... [--pods K,L] [--chunk-bytes N] [--shard I/N ID]"
+      "[--trust PROMISE]... [--pods K,L] [--chunk-bytes N] [--shard I/N ID] [--key COLUMNS]..."
 
   /** Requests that are separated by `--and`. */
   def parseAll(args: List[String]): List[LoadRequest] = {
@@ -123,6 +125,8 @@ object LoadRequest {
         withOptions(request.copy(chunkBytes = bytes.toIntOption), rest)
       case "--shard" :: shard :: id :: rest =>
         withOptions(request.copy(shard = Some(Shard.parse(shard) -> id)), rest)
+      case "--key" :: key :: rest =>
+        withOptions(request.copy(keys = request.keys :+ key.split(",").toSeq), rest)
       case "--append" :: rest => withOptions(request.copy(append = true), rest)
       case "--confirm-new" :: rest => withOptions(request.copy(confirmsNew = true), rest)
       case "--trust" :: "nothing" :: rest => withOptions(request.copy(forgetsTrust = true), rest)

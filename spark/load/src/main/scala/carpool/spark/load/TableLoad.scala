@@ -336,6 +336,11 @@ final class TableLoad(
   )(
       uploadWith: Uploader => Seq[Draft]
   ): String = Uploader.againIfCollected { () =>
+    for (key <- request.keys)
+      IndexMain.requireKey(
+        new Table(request.table, schemaJson, definition, java.util.List.of()),
+        key
+      )
     Committing { use =>
       val uploader = use(new Uploader(pool))
       val drafts = uploadWith(uploader)

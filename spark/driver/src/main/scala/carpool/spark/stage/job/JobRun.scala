@@ -4,6 +4,7 @@ import scala.collection.concurrent.TrieMap
 import scala.concurrent.{Future, Promise}
 import scala.jdk.CollectionConverters._
 import scala.jdk.FutureConverters._
+import scala.util.Success
 
 import carpool.link.Digest
 import carpool.metadata.jobs.{Decisions, Output}
@@ -35,6 +36,7 @@ import carpool.spark.task.{PartWriter, Written}
  * One try at a job: from claiming its stages to an output that is fit to commit.
  *
  * @param isClaimed whether the caller answers for the stages before the last
+ * @param remarks for its report. They are worked out while it runs.
  */
 private[spark] final class JobRun(
     podContext: StageContext,
@@ -42,7 +44,8 @@ private[spark] final class JobRun(
     plan: JobPlan,
     planned: Stage,
     plannedOptions: Stage => StageOptions,
-    isClaimed: Boolean = false
+    isClaimed: Boolean = false,
+    remarks: Future[Seq[String]] = Future.successful(Nil)
 ) extends Run {
   import podContext.onLoop
 
@@ -55,6 +58,8 @@ private[spark] final class JobRun(
   private var printout = Option.empty[Printout]
   private var seconds = 0.0
   private var size = Option.empty[StageSize]
+
+  override def notes: Seq[String] = remarks.value.flatMap(_.toOption).getOrElse(Nil)
 
   override def decisions: Decisions = plan.decisions
 
@@ -71,7 +76,7 @@ private[spark] final class JobRun(
     }
     result.completeWith(prepared.flatMap { case (name, inputs) =>
       output.onComplete(_ => podContext.background(inputs.bound.unpersistBroadcasts()))
-      publish(name, inputs)
+      publish(name, inputs).flatMap(done => remarks.transform(_ => Success(done)))
     })
   }
 

@@ -80,6 +80,9 @@ private[spark] final class JobStages(
       StageRuns.all(stages.map(runs.run(_).blocks))
     }
 
+  /** Claims stages that the plan does not read. */
+  def add(others: Seq[Stage]): Unit = claim(others.flatMap(_.lineage))
+
   private def ended = Future.failed(new StageFailure(FailureKind.FINAL, "the job has ended"))
 
   /** Gives the job's share of the costs. */
