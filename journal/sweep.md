@@ -44,8 +44,20 @@ a job had declined in favour of a later one, whose task then turned out to be wi
 
 Without the sweep the last two columns are equal. The machine had memory to spare, so no time was gained or measured, and the kernel's own counts under `benchmarks/bin/scarce-cache` have not been taken.
 
+## In the planner
+
+A job's first read of a large shuffle's runs is served from memory as far as the executors can hold the partitions that are open (`PodCosts.sweptShare`). No constant was fitted: the sizes are the engine's own (`Limits`).
+It errs long twice. Each sweep is charged all columns, and has at most the twelve jobs that the planner lets run at once, so Larkspur's 18 readers take two. Second writers have sweeps of their own.
+
+| Larkspur, with a node lost | Reducers' reads from the disks | Cold night | Next night |
+|---|--:|--:|--:|
+| Without the sweep | 530 TB | 4.2 h | 2.2 h |
+| With it | 300 TB | 4.0 h | 1.9 h |
+
+The goal for the cold night was 3.7 hours. The link alone is busy for 2.5 of them, and the disks for 2.6, of which map outputs, inboxes and the making of runs are over half. The sweep touches none of those.
+
 ## Not done
 
-- Stages that scan the same chunk are not swept.
+- Stages that scan the same chunk are not swept, and later stages have neither codebooks nor a single inbox.
 - A job that is admitted late, for want of disk or of the driver's heap, reads the runs a second time.
 - Another job's stage whose priority lies between those of a sweep's jobs can run ahead of the more urgent of them.

@@ -56,7 +56,7 @@ public final class Forecast {
       var excess = new Excess(Limit.POD_NODES, "pod", nodes, Layout.MAX_MEMBERS);
       List<PodUse> idle = nodesByPod.keySet().stream().map(pod -> podUse(pod, List.of())).toList();
       return new Plan(
-          idle, setting, List.of(), List.of(), 0, null, null, null, null, List.of(excess));
+          idle, setting, List.of(), List.of(), 0, null, null, null, null, null, List.of(excess));
     }
     pods = emptyPods(Math.min(nodesByPod.size(), workload.jobs().size()));
     Map<String, Integer> podOfJob =
@@ -80,7 +80,8 @@ public final class Forecast {
         classes,
         atOnce,
         night(pods, atOnce),
-        workload.newShare() == null ? null : nextNight(atOnce),
+        nightAfter(1, atOnce),
+        workload.newShare() == null ? null : nightAfter(1 - workload.newShare(), atOnce),
         transfers.load(workload),
         transfers.fetch(),
         excesses(tables, classes, atOnce));
@@ -137,8 +138,8 @@ public final class Forecast {
         unitBytes.length == 0 ? 0 : Math.round(unitBytes[unitBytes.length - 1]));
   }
 
-  private Plan.Night nextNight(int jobsAtOnce) {
-    double oldShare = 1 - workload.newShare();
+  /** A night that finds runs for this part of each table. */
+  private Plan.Night nightAfter(double oldShare, int jobsAtOnce) {
     return night(
         pods.stream()
             .map(first -> first.reusing(oldShare * new Footprint(first, jobsAtOnce).keptShare()))

@@ -104,6 +104,27 @@ public final class Limits {
     return nodeMemoryBytes / 4 - shuffleBufferBytes(nodeMemoryBytes);
   }
 
+  /** A larger shuffle is swept. The page cache also holds other shuffles, chunks and outputs. */
+  public static long maxUnsweptBytes(long pageCacheBytes) {
+    return pageCacheBytes / 4;
+  }
+
+  /**
+   * What a sweep may hold of runs, out of the memory that Spark's tasks and blocks leave unused.
+   */
+  public static long sweepBytes(long unusedBytes) {
+    return unusedBytes / 4 * 3;
+  }
+
+  /**
+   * The same on a node whose tasks each hold only their buffer. Its executor has half its memory,
+   * of which Spark manages 0.6.
+   */
+  static long sweepBytes(long nodeMemoryBytes, int cores) {
+    long managedBytes = (long) (0.6 * nodeMemoryBytes / 2);
+    return sweepBytes(managedBytes - cores * taskBufferBytes(nodeMemoryBytes, cores));
+  }
+
   /**
    * The part of a daemon's heap in which it codes and verifies large shuffles, so that its disk
    * works in long runs. In a simulated large shuffle that saved 27% of the disk's bytes and 92% of

@@ -10,6 +10,8 @@ import java.util.Map;
  *
  * @param jobsAtOnce how many of a pod's heaviest jobs run together, which its disks may limit
  * @param night null if no code exists for so large a pod, which {@code excesses} then says
+ * @param indexedNight the first night, if {@code load --for} has made the runs that it would keep;
+ *     null as {@code night} is
  * @param nextNight the same jobs with the runs that {@code night} has kept; null as that is, or if
  *     the workload does not say how much is new
  * @param load of all the tables, which are not loaded during the night; null as {@code night} is
@@ -23,6 +25,7 @@ public record Plan(
     List<ClassUse> classes,
     int jobsAtOnce,
     Night night,
+    Night indexedNight,
     Night nextNight,
     Transfer load,
     Transfer fetch,

@@ -82,13 +82,16 @@ final class PodCosts {
     int writers = twice ? 2 : 1;
     Cost cost = tasks(job.cpuSeconds() * writers).plus(twice ? resend(job) : copy(job));
     for (Workload.Stage stage : job.stages()) {
-      List<Cost> reads =
-          readShares(job, stage).stream()
-              .map(columns -> read(job, pod.stage(job, stage), columns))
-              .toList();
-      cost = reads.stream().reduce(cost, Cost::plus);
+      List<Double> shares = readShares(job, stage);
+      StageModel model = pod.stage(job, stage);
+      // A job's later reads of a shuffle come when the sweep is over.
+      for (int read = 0; read < shares.size(); read++) {
+        double swept = read == 0 ? sweptShare(job, model, false) : 0;
+        cost = cost.plus(read(job, model, shares.get(read), swept));
+      }
       if (twice && stage.feedsOutput()) {
-        cost = cost.plus(reads.get(reads.size() - 1));
+        double swept = shares.size() == 1 ? sweptShare(job, model, true) : 0;
+        cost = cost.plus(read(job, model, shares.get(shares.size() - 1), swept));
       }
     }
     double spilledBytes = Spills.diskBytes(pod, job) * writers;
@@ -108,6 +111,33 @@ final class PodCosts {
       return stage.readShares();
     }
     return List.of(pod.shared.workload().jobsThatRead(stage) > 1 ? job.columnShare() : 1);
+  }
+
+  /**
+   * The part of a job's read of the stage's runs that a sweep serves from memory. Each sweep is
+   * taken to read all columns, and to have no more jobs than the planner lets run at once. See
+   * journal/sweep.md.
+   */
+  private double sweptShare(Job job, StageModel stage, boolean isSecondWriter) {
+    double runBytes = stage.dividedBytes() / stage.readingNodes();
+    if (runBytes <= Limits.maxUnsweptBytes((long) pod.pageCacheBytes)) {
+      return 0;
+    }
+    List<Double> columns =
+        pod.shared.workload().jobs().stream()
+            .flatMap(
+                reader ->
+                    reader.stages().stream()
+                        .filter(it -> it.id().equals(stage.stage().id()))
+                        .filter(it -> !isSecondWriter || it.feedsOutput() && isWrittenTwice(reader))
+                        .map(it -> readShares(reader, it).get(0)))
+            .toList();
+    double sweeps = Math.ceil((double) columns.size() / Limits.JOBS_AT_ONCE);
+    double unsweptReads = columns.stream().mapToDouble(Double::doubleValue).sum();
+    // Each node's running tasks span some partitions, and one more as it moves on.
+    double openPartitions = pod.members.size() + pod.cores * sweeps / columns.size();
+    double openBytes = runBytes * Math.min(1, openPartitions / pod.partitions(job));
+    return Math.min(1, pod.sweepBytes / openBytes) * Math.max(0, 1 - sweeps / unsweptReads);
   }
 
   /** Each node that reads any of a share divides all of it. */
@@ -135,7 +165,7 @@ final class PodCosts {
    * in step, so the page cache serves the later ones as far as it holds the shares that are being
    * read.
    */
-  private Cost read(Job job, StageModel stage, double columns) {
+  private Cost read(Job job, StageModel stage, double columns, double sweptShare) {
     double undivided = 1 - stage.dividedShare();
     double readers = stage.shares().readers();
     double nodes = Math.min(stage.readingNodes(), readers);
@@ -150,7 +180,11 @@ final class PodCosts {
             .withCachedShare(Math.min(1, pod.pageCacheBytes / runningBytes))
             .plus(once.times(nodes - 1))
             .plusRead(DiskUse.REDUCE, stage.bytes() * undivided, once.seeks())
-            .plusRead(DiskUse.REDUCE, columns * stage.dividedBytes() / stage.readingNodes(), 0);
+            .plus(
+                DiskTraffic.NONE
+                    .plusRead(
+                        DiskUse.REDUCE, columns * stage.dividedBytes() / stage.readingNodes(), 0)
+                    .withCachedShare(sweptShare));
     // With a codebook a reducer skips the others' rows, but cannot skip columns.
     double decodedInVainBytes =
         stage.hasCodebook() ? 0 : stage.bytes() * undivided * (readers - 1) * columns;

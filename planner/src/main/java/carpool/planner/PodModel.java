@@ -24,6 +24,7 @@ final class PodModel {
   final List<Pair> pairs;
   final int cores;
   final double pageCacheBytes;
+  final double sweepBytes;
   final Shared shared;
   final Prices prices;
 
@@ -60,6 +61,11 @@ final class PodModel {
     this.pageCacheBytes =
         nodes.stream()
             .mapToDouble(node -> Limits.pageCacheBytes(machine(node).memoryBytes()))
+            .sum();
+    this.sweepBytes =
+        nodes.stream()
+            .map(this::machine)
+            .mapToDouble(it -> Limits.sweepBytes(it.memoryBytes(), it.cores()))
             .sum();
     double diskSpeedForEachCore =
         nodes.stream()

@@ -93,6 +93,26 @@ class LargeNightTest {
   }
 
   @Test
+  void aNightAfterALoadForItsJobsShufflesNothingThatIsKept() {
+    Plan.Night night = plan(1, TB, DISK_SPEED, job(KEPT, 0)).indexedNight();
+
+    assertThat(night.linkBytes()).isLessThan(TB / 1000);
+    assertTerabytes(night.disk().get(DiskUse.REDUCE).readBytes(), 1);
+  }
+
+  @Test
+  void jobsThatShareAShuffleReadItFromTheDisksOnce() {
+    Job[] jobs =
+        IntStream.range(0, 10)
+            .mapToObj(n -> new Job("job" + n, List.of(KEPT), List.of(), 0, 1e4))
+            .toArray(Job[]::new);
+    Plan.DiskWork reads = plan(1, TB, DISK_SPEED, jobs).night().disk().get(DiskUse.REDUCE);
+
+    assertTerabytes(reads.readBytes(), 10 * Job.USUAL_COLUMN_SHARE);
+    assertTerabytes(reads.readBytes() - reads.cachedBytes(), 1);
+  }
+
+  @Test
   void aSplitWindowReadsItsShuffleSeveralTimes() {
     Stage split = stage(List.of("logs"), false, null, List.of(0.25, 1.0));
 

@@ -55,6 +55,13 @@ public record AdviceText(Advice advice) {
     verdict +=
         "With a node lost it should take %s.\n"
             .formatted(Units.duration(best.night().withLostNode().seconds()));
+    if (best.indexedNight().linkBytes() < best.night().linkBytes()) {
+      verdict +=
+          "After `load --for`, which does the kept shuffles beforehand, it should take %s, or %s with a node lost.\n"
+              .formatted(
+                  Units.duration(best.indexedNight().seconds()),
+                  Units.duration(best.indexedNight().withLostNode().seconds()));
+    }
     if (best.nextNight() != null) {
       verdict +=
           "The next night, with kept runs, should take %s, or %s with a node lost. Its bottleneck is %s.\n"

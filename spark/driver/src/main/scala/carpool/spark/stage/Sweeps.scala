@@ -60,9 +60,6 @@ private[stage] object Sweeps {
   private val MinWaitMillis = 1000L
   private val MaxWaitMillis = 10000L
 
-  /** The page cache also holds other shuffles, chunks and outputs. */
-  private val CachedOneIn = 4
-
   /**
    * None if the page cache can keep the rows from one job to the next. Jobs then keep their own
    * order, in which some end early and give the link work.
@@ -78,7 +75,7 @@ private[stage] object Sweeps {
     Option(java.lang.Long.getLong("carpool.sweep.min.bytes")).map(_.toLong).getOrElse {
       val planned = podContext.nodes.map(node => Limits.pageCacheBytes(node.memoryBytes)).sum
       val hosts = podContext.nodes.map(_.host).distinct.size
-      availableBytesHere.fold(planned)(bytes => planned.min(bytes * hosts)) / CachedOneIn
+      Limits.maxUnsweptBytes(availableBytesHere.fold(planned)(bytes => planned.min(bytes * hosts)))
     }
 
   /** Other programs may have taken the memory that the pool file leaves to the page cache. */

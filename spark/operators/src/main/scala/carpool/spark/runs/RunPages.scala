@@ -6,6 +6,7 @@ import java.nio.file.Path
 import scala.collection.mutable
 import scala.concurrent.duration._
 
+import carpool.planner.Limits
 import org.apache.spark.scheduler.carpool.Tasks
 
 /**
@@ -117,6 +118,6 @@ private final class RunPages(roomBytes: () => Long, maxIdle: FiniteDuration = 10
 private object RunPages {
   val PageBytes: Int = 128 << 10
 
-  /** The rest lets tasks grow between two calls of `shrink`. */
-  val OfThisProcess = new RunPages(() => Tasks.unusedMemoryBytes / 4 * 3)
+  /** What it leaves unused lets tasks grow between two calls of `shrink`. */
+  val OfThisProcess = new RunPages(() => Limits.sweepBytes(Tasks.unusedMemoryBytes))
 }
