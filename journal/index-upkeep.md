@@ -28,8 +28,6 @@ and out of the gap between a scheduler's append and its `run`.
 
 It releases its stage before any job can claim one, and leaves the finished maps as a cancelled job does.
 
-MEASURED
-
 ## Not done
 
 - It covers the whole table, even if jobs read only the last days.

@@ -2,11 +2,12 @@ package carpool.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import carpool.metadata.common.Json;
 import carpool.system.harness.Meanwhile;
 import carpool.system.harness.TestPool;
+import carpool.system.harness.Unchecked;
 import com.fasterxml.jackson.databind.JsonNode;
-import java.nio.charset.StandardCharsets;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -99,7 +100,10 @@ class IndexCommandsTest {
   }
 
   private boolean isLogged(String words) {
-    return pool.nodes().stream().anyMatch(node -> node.log("driver").contains(words));
+    return pool.nodes().stream()
+        .map(node -> node.folder().root().resolve("logs/driver.log"))
+        .filter(Files::exists)
+        .anyMatch(log -> Unchecked.call(() -> Files.readString(log)).contains(words));
   }
 
   private long bytesOf(String table) {
@@ -107,9 +111,8 @@ class IndexCommandsTest {
   }
 
   private JsonNode indexesOf(String table) {
-    byte[] json =
-        pool.carpool("tables", "--json").succeeds().out().getBytes(StandardCharsets.UTF_8);
-    return Json.fromBytes(json, JsonNode.class)
+    String json = pool.carpool("tables", "--json").succeeds().out();
+    return Unchecked.call(() -> new ObjectMapper().readTree(json))
         .get("tables")
         .valueStream()
         .filter(it -> it.get("name").asText().equals(table))

@@ -22,6 +22,9 @@ public final class Names {
   /** Begins the names of those of them that hold a lake's partitions for all jobs. */
   public static final String LAKE_CACHE_PREFIX = CACHED_FILES_PREFIX + "lake_";
 
+  /** Begins the error of a job that names a table which the pool lacks. */
+  public static final String NO_SUCH_TABLE = "there is no table ";
+
   private Names() {}
 
   /**

@@ -7,6 +7,7 @@ import carpool.cli.night.NightOrder;
 import carpool.cli.night.Programs;
 import carpool.cli.text.Units;
 import carpool.metadata.Pool;
+import carpool.metadata.common.Names;
 import carpool.metadata.common.UnavailableException;
 import carpool.metadata.common.UserError;
 import carpool.metadata.index.IndexKey;
@@ -22,9 +23,6 @@ import picocli.CommandLine.ExitCode;
 
 /** Declares the indexes that users ask for, and has the pool build them. */
 public final class Indexing {
-  /** Spark's name for the error. */
-  private static final String NO_SUCH_TABLE = "TABLE_OR_VIEW_NOT_FOUND";
-
   private Indexing() {}
 
   /** Returns the exit status. Only a Spark process can tell which keys will do. */
@@ -100,7 +98,7 @@ public final class Indexing {
         .filter(
             record ->
                 record.state() == JobRecord.State.COMPLETE
-                    || String.valueOf(record.error()).contains(NO_SUCH_TABLE))
+                    || String.valueOf(record.error()).startsWith(Names.NO_SUCH_TABLE))
         .isPresent();
   }
 

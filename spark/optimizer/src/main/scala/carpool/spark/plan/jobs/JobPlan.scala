@@ -9,7 +9,7 @@ import scala.util.Random
 
 import carpool.link.Digest
 import carpool.metadata.catalog.Table
-import carpool.metadata.common.UserError
+import carpool.metadata.common.{Names, UserError}
 import carpool.metadata.jobs.{CodeInSql, Decisions, Job, PlanRevisions}
 import carpool.spark.output.ParquetPart
 import carpool.spark.plan.{
@@ -292,7 +292,7 @@ object JobPlan {
   }
 
   private def noSuchTable(name: String) =
-    new UserError(s"there is no table $name: see `carpool tables`, or `carpool load` it")
+    new UserError(s"${Names.NO_SUCH_TABLE}$name: see `carpool tables`, or `carpool load` it")
 
   /** For a stage that was cut while its job ran, and that writes files. */
   def ofStage(last: Stage, decisions: Decisions): JobPlan = {
