@@ -41,6 +41,13 @@ public record ProcessTag(String value) {
     return new ProcessTag(Long.toString((new SecureRandom().nextLong() >>> 2) | (1L << 60)));
   }
 
+  /** Whether this process has a tag, and no other has the same. */
+  public static boolean isOnlyOurs() throws IOException {
+    var limit = Pattern.compile("(?m)^Max file locks +(\\d+) ");
+    var own = limit.matcher(Files.readString(Path.of("/proc/self/limits")));
+    return own.find() && new ProcessTag(own.group(1)).processes().size() == 1;
+  }
+
   /** The folders under {@code /proc} of the living processes that have this tag. */
   public List<Path> processes() throws IOException {
     Pattern line = Pattern.compile("(?m)^Max file locks +" + value + " ");

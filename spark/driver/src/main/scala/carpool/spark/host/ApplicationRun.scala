@@ -205,7 +205,7 @@ private[spark] final class ApplicationRun(
       closeLater: Using.Manager
   ): OutputRepair = {
     def letGo() = if (remote.isEmpty) processes.giveBack(process, kind) else process.close()
-    mayStay = remote.isEmpty && kind.nonEmpty && process.runs + 1 < ProgramProcesses.MaxRuns
+    mayStay = remote.isEmpty && kind.nonEmpty && ProcessKind.mayComeBack(job) && process.runs + 1 < ProgramProcesses.MaxRuns
     try found = tries.begin(record, tryId, remote.nonEmpty)
     catch { case refusal: Throwable => letGo(); throw refusal }
     var hasEndedWell = false
@@ -217,9 +217,8 @@ private[spark] final class ApplicationRun(
         val repair = closeLater(
           new OutputRepair(podContext, () => programService.output.files.asScala.toSeq)
         )
-        // Its process will not come back, so the next is prepared meanwhile.
-        if (ApplicationSpec.of(job).form != ApplicationSpec.Form.SQL)
-          kind.foreach(processes.startSpare)
+        // Its process is unlikely to come back, so the next is prepared meanwhile.
+        if (!mayStay || processes.lastHasEnded) kind.foreach(processes.startSpare)
         hasProcess = true
         process.run(job, programService, unwanted = output.failed)
         hasEndedWell = true

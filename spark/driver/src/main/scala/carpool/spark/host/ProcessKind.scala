@@ -9,7 +9,7 @@ import carpool.link.Digest
 import carpool.metadata.jobs.ApplicationSpec.Form
 import carpool.metadata.jobs.{ApplicationSpec, Job, SparkSettings}
 import carpool.metadata.spec.StoredFile
-import carpool.spark.program.protocol.{NodeJars, ProgramChild, Workspace}
+import carpool.spark.program.protocol.{ExecutorChoice, NodeJars, ProgramChild, Workspace}
 import org.apache.spark.sql.internal.SQLConf
 
 /**
@@ -44,7 +44,14 @@ private[spark] object ProcessKind {
   private def classPathOf(files: Seq[StoredFile]): Seq[(String, Digest)] =
     files.collect { case file if Workspace.isOnClassPath(file.name) => file.name -> file.digest }
 
-  /** None if it needs a new process. Only a script can take over another job's classes. */
+  /** Whether its process may come back. A PySpark script can leave files in a temporary working folder. */
+  def mayComeBack(job: Job): Boolean = {
+    val spec = ApplicationSpec.of(job)
+    spec.form == Form.SQL || spec.form == Form.PYTHON && spec.folder != ApplicationSpec.TEMPORARY_FOLDER
+  }
+
+  /** None if it needs a new process. An SQL script can take over another job's classes, and
+   * a PySpark script those of a known library. */
   def of(job: Job): Option[ProcessKind] = Try {
     val (shape, form) = (ProgramChild.Shape.of(job), ApplicationSpec.of(job).form)
     val sql = new SQLConf
@@ -56,8 +63,11 @@ private[spark] object ProcessKind {
       classPathOf(files).nonEmpty || nodeJars.jars.nonEmpty
     val hasFolder =
       shape.folder == ApplicationSpec.TEMPORARY_FOLDER || Files.isDirectory(Path.of(shape.folder))
-    Option.when(hasFolder && (form == Form.SQL || !bringsClasses)) {
-      val own = if (bringsClasses) files.map(file => file.name -> file.digest) else Nil
+    val mayShareClasses = form == Form.SQL || form == Form.PYTHON && !ExecutorChoice.bringsCode(job)
+    Option.when(hasFolder && (mayShareClasses || !bringsClasses)) {
+      val own =
+        if (form == Form.SQL && bringsClasses) files.map(file => file.name -> file.digest)
+        else classPathOf(files)
       ProcessKind(shape, settings, own, nodeJars)
     }
   }.toOption.flatten

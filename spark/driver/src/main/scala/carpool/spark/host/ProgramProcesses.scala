@@ -24,6 +24,10 @@ private[spark] final class ProgramProcesses(poolDir: Path) extends Logging {
   /** Oldest first. */
   private var idle = Vector.empty[Idle]
   @volatile private var keepsASpare = false
+  @volatile private var hasLastEnded = false
+
+  /** Whether the process that was last given back could take no other job. The next is likely the same. */
+  def lastHasEnded: Boolean = hasLastEnded
 
   /**
    * From now on a process stands ready for the next plain job that is like the last. A JVM cannot
@@ -55,6 +59,7 @@ private[spark] final class ProgramProcesses(poolDir: Path) extends Logging {
 
   /** For a process from [[here]], once its program has ended in any way. */
   def giveBack(process: ApplicationProcess, kind: Option[ProcessKind]): Unit = {
+    hasLastEnded = !process.isIdle
     if (process.isIdle && kind.nonEmpty)
       synchronized(idle :+= Idle(process, kind.get, Deadline.now))
     else process.close()

@@ -131,6 +131,10 @@ object BytecodePatch {
   val PythonLocalIterator: BytecodePatch =
     patch("org.apache.spark.api.python.PythonRDD$", "toLocalIteratorAndServe")(LocalIterator.reason)
 
+  val PythonCall: BytecodePatch = patch("py4j.reflection.MethodInvoker", "invoke")(
+    "Nothing would show what a PySpark script has changed in its JVM, so each would need a new one."
+  )
+
   // In a program's own process: added files.
 
   val FetchAddedFile: BytecodePatch = patch("org.apache.spark.util.Utils$", "fetchFile", "unpack")(

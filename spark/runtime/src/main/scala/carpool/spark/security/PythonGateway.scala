@@ -9,6 +9,7 @@ import javax.net.ServerSocketFactory
 
 import carpool.link.security.GatedServerSocket
 import org.apache.commons.lang3.reflect.FieldUtils
+import py4j.ClientServer
 import py4j.ClientServer.ClientServerBuilder
 
 /**
@@ -18,8 +19,12 @@ import py4j.ClientServer.ClientServerBuilder
  */
 private[spark] object PythonGateway {
 
-  /** Starts the server, and gives the environment that tells Python how to call it. */
-  def open(): Map[String, String] = {
+  /** @param environment tells Python how to call it */
+  final class Open(server: ClientServer, val environment: Map[String, String]) extends AutoCloseable {
+    override def close(): Unit = server.shutdown()
+  }
+
+  def open(): Open = {
     val random = new Array[Byte](32)
     new SecureRandom().nextBytes(random)
     val token = HexFormat.of().formatHex(random)
@@ -29,12 +34,13 @@ private[spark] object PythonGateway {
     val gated = new Gated(s"A\n$token\n".getBytes(US_ASCII))
     FieldUtils.writeField(server.getJavaServer, "sSocketFactory", gated, true)
     server.startServer()
-    Map(
+    val environment = Map(
       "PYSPARK_GATEWAY_PORT" -> s"${server.getJavaServer.getListeningPort}",
       "PYSPARK_GATEWAY_SECRET" -> token,
       // The client that matches this kind of server, and PySpark's default.
       "PYSPARK_PIN_THREAD" -> "true"
     )
+    new Open(server, environment)
   }
 
   private final class Gated(greeting: Array[Byte]) extends ServerSocketFactory {

@@ -19,6 +19,7 @@ import carpool.spark.plan.rules.TodaysDate
 import carpool.spark.program.compat.{ProgramSettings, StagedCommitProtocol}
 import carpool.spark.program.sinks.KeptFiles
 import carpool.spark.program.protocol.{
+  ExecutorChoice,
   Launch,
   LocalChild,
   NodeJars,
@@ -44,11 +45,17 @@ private final class Application(inherited: Option[(Job, Workspace)]) {
   private val calls = pool.newCalls(null)
   val store = new StoreClient(calls)
 
-  private val cache = ShippedFileCache.ofParent
+  private val cache = ShippedFileCache.ofThisNode
 
   val workspace: Workspace = inherited
     .collect { case (earlier, its) if spec.form == Form.SQL && hasFilesOf(earlier) => its }
-    .getOrElse(newWorkspace)
+    .getOrElse {
+      val own = newWorkspace
+      val hasJars = own.nodeJars.jars.nonEmpty || job.files.asScala.exists(_.name.endsWith(".jar"))
+      if (spec.form == Form.PYTHON && hasJars && !ExecutorChoice.bringsCode(job))
+        own.onLibrariesOf(inherited.map(_._2))
+      else own
+    }
 
   def close(): Unit = {
     calls.close()

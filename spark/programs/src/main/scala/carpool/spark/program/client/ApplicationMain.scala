@@ -15,7 +15,7 @@ import carpool.metadata.jobs.ApplicationSpec.Form
 import carpool.metadata.jobs.{ApplicationSpec, Job, Redactor}
 import carpool.metadata.jobs.ProgramState.ClockUse
 import carpool.metadata.journal.RetryClock
-import carpool.node.process.ExitStatus
+import carpool.node.process.{ExitStatus, ProcessTag}
 import carpool.spark.commit.{HadoopWrites, WriteRecorder}
 import carpool.spark.clock.{ClockGap, ProgramClock, ProgramCode}
 import carpool.spark.common.{Settings, ZstdLibrary}
@@ -28,6 +28,7 @@ import carpool.spark.program.compat.{
   MapReduceRefusal,
   PortableEnums,
   ProgramThreads,
+  PythonCalls,
   TryLease
 }
 import carpool.spark.program.protocol.{
@@ -43,12 +44,13 @@ import carpool.spark.security.ProgramSecurity
 import org.apache.hadoop.fs.FileSystem
 import org.apache.spark.SparkConf
 import org.apache.spark.carpool.{AddedFiles, ProgramEnvironment}
+import org.apache.spark.carpool.core.Internals
 import org.apache.spark.carpool.rpc.{LocalHostName, TransportGuard}
 import org.apache.spark.sql.classic.SparkSession
 
 /**
- * Runs the application that its host names, and exits with its status. After an SQL script that has
- * left nothing behind in this JVM, it may run another instead.
+ * Runs the application that its host names, and exits with its status. After an SQL or PySpark script that
+ * has left nothing behind in this JVM, it may run another instead.
  */
 object ApplicationMain {
 
@@ -58,6 +60,9 @@ object ApplicationMain {
     "carpool.log.noisy" -> "error",
     "carpool.log.reconnecting" -> "off"
   )
+
+  /** With this system property, a PySpark script's log says why its process is not used again. */
+  private val ExplainsProperty = "carpool.explain.process"
 
   /** As spark-submit's. */
   private val NoMainClassStatus = 101
@@ -96,9 +101,8 @@ object ApplicationMain {
     val lease =
       prepare(application, hasNewClasses = !inherited.exists(_._2 eq application.workspace))
     val (status, isClean) = run(application, lease)
-    if (status != 0 || !isClean || !application.launch.mayStay) status
+    if (status != 0 || !isClean || !application.launch.mayStay || !stopsCleanly(application)) status
     else {
-      SparkSession.getDefaultSession.foreach(_.stop())
       Metastore.disconnect()
       FileSystem.closeAll() // They may hold the credentials that a script has set.
       WriteRecorder.current = None
@@ -110,6 +114,22 @@ object ApplicationMain {
       runInTurn(Some(application.job -> application.workspace))
     }
   }
+
+  /** Stops the script's Spark context. A PySpark script is judged only then, when all is known. */
+  private def stopsCleanly(application: Application): Boolean =
+    if (application.spec.form == Form.SQL) {
+      SparkSession.getDefaultSession.foreach(_.stop())
+      true
+    } else {
+      if (PythonCalls.doubt.isEmpty) Internals.stopActiveContext()
+      val doubt = PythonCalls.doubt
+        .orElse(Option.when(JavaCalls.wereMade)("called a Java method from SQL"))
+        .orElse(Option.when(SparkClock.isSet)("had the clock of its first attempt"))
+        .orElse(Option.unless(Try(ProcessTag.isOnlyOurs).getOrElse(false))("left a process running"))
+      for (it <- doubt if sys.props.contains(ExplainsProperty))
+        System.err.println(s"The next program needs a new process, since this one $it")
+      doubt.isEmpty
+    }
 
   private def prepare(application: Application, hasNewClasses: Boolean): Option[TryLease] = {
     import application.workspace
@@ -139,6 +159,7 @@ object ApplicationMain {
     SaveAsTable.install()
     AddedFiles.install()
     JavaCalls.watch()
+    PythonCalls.install()
     InputFiles.install()
     ListedColumns.install()
     PartialReads.install()
@@ -148,7 +169,7 @@ object ApplicationMain {
     ProgramThreads.setDefaultCatalog("carpool", classOf[PoolCatalog], () => !Metastore.isInUse)
   }
 
-  /** Gives its status, and whether none of its user's own code can have run in this process. */
+  /** Gives its status, and false if its user's own code may have run in this process. */
   private def run(application: Application, lease: Option[TryLease]): (Int, Boolean) = {
     import application.{spec, workspace}
     val arguments = spec.arguments.asScala.toSeq
@@ -158,7 +179,7 @@ object ApplicationMain {
     val (status, isClean) = spec.form match {
       case Form.PYTHON =>
         new PythonProgram(workspace, spec.environment.asScala.toMap)
-          .run(spec.main, arguments, lease) -> false
+          .run(spec.main, arguments, lease) -> true
       case Form.JAR => runClass(workspace.classLoader, spec.main, arguments) -> false
       case Form.SQL => 0 -> runScript(application)
       case Form.CONNECT => ConnectServer.serve(application); 0 -> false

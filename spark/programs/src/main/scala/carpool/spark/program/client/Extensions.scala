@@ -8,7 +8,7 @@ import carpool.spark.operators.StableSortExec
 import carpool.spark.plan.StoredTable
 import carpool.spark.plan.jobs.PlanRules
 import carpool.spark.program.client.reads.Locally
-import carpool.spark.program.compat.ProgramSettings
+import carpool.spark.program.compat.{ProgramSettings, PythonCalls}
 import carpool.spark.program.sinks.RecordedCommandExec
 import carpool.spark.tables.ShowTablesAndViewsExec
 import org.apache.spark.carpool.AddedFiles
@@ -46,6 +46,8 @@ final class Extensions extends (SparkSessionExtensions => Unit) {
     extensions.injectResolutionRule(_ => rule(_.resolveOperators(Commands.NotingPartitions)))
     extensions.injectPostHocResolutionRule(_ => rule(bindTablesAndWrites))
     extensions.injectCheckRule(_ => refuseStreams)
+    if (Application.current.spec.form == ApplicationSpec.Form.PYTHON)
+      extensions.injectCheckRule(_ => PythonCalls.checkFunctions)
     extensions.injectPlanNormalizationRule(session => rule(upToDate(session)))
     extensions.injectOptimizerRule(session => rule(CachedFrames.bypassPlain(session)))
     extensions.injectPreCBORule(session => rule(prepareToPlan(session, _)))

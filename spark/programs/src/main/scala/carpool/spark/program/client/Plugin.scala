@@ -12,7 +12,7 @@ import carpool.shuffle.worker.storage.Folders
 import carpool.spark.commit.WriteRecorder
 import carpool.spark.common.Settings
 import carpool.spark.hadoop.RecordLimit
-import carpool.spark.program.compat.StagedCommitProtocol
+import carpool.spark.program.compat.{PythonCalls, StagedCommitProtocol}
 import carpool.spark.security.ProgramSecurity
 import org.apache.hadoop.conf.Configuration
 import org.apache.hadoop.fs.{FileSystem, Path => HadoopPath}
@@ -49,6 +49,8 @@ final class Plugin extends SparkPlugin {
     /** The first call after the context has made its scheduler. */
     override def registerMetrics(id: String, plugins: PluginContext): Unit =
       Internals.divert(context, Application.current.actions)
+
+    override def shutdown(): Unit = PythonCalls.checkAdditions(context)
   }
 }
 

@@ -41,7 +41,8 @@ private final class PythonProgram(workspace: Workspace, variables: Map[String, S
     command.environment.put("SCRIPT_ARGUMENTS_CRC", s"${checksum.getValue}")
     // This waits for ZooKeeper, and the gateway's port should not stand open without its script.
     WriteRecorder.current.foreach(_.beginProgram())
-    command.environment.putAll(PythonGateway.open().asJava)
+    val gateway = PythonGateway.open()
+    command.environment.putAll(gateway.environment.asJava)
     val process = command.redirectError(Redirect.INHERIT).start()
     val printing = new Thread(() => process.getInputStream.transferTo(System.out))
     printing.start()
@@ -53,6 +54,9 @@ private final class PythonProgram(workspace: Workspace, variables: Map[String, S
       printing.join(PythonProgram.StepMillis)
       if (printing.getState == Thread.State.RUNNABLE) millisLeft -= PythonProgram.StepMillis
     }
+    gateway.close()
+    Files.deleteIfExists(argumentFile)
+    PythonZone.forget()
     process.exitValue
   }
 

@@ -42,6 +42,7 @@ final class ProgramSettings(fixed: Map[String, String], tell: String => Unit) {
       initial.get(key).contains(value) || isSetBySpark(key, value) ||
       ShippedByName(key) && value.split(',').forall(path => shippedFiles(path.split('/').last))
     }
+    if (isPython) PythonCalls.checkSettings(own.map(_._1))
     overrule(own.flatMap { case (key, value) =>
       val rule = SparkSettings.ruleFor(key)
       rule.scope match {

@@ -23,8 +23,6 @@ private final class ExecutorChoice(job: Job, run: Long) {
 
   private val classPath = job.files.asScala.toSeq.filter(file => Workspace.isOnClassPath(file.name))
   private val form = ApplicationSpec.of(job).form
-  private val bringsCode = form == ApplicationSpec.Form.JAR ||
-    classPath.map(_.name).exists(name => holdsClasses(name) && !LibraryJar.matches(name))
 
   /** A workspace keeps its own executors once it has them, so that it needs room for only one set. */
   private val withOwnExecutors = mutable.Set.empty[Long]
@@ -37,11 +35,11 @@ private final class ExecutorChoice(job: Job, run: Long) {
   def of(stage: Facts, workspace: Long): Option[ExecutorNeed] = synchronized {
     val isServer = ApplicationSpec.isServer(job)
     val session = if (isServer) stage.context else ""
-    if (bringsCode || stage.jvmState.mayBeAnything || stage.addedFiles.exists(holdsClasses))
+    if (bringsCode(job) || stage.jvmState.mayBeAnything || stage.addedFiles.exists(holdsClasses))
       withOwnExecutors += workspace
     val hasLibraries = classPath.map(_.name).exists(holdsClasses) || stage.nodeJars.jars.nonEmpty
     if (withOwnExecutors(workspace)) {
-      val keepsState = bringsCode && !isServer && form != ApplicationSpec.Form.SQL
+      val keepsState = bringsCode(job) && !isServer && form != ApplicationSpec.Form.SQL
       val kind = if (keepsState) ExecutorNeed.Jar else ExecutorNeed.Script
       Some(ExecutorNeed(s"job ${job.name} ($run.$workspace)", kind, run, session))
     } else
@@ -67,7 +65,11 @@ private final class ExecutorChoice(job: Job, run: Long) {
   }
 }
 
-private object ExecutorChoice {
+private[spark] object ExecutorChoice {
+
+  /** Whether it has JVM code that is neither Spark's nor a known library's. */
+  def bringsCode(job: Job): Boolean = ApplicationSpec.of(job).form == ApplicationSpec.Form.JAR ||
+    job.files.asScala.map(_.name).exists(name => holdsClasses(name) && !LibraryJar.matches(name))
 
   /** What the choice needs of a [[StageSpec]]. */
   final case class Facts(

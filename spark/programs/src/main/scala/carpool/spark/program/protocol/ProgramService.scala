@@ -352,9 +352,9 @@ private object ProgramService {
   private val MaxRecordedBytes = 256 << 10
   private val MaxHeldBytes = Runtime.getRuntime.maxMemory / 8
 
-  /** In the cache of the executor that opens it. */
+  /** In the cache of the node that opens it. */
   private def cached(file: StoredFile, origin: BlockSource): BlockSource =
-    () => ShippedFileCache.ofThisExecutor.source(file, origin).open()
+    () => ShippedFileCache.ofThisNode.source(file, origin).open()
 
   private def sourceOf(bytes: Array[Byte]): BlockSource = () => new ByteArrayInputStream(bytes)
 }

@@ -11,14 +11,13 @@ import scala.jdk.CollectionConverters._
 import scala.util.Using
 
 import carpool.link.Digest
-import carpool.node.process.Jvm
 import carpool.shuffle.worker.storage.Folders
 import carpool.metadata.spec.StoredFile
 import carpool.spark.task.BlockSource
 
 /**
  * Keeps the large files that programs ship, such as Iceberg's jar, so that each crosses the link
- * once to an executor or a driver, and not once for each job. Several processes may share a folder.
+ * once to a node, and not once for each job. Several processes may share a folder.
  * Every copy is verified as it is read. See journal/starting-programs.md.
  */
 final class ShippedFileCache(folder: Path, maxBytes: Long = ShippedFileCache.MaxBytes) {
@@ -64,21 +63,30 @@ final class ShippedFileCache(folder: Path, maxBytes: Long = ShippedFileCache.Max
 }
 
 object ShippedFileCache {
-  private val MinFileBytes = 4L << 20
+
+  /** A library may come in many small jars, as Delta Lake does. */
+  private val MinFileBytes = 256L << 10
   private val MaxBytes = 512L << 20
   private val MaxIdle = Duration.ofDays(8)
   private val FolderName = "shipped-files"
   private val LockName = "lock"
 
-  /** The executors of programs come and go, so they share one beside their own folders. */
-  def ofThisExecutor: ShippedFileCache =
-    if (sys.props.contains(Jvm.PROGRAM_EXECUTOR_PROPERTY)) ofParent
-    else new ShippedFileCache(Path.of(sys.props("java.io.tmpdir"), FolderName))
+  def ofThisNode: ShippedFileCache =
+    new ShippedFileCache(folderFor(Path.of(sys.props("java.io.tmpdir")).toAbsolutePath))
 
-  /** For a [[LocalChild]], whose folder for temporary files is in its parent's. */
-  def ofParent = new ShippedFileCache(
-    Path.of(sys.props("java.io.tmpdir")).resolveSibling(FolderName)
-  )
+  /**
+   * A node's executors and programs have their temporary folders within its scratch folder, and share
+   * one cache there. Any other process, such as the reference, has its own.
+   */
+  private[protocol] def folderFor(temp: Path): Path = Iterator
+    .iterate(temp)(_.getParent)
+    .takeWhile(_ != null)
+    .take(3)
+    .find { it =>
+      it.endsWith("scratch") && Seq("blobs", "logs").map(it.resolveSibling).exists(Files.exists(_))
+    }
+    .getOrElse(temp)
+    .resolve(FolderName)
 
   /** The cache is only an aid, so its disk's failures are misses. */
   private def orNone[T](step: => T): Option[T] =

@@ -24,6 +24,8 @@ object SparkClock {
   @volatile private var fixed = Option.empty[Instant]
   private var creepsUntil = Option.empty[Instant]
 
+  def isSet: Boolean = fixed.nonEmpty
+
   /** Until this is called, [[at]] has no effect on Spark. */
   def install(): Unit = patched
 

@@ -38,7 +38,7 @@ final class Workspace(
     settings: Seq[(String, String)],
     interpreter: String,
     val redactor: Redactor,
-    libraries: Option[Workspace] = None,
+    private val libraries: Option[Workspace] = None,
     isShared: Boolean = false
 ) extends Serializable {
   @transient private var unpacked: UnpackedFiles = _
@@ -48,18 +48,23 @@ final class Workspace(
     new Workspace(files, nodeJars, added, settings, interpreter, redactor, libraries, isShared)
 
   /** For an executor whose jobs all have the same jars. They share the classes of the first. */
-  @transient lazy val onLibraries: Workspace = {
-    val shared = Workspace.ofThisExecutor(
-      new Workspace(
-        files.only(Workspace.isOnClassPath),
-        nodeJars,
-        Map.empty,
-        Nil,
-        "",
-        Redactor.NONE,
-        isShared = true
-      )
-    )
+  @transient lazy val onLibraries: Workspace = on(Workspace.ofThisExecutor(newLibraries))
+
+  /** The same for PySpark scripts with the same jars, which take turns in a process. */
+  def onLibrariesOf(earlier: Option[Workspace]): Workspace =
+    on(earlier.flatMap(_.libraries).getOrElse(newLibraries))
+
+  private def newLibraries = new Workspace(
+    files.only(Workspace.isOnClassPath),
+    nodeJars,
+    Map.empty,
+    Nil,
+    "",
+    Redactor.NONE,
+    isShared = true
+  )
+
+  private def on(shared: Workspace): Workspace = {
     shared.folder // It takes the working folder.
     val own = files.only(!_.endsWith(".jar"))
     new Workspace(own, nodeJars, added, settings, interpreter, redactor, Some(shared))

@@ -32,6 +32,8 @@ object PythonZone {
   /** A script reports the zone of its own process here, so that its functions get the same. */
   def choose(variable: String): Unit = chosen = Some(variable)
 
+  def forget(): Unit = chosen = None
+
   private val computed = TrieMap.empty[(String, Int), Unit]
 
   /** An action has read this cached RDD, whose `datetime` values are in the zone of that moment. */

@@ -29,6 +29,14 @@ class ShippedFileCacheTest {
     assertEquals(1, fetches.get)
   }
 
+  @Test def theProcessesOfOneNodeShareAFolder(@TempDir node: Path): Unit = {
+    val temps = Seq("executor", "programs/7", "driver/application1").map("scratch/" + _)
+    def folders = temps.map(it => ShippedFileCache.folderFor(node.resolve(it))).distinct
+    assertEquals(3, folders.size)
+    Files.createDirectory(node.resolve("blobs"))
+    assertEquals(Seq(node.resolve("scratch/shipped-files")), folders)
+  }
+
   @Test def aDamagedCopyIsReplaced(@TempDir folder: Path): Unit = {
     Files.write(folder.resolve(read(folder, 1).hex), new Array[Byte](FileBytes))
     Seq(1, 1).foreach(read(folder, _))

@@ -144,6 +144,8 @@ object Internals {
     }
 
   /** The context's own settings, not a copy. */
+  def stopActiveContext(): Unit = SparkContext.getActive.foreach(_.stop())
+
   def settingsOf(sc: SparkContext): SparkConf = sc.conf
 
   /** Those that a context would have, from `hive-site.xml` too. */
