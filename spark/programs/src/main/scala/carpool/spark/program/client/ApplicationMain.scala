@@ -121,14 +121,14 @@ object ApplicationMain {
       SparkSession.getDefaultSession.foreach(_.stop())
       true
     } else {
-      if (PythonCalls.doubt.isEmpty) Internals.stopActiveContext()
-      val doubt = PythonCalls.doubt
-        .orElse(Option.when(JavaCalls.wereMade)("called a Java method from SQL"))
-        .orElse(Option.when(SparkClock.isSet)("had the clock of its first attempt"))
-        .orElse(Option.unless(Try(ProcessTag.isOnlyOurs).getOrElse(false))("left a process running"))
-      for (it <- doubt if sys.props.contains(ExplainsProperty))
-        System.err.println(s"The next program needs a new process, since this one $it")
-      doubt.isEmpty
+      if (PythonCalls.doubts.isEmpty) Internals.stopActiveContext()
+      val doubts = PythonCalls.doubts ++
+        Option.when(JavaCalls.wereMade)("called a Java method from SQL") ++
+        Option.when(SparkClock.isSet)("had the clock of its first attempt") ++
+        Option.unless(Try(ProcessTag.isOnlyOurs).getOrElse(false))("left a process running")
+      if (doubts.nonEmpty && sys.props.contains(ExplainsProperty))
+        System.err.println(s"The next program needs a new JVM, as this one ${doubts.mkString(", ")}")
+      doubts.isEmpty
     }
 
   private def prepare(application: Application, hasNewClasses: Boolean): Option[TryLease] = {

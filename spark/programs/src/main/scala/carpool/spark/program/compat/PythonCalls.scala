@@ -1,7 +1,10 @@
 package carpool.spark.program.compat
 
 import java.lang.reflect.{Executable, Modifier}
+import java.util.concurrent.ConcurrentHashMap
 import java.util.concurrent.atomic.AtomicInteger
+
+import scala.jdk.CollectionConverters._
 
 import carpool.spark.patch.{BytecodePatch, Interception}
 import org.apache.spark.SparkContext
@@ -51,34 +54,37 @@ object PythonCalls {
     "scala.(Some|None\\$|Option|Tuple\\d+|collection.immutable.[\\w$]+)" -> ".*"
   ).map { case (owner, methods) => owner.r -> methods.r }
 
-  /** PySpark gives every context these. */
-  private val SetByPySpark = Set(
-    "spark.app.name",
-    "spark.master",
-    "spark.serializer.objectStreamReset"
-  )
+  /**
+   * The settings that end with their context. Spark and PySpark give every context some of these, and
+   * all file systems are closed between two jobs.
+   */
+  private val OfOneContext =
+    """spark\.(app\.name|master|serializer\.objectStreamReset|sql\..*|hadoop\.fs\.(?!s3a\.ssl).*)""".r
+
+  private val MaxDoubts = 20
 
   private val running = new AtomicInteger
-  @volatile private var firstDoubt = Option.empty[String]
+  private val checked = ConcurrentHashMap.newKeySet[(String, String)]
+  private val noted = ConcurrentHashMap.newKeySet[String]
 
-  /** What may have left something in this JVM, if anything has. It completes "the program". */
-  def doubt: Option[String] =
-    firstDoubt.orElse(Option.when(running.get > 0)("ended while one of its threads was in a call"))
+  /** What may have left something in this JVM. Each completes "the program". */
+  def doubts: Seq[String] = noted.asScala.toSeq.sorted ++
+    Option.when(running.get > 0)("ended while one of its threads was in a call")
 
   def install(): Unit = Interception.around(BytecodePatch.PythonCall) { call =>
     val invoker = call.receiver.asInstanceOf[MethodInvoker]
     val member = Option[Executable](invoker.getMethod).getOrElse(invoker.getConstructor)
     running.incrementAndGet()
     try {
-      if (firstDoubt.isEmpty) check(member, call.arguments.head)
+      check(member, call.arguments.head)
       call.proceed()
     } finally running.decrementAndGet()
   }
 
   /** @param own the settings that the script's code has given to a context */
-  def checkSettings(own: Iterable[String]): Unit = own.filterNot(SetByPySpark).foreach { key =>
-    if (!key.startsWith("spark.sql.") || SQLConf.isStaticConfigKey(key)) note(s"set $key")
-  }
+  def checkSettings(own: Iterable[String]): Unit =
+    for (key <- own if !OfOneContext.matches(key) || SQLConf.isStaticConfigKey(key))
+      note(s"set $key")
 
   /** As the context stops. */
   def checkAdditions(context: SparkContext): Unit =
@@ -95,11 +101,12 @@ object PythonCalls {
       if (isMethod && !Modifier.isStatic(member.getModifiers)) receiver.getClass
       else member.getDeclaringClass
     val name = if (isMethod) member.getName else "<init>"
-    if (!isHarmless(owner.getName, name)) note(s"called ${owner.getName}.$name")
+    if (checked.add(owner.getName -> name) && !isHarmless(owner.getName, name))
+      note(s"called ${owner.getName}.$name")
   }
 
-  private[compat] def isHarmless(owner: String, method: String): Boolean =
+  private def isHarmless(owner: String, method: String): Boolean =
     Harmless.exists { case (owners, methods) => owners.matches(owner) && methods.matches(method) }
 
-  private def note(doubt: String): Unit = if (firstDoubt.isEmpty) firstDoubt = Some(doubt)
+  private def note(doubt: String): Unit = if (noted.size < MaxDoubts) noted.add(doubt)
 }
