@@ -39,8 +39,16 @@ public record Demand(
     widths = Collections.unmodifiableMap(new LinkedHashMap<>(widths));
   }
 
+  public Demand sending(long rows) {
+    return with(rows, widths);
+  }
+
   /** The register keeps no widths, since each later demand brings the table's latest. */
   Demand withoutWidths() {
+    return with(sentRows, Map.of());
+  }
+
+  private Demand with(long rows, Map<String, Double> otherWidths) {
     return new Demand(
         reader,
         table,
@@ -51,7 +59,7 @@ public record Demand(
         columns,
         scannedRows,
         scannedBytes,
-        sentRows,
-        Map.of());
+        rows,
+        otherWidths);
   }
 }

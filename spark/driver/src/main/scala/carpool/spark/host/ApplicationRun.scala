@@ -9,7 +9,6 @@ import scala.util.{Try, Using}
 
 import carpool.link.Threads
 import carpool.metadata.common.{Json, UserError}
-import carpool.metadata.index.{Demand, TableIndex}
 import carpool.metadata.jobs.{ApplicationSpec, Decisions, JobRecord, Output, ProgramState, Redactor}
 import carpool.metadata.journal.Recomputation
 import carpool.metadata.membership.DriverAddress
@@ -21,6 +20,7 @@ import carpool.spark.common.Failures
 import carpool.spark.program.protocol.{
   ApplicationProcess,
   ConsoleFeed,
+  IndexSource,
   Interpreter,
   Launch,
   NodeFault,
@@ -97,12 +97,9 @@ private[spark] final class ApplicationRun(
   /** Jobs that may share kept runs may share the stages that they hand over as plans too. */
   private def planSalt = s"${decided.salt} plans ${stageOptions.keeping.fold(name)(_.scope)}"
 
-  private def indexes: Seq[Demand] => Seq[TableIndex] =
-    if (!KeptStage.isOn || !stageOptions.keeping.exists(_.scope.isEmpty)) _ => Nil
-    else
-      ProgramIndexes
-        .of(podContext.pool, found, launch.mandate.filter(_ => !ApplicationSpec.isServer(job)))
-        .serving
+  private def indexes: IndexSource =
+    if (!KeptStage.isOn || !stageOptions.keeping.exists(_.scope.isEmpty)) IndexSource.Absent
+    else ProgramIndexes.of(podContext.pool, found, launch.mandate.filter(_ => !ApplicationSpec.isServer(job)))
 
   /** A server that starts again resumes nothing: its queries are new ones. */
   private def functionSalt =

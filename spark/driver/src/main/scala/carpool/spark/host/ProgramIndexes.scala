@@ -2,11 +2,13 @@ package carpool.spark.host
 
 import scala.collection.concurrent.TrieMap
 import scala.jdk.CollectionConverters._
+import scala.util.Try
 import scala.util.control.NonFatal
 
 import carpool.metadata.Pool
 import carpool.metadata.index.{Demand, IndexPolicy, TableIndex}
 import carpool.metadata.jobs.{FencingToken, ProgramState}
+import carpool.spark.program.protocol.IndexSource
 import org.apache.spark.internal.Logging
 
 /**
@@ -15,14 +17,17 @@ import org.apache.spark.internal.Logging
  * journal/programs-hand-over-plans.md. Thread-safe.
  *
  * @param ask notes demands in the register, and gives all the indexes of their tables
+ * @param list gives those of one table, and notes nothing
  * @param found the program's state when this try began
  * @param record changes that state. It is absent if no later try could resume this one.
  */
 private[spark] final class ProgramIndexes(
     ask: Seq[Demand] => Seq[TableIndex],
+    list: String => Seq[TableIndex],
     found: ProgramState,
     record: Option[(ProgramState => ProgramState) => Unit]
-) extends Logging {
+) extends IndexSource
+    with Logging {
   private val answered = TrieMap.from(found.indexesByQuery.asScala)
 
   /**
@@ -31,12 +36,11 @@ private[spark] final class ProgramIndexes(
    *
    * @param demands those of one query, at least one
    */
-  def serving(demands: Seq[Demand]): Seq[TableIndex] =
+  override def serving(demands: Seq[Demand]): Seq[TableIndex] =
     try {
       val usable =
-        ask(demands).filter(it => it.routing.stripes == null && demands.exists(it.serves))
-      val isLarge = demands.exists(_.scannedBytes >= IndexPolicy.minTableBytes)
-      record.filter(_ => isLarge).fold(usable) { change =>
+        ask(demands).filter(it => demands.exists(serves(it, _)))
+      record.filter(_ => demands.exists(isLarge)).fold(usable) { change =>
         val (query, names) = (demands.head.reader, usable.map(nameOf).asJava)
         val first = answered.putIfAbsent(query, names)
         if (first.isEmpty) change(_.withIndexes(query, names))
@@ -48,6 +52,14 @@ private[spark] final class ProgramIndexes(
         Nil
     }
 
+  override def mayFound(demand: Demand): Boolean =
+    isLarge(demand) && Try(list(demand.table)).toOption.exists(!_.exists(serves(_, demand)))
+
+  private def serves(index: TableIndex, demand: Demand) =
+    index.routing.stripes == null && index.serves(demand)
+
+  private def isLarge(demand: Demand) = demand.scannedBytes >= IndexPolicy.minTableBytes
+
   private def nameOf(index: TableIndex) = s"${index.table} by ${index.key.asScala.mkString(", ")}"
 }
 
@@ -57,6 +69,7 @@ private[spark] object ProgramIndexes {
   def of(pool: Pool, found: ProgramState, mandate: Option[FencingToken]): ProgramIndexes =
     new ProgramIndexes(
       demands => pool.indexes.demand(demands.asJava, System.currentTimeMillis).asScala.toList,
+      pool.indexes.of(_).asScala.toList,
       found,
       mandate.map(it => change => pool.journal.under(it).update(change(_)))
     )

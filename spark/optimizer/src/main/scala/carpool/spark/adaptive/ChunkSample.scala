@@ -16,7 +16,7 @@ import org.apache.spark.sql.execution.window.WindowGroupLimitExec
  * Tries a map on a few whole chunks, to see what a partial aggregate makes of them. The answer
  * depends on where the chunks were cut, so a rule that uses it must not change a job's output.
  */
-private object ChunkSample {
+private[spark] object ChunkSample {
   private val MaxChunks = 4
 
   /** A sample is at most this part of the table, which bounds what a useless one costs. */

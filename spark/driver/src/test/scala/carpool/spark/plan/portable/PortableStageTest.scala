@@ -164,6 +164,13 @@ class PortableStageTest {
     assertEquals(ids.head, ids.last)
   }
 
+  @Test def aFilterPaysForAnIndexOnlyIfItWasSeenToPassManyRows(): Unit = {
+    val physical = jobs.plan(Gaps).physical
+    def sentRows(part: Option[Double]) =
+      Indexes.measuredDemands("job", physical)((_, _, _) => part).map(_.sentRows)
+    assertEquals(Seq(0L, 0L, 450L), Seq(None, Some(0.01), Some(0.5)).flatMap(sentRows))
+  }
+
   @Test def aFunctionRunsAboveAnIndexUnlessItCountsOrWouldRunTwice(): Unit = {
     val count = jobs.session.sparkContext.longAccumulator
     def readsTheIndex(function: Long => Long)(query: DataFrame => DataFrame) = {

@@ -39,6 +39,9 @@ object Indexes {
   /** No list of values is taken to let a greater part of the rows pass. */
   private val MaxPartInAList = 0.5
 
+  /** A filter that was seen to pass less is selective, and its query does not count as a second reader. */
+  private val MinMeasuredPart = 0.1
+
   /**
    * What the query asks of the register.
    *
@@ -54,6 +57,27 @@ object Indexes {
     physical.session.withActive {
       candidatesIn(physical).map(demandOf(reader, _, takesStripes, isAlone)).distinct
     }
+
+  /**
+   * The same, for a query whose filters can be tried. It comes alone, so a wrong guess would
+   * found a useless index, or leave it and the next queries to shuffle their own rows.
+   *
+   * @param partPassing is given the demand, its scan and its filter. It need not know.
+   */
+  def measuredDemands(reader: String, physical: SparkPlan)(
+      partPassing: (Demand, ChunkScan, Expression) => Option[Double]
+  ): Seq[Demand] = physical.session.withActive {
+    candidatesIn(physical).map { use =>
+      val guessed = demandOf(reader, use, takesStripes = false, isAlone = true)
+      def isAGuess = demandOf(reader, use, takesStripes = false, isAlone = false).sentRows == 0
+      use
+        .conditionOn(column => use.scan.output(use.scan.columns.indexOf(column)))
+        .filter(_ => use.isPlain && isAGuess)
+        .flatMap(partPassing(guessed, use.scan, _))
+        .map(part => if (part < MinMeasuredPart) 0 else part)
+        .fold(guessed)(part => guessed.sending((guessed.scannedRows * part).round))
+    }.distinct
+  }
 
   /** Has each exchange that one of these indexes serves read it. */
   def shortcuts(physical: SparkPlan, indexes: Seq[TableIndex], salt: String): Shortcuts =

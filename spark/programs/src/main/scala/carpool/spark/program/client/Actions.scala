@@ -120,7 +120,7 @@ private final class Actions(application: Application) extends Internals.Elsewher
   def publish(last: Stage, name: String, countsRows: Boolean): Seq[StoredFile] =
     asAction(last.plan.session.sparkContext) { action =>
       requireIntactFiles()
-      Using.resource(ship(last, queryOf(last))) { stage =>
+      Using.resource(withSpareIds(last)(ship(last, queryOf(last)))) { stage =>
         val files =
           perform(Request.Publish(stage.number, name), stage, action, isOutput = countsRows)
         action.throwIfCancelled() // The write has yet to deliver them.
@@ -149,10 +149,14 @@ private final class Actions(application: Application) extends Internals.Elsewher
   def withOneVersionOfFiles[T](actions: => T): T = new shipper.OneVersionOfFiles().apply(actions)
 
   /** Ships the stages that this one reads, and runs those whose rows its code must contain. */
-  def bind(stage: Stage): Stage.Bound = busy(bind(stage, queryOf(stage)))
+  def bind(stage: Stage): Stage.Bound = busy(withSpareIds(stage)(bind(stage, queryOf(stage))))
 
   /** Runs a stage of one partition, and gives its blocks. */
   def fetch(from: Stage): Array[Byte] = fetch(from, queryOf(from))
+
+  /** A plan takes none of the context's ids, whereas the code that the reference has for it does. */
+  private def withSpareIds[T](last: Stage)(shipping: => T): T =
+    Internals.withSpareIds(last.plan.session.sparkContext)(shipping)
 
   /** A stage's id says what its files held when its query was planned, which may be long ago. */
   private def queryOf(last: Stage): Query =

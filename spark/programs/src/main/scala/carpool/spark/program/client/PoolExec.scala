@@ -2,13 +2,15 @@ package carpool.spark.program.client
 
 import java.util.UUID
 
+import carpool.metadata.index.Demand
 import carpool.spark.plan.{ChunkScan, Recursion, Shortcuts, Stage}
 import carpool.spark.plan.exchanges.{QueryUse, Replies}
 import carpool.spark.plan.jobs.{AdaptivePlanner, Choices, JobPlan, PlanRules}
 import carpool.spark.program.client.reads.IndexReads
-import carpool.spark.program.protocol.Request
+import carpool.spark.program.protocol.{IndexSource, Request}
 import org.apache.spark.sql.catalyst.plans.physical.HashPartitioning
 import carpool.spark.plan.rules.UserFunctions
+import org.apache.spark.carpool.core.Internals
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.catalyst.expressions.Attribute
@@ -64,7 +66,9 @@ private final case class PoolExec(@transient query: SparkPlan, isWritten: Boolea
     adapted(keepsLayout = query.outputPartitioning.isInstanceOf[HashPartitioning])
 
   private def adapted(keepsLayout: Boolean): Stage = {
-    val last = AdaptivePlanner(planned, keepsLayout).await(Application.current.actions.fetch)
+    val last = Internals.withSpareIds(sparkContext) {
+      AdaptivePlanner(planned, keepsLayout).await(Application.current.actions.fetch)
+    }
     // A program has no recorded plan from which its report could take these.
     Choices.explain(last).foreach(text => Application.current.host(Request.Note(text)))
     last
@@ -90,10 +94,15 @@ private final case class PoolExec(@transient query: SparkPlan, isWritten: Boolea
   /** Files that have changed are read in place, and so have no index. */
   private def indexReads: Shortcuts = {
     val application = Application.current
-    IndexReads.of(application.job.name, withExchanges) { demands =>
-      if (!application.launch.takesPlans || hasChangedFiles) Nil
-      else application.host(Request.AskForIndexes(demands))
+    val source = new IndexSource {
+      private lazy val mayAsk = !hasChangedFiles
+      override def serving(demands: Seq[Demand]) =
+        if (mayAsk) application.host(Request.AskForIndexes(demands)) else Nil
+      override def mayFound(demand: Demand) =
+        mayAsk && application.host(Request.MayFoundAnIndex(demand))
     }
+    if (!application.launch.takesPlans) Shortcuts.Absent
+    else IndexReads.of(application.job.name, withExchanges, source, application.actions.fetch)
   }
 
   private def hasChangedFiles: Boolean = Application.current.fileTables

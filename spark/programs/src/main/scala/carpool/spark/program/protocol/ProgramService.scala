@@ -14,7 +14,6 @@ import scala.util.Try
 import carpool.link.Digest
 import carpool.metadata.catalog.Table
 import carpool.metadata.common.{Json, Names}
-import carpool.metadata.index.{Demand, TableIndex}
 import carpool.metadata.jobs.{
   ApplicationSpec,
   Job,
@@ -43,7 +42,6 @@ import org.apache.spark.util.CollectionAccumulator
  *
  * @param salt part of the name of every stage that comes as code
  * @param planSalt the same for the stages that come as plans. Programs with the same one share those.
- * @param indexes answers [[Request.AskForIndexes]]
  */
 final class ProgramService(
     session: SparkSession,
@@ -52,7 +50,7 @@ final class ProgramService(
     launch: Launch,
     salt: String,
     planSalt: String = "",
-    indexes: Seq[Demand] => Seq[TableIndex] = _ => Nil
+    indexes: IndexSource = IndexSource.Absent
 ) {
   private val sc = session.sparkContext
   private val stages = new ConcurrentHashMap[Long, Stage]
@@ -98,7 +96,8 @@ final class ProgramService(
       holds.add(number, spec.earlier)
       host.claim(stage)
     case plan: DefinePlan => definePlan(plan)
-    case AskForIndexes(demands) => indexes(demands)
+    case AskForIndexes(demands) => indexes.serving(demands)
+    case MayFoundAnIndex(demand) => indexes.mayFound(demand)
     case Run(number, mostBytes) => done(stages.get(number))(host.run(_, mostBytes, cancelled))
     case Stretch(number, from) => host.stretch(stages.get(number), from)
     case Stow(bytes) =>

@@ -48,6 +48,9 @@ object Request {
   /** Notes what one query's shuffles ask of the tables' indexes, and gives those that it may read. */
   final case class AskForIndexes(demands: Seq[Demand]) extends Request[Seq[TableIndex]]
 
+  /** Whether it could matter how many rows that demand sends: its table is large, and no index serves it. */
+  final case class MayFoundAnIndex(demand: Demand) extends Request[Boolean]
+
   /**
    * Runs a stage that has one partition, and gives the size of its blocks.
    *

@@ -1,11 +1,15 @@
 package carpool.spark.program.client.reads
 
 import carpool.link.Digest
-import carpool.metadata.index.{Demand, TableIndex}
-import carpool.spark.plan.{ChunkScan, Shortcuts}
+import carpool.spark.adaptive.ChunkSample
+import carpool.spark.plan.{ChunkScan, Shortcuts, Stage}
 import carpool.spark.plan.jobs.PlanRules
 import carpool.spark.plan.sharing.Indexes
-import org.apache.spark.sql.execution.SparkPlan
+import carpool.spark.program.protocol.IndexSource
+import carpool.spark.task.{InputCountExec, RowsBroadcast}
+import org.apache.spark.sql.catalyst.expressions.Expression
+import org.apache.spark.sql.catalyst.plans.physical.SinglePartition
+import org.apache.spark.sql.execution.{FilterExec, SparkPlan}
 import org.apache.spark.sql.execution.exchange.ShuffleExchangeExec
 
 /** Has a program's query read its tables' indexes. See journal/programs-hand-over-plans.md. */
@@ -15,18 +19,27 @@ private[client] object IndexReads {
    * What the query reads in place of its own shuffles. It needs an active session.
    *
    * @param query with Carpool's exchanges
-   * @param ask notes the demands in the register, and gives the indexes that the query may read
+   * @param fetch runs a stage of one partition, and gives its blocks
    */
-  def of(job: String, query: SparkPlan)(
-      ask: Seq[Demand] => Seq[TableIndex]
-  ): Shortcuts = {
-    val shufflesATable =
-      query.exists(_.isInstanceOf[ShuffleExchangeExec]) && query.exists(_.isInstanceOf[ChunkScan])
-    lazy val physical = PlanRules.beforeCutting(query)
-    val demands = if (shufflesATable) Indexes.demands(readerName(job, physical), physical) else Nil
-    val indexes = if (demands.isEmpty) Nil else ask(demands.toList)
-    // No setting or function changes an index's stage, so all the program's queries have the same one.
-    if (indexes.isEmpty) Shortcuts.Absent else Indexes.shortcuts(physical, indexes, salt = "")
+  def of(job: String, query: SparkPlan, source: IndexSource, fetch: Stage => Array[Byte]): Shortcuts =
+    if (!query.exists(_.isInstanceOf[ShuffleExchangeExec]) || !query.exists(_.isInstanceOf[ChunkScan]))
+      Shortcuts.Absent
+    else {
+      val physical = PlanRules.beforeCutting(query)
+      val demands = Indexes.measuredDemands(readerName(job, physical), physical) {
+        (demand, scan, test) =>
+          ChunkSample.ofTable(scan).filter(_ => source.mayFound(demand)).map(partPassing(_, test, fetch))
+      }
+      val indexes = if (demands.isEmpty) Nil else source.serving(demands.toList)
+      // No setting or function changes an index's stage, so all the program's queries have the same one.
+      if (indexes.isEmpty) Shortcuts.Absent else Indexes.shortcuts(physical, indexes, salt = "")
+    }
+
+  private def partPassing(sample: ChunkScan, test: Expression, fetch: Stage => Array[Byte]): Double = {
+    val counts = InputCountExec(FilterExec(test, sample.only(test.references)))
+    val stage = new Stage(counts, Some(SinglePartition), None, salt = "")
+    val passed = RowsBroadcast.decode(fetch(stage), stage.schema).map(_.getLong(1)).sum
+    passed.toDouble / sample.snapshot.chunks.map(_.rows).sum.max(1)
   }
 
   /**
