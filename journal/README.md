@@ -148,6 +148,7 @@ mostly taken once, on a busy machine; [BENCHMARKS.md](../BENCHMARKS.md) has the 
 
 - [Users' own Spark programs](applications.md)
 - [Starting programs sooner, and more at once](starting-programs.md)
+- [PySpark scripts take turns in a JVM](python-programs-take-turns.md)
 - [spark-submit](spark-submit.md)
 - [Executors that end with their program](program-executors.md)
 - [The state that could pass from one job to another](state-between-jobs.md)

@@ -38,3 +38,44 @@ A kept stage's runs are best sorted by their key, but only if no reader can tell
 
 The program has the whole query, so it evaluates `RunOrder`. The wish is part of the stage's name, since those who share a stage share its runs.
 A marked read gets its rows sorted or the stage fails, and any other read gets them in the order of the inputs. One stage may have both kinds, as in the union of two RDDs.
+
+## Indexes in place of the forecast
+
+Scripts used to find each other through a forecast: each planned the others' queries in a preview. A PySpark script cannot be previewed, and jobs that are submitted one by one have nobody to foresee.
+Now each query asks [the register](indexes.md) once, before it is cut. That deleted `ScriptGroup`, `Peers`, `ScanForecast`, `ScriptPreview` and three requests.
+The price is on a first night: the first query by a key shuffles its own rows, before the second founds the index.
+
+- **A reader is a query, and not a job,** so that one notebook or dbt project can found an index. Its name covers its operators and not its constants, so tomorrow's date makes no second reader.
+- **Programs read only indexes by a hash, with their own number of partitions.** Those change no byte, so the reference needs no record of them, and reads none.
+- **A query's first answer stands for its restarts** (`ProgramIndexes`). Otherwise a try that had finished its own maps could be told of a new index, and shuffle that instead.
+- **A deterministic function of one row runs above the index** (`MovedFunctions`). It stays beneath if it has an accumulator, since a reader may stop early or run again, or if it would run twice, under a sort's sample or in a self-join.
+
+### Filters are tried on a sample
+
+The register takes a filter such as `type IN (...)` to be selective, and so to pay for nothing. An SQL night has all its demands at once, and loses little by that. For jobs that come one by one it was costly:
+the benchmark's first two jobs have such filters and send 10 MB each, and only the sixth founded the index.
+
+| Option | First night, MB |
+|---|--:|
+| Guess, as SQL nights do | 117 |
+| Tell the register what each shuffle took, once it has run. The third job would found the index | 98, computed |
+| Try the filter on up to four chunks, if the table is large and no index serves the query | **FIRST** |
+
+The sample is one small stage. It runs again each night for a query that never gets an index.
+
+## Ids that drift, again
+
+Code takes RDD and broadcast ids from the program's context, and a plan takes none. The reference runs only code, so a jar's later `sortBy`, whose sample is seeded by an id, could have had other bounds there.
+This was found by reading. Planning and shipping a query now use up a fixed number of ids, as [loads already did](program-reuse.md#ids-that-drift).
+
+## What it gained
+
+Jobs 01–04, 07, 08, 19 and 20 of the benchmark, as PySpark programs that were submitted one by one, over 3M rows on four nodes at 294 Mbit/s. Each figure is one run, with DuckDB's rows.
+
+| MB on the link | First night | Next |
+|---|--:|--:|
+| Code alone | 130 | 138 |
+| Plans and indexes | 117 | 18 |
+| With sampled filters | FIRST | NEXT |
+
+Plans alone were not measured. Job 04 still sends 14 MB on its first night, since a program keeps [its reply](replies.md) where an SQL job would read the index. That choice changes bytes, and would have to be recorded.

@@ -20,6 +20,8 @@ The driver now deserialises Spark's expression classes from a script's process. 
 
 ## The forecast
 
+Indexes have since [replaced it](programs-hand-over-plans.md#indexes-in-place-of-the-forecast).
+
 At most twelve jobs run at once, so the first scripts must know what the last will need. The first query that could share asks for a forecast. The processes that wait for it take the night's scripts from a queue in the driver (`ScriptGroup`).
 Each replays a script's `SET`, `USE` and temporary views in a scratch session, and plans the query under each write (`ScriptPreview`). One process for all of them was the first idea, but the others would be idle meanwhile, and planning warms them.
 A preview cannot change the metastore or look up a function in it, since that would load another job's jars.

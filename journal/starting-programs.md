@@ -24,7 +24,7 @@ No part stands out. It is the cost of a cold JVM, so the floor is a warm Spark's
 | Start the JVM in advance, and only load classes | It leaves the first context and the first query, which are over half. |
 | Run all scripts as sessions of one process | One script's crash, heap or UDF would be everyone's, and a try could not be killed alone. |
 | Hand a finished script's process to the next job | **Chosen.** Each job still has a process to itself, and a new Spark context. |
-| Start one process in advance, which runs a query of its own | **Chosen too**, for PySpark jobs, whose processes are never handed on. |
+| Start one process in advance, which runs a query of its own | **Chosen too**, for PySpark jobs, whose processes were [at first](python-programs-take-turns.md) never handed on. |
 
 Spark, Hadoop and Hive keep some settings and classes in static fields: the login user, the file systems that jars provide, the place of `hive-site.xml`. So a process serves only jobs with the same
 jars, XML files, static settings, heap and working folder (`ProcessKind`). It is not handed on once a user's function or `java_method` may have run in it, nor after 20 scripts. The spare is only for jobs that

@@ -170,9 +170,20 @@ object Internals {
 
   /**
    * For work that a later attempt, or the reference, may leave out. The RDDs and broadcasts after it
-   * get the same ids either way: they are in stages' digests, and seed a sort's sample.
+   * get the same ids either way: they are in stages' digests, and seed a sort's sample. Calls
+   * within `body` take their ids from the same spare ones.
    */
-  def withSpareIds[T](sc: SparkContext)(body: => T): T = {
+  def withSpareIds[T](sc: SparkContext)(body: => T): T =
+    if (hasSpareIds.get) body
+    else
+      try {
+        hasSpareIds.set(true)
+        reservingIds(sc)(body)
+      } finally hasSpareIds.set(false)
+
+  private val hasSpareIds = ThreadLocal.withInitial(() => false)
+
+  private def reservingIds[T](sc: SparkContext)(body: => T): T = {
     val rdds = FieldUtils.readField(sc, "nextRddId", true).asInstanceOf[AtomicInteger]
     val broadcasts =
       FieldUtils

@@ -1,0 +1,45 @@
+# PySpark scripts take turns in a JVM
+
+**The problem.** A PySpark script that counted a hundred rows cost a pool of four nodes about 27 CPU seconds. Eight of the benchmark's jobs took 222 as programs, and 24 as SQL jobs.
+
+## Where it went
+
+CPU seconds of each process for that script, less what an idle pool takes. The host was busy, which inflates all of them.
+
+| | Before | After |
+|---|--:|--:|
+| Starting and rehearsing the next script's JVM | 14.3 | TBD |
+| The script's own JVM | 2.0 | TBD |
+| `carpool run` | 3.3 | TBD |
+| Python | 1.4 | TBD |
+| Daemons | 3.1 | TBD |
+| The driver and the executors | 2.4 | TBD |
+
+So half of it is a cold JVM, which the spare process hides from the clock but not from the processors. A quieter run took 9.5 s for it: 6.7 on the main thread, 1.0 in the compiler, and 0.8 in the JVM's own thread.
+
+| Option | Outcome |
+|---|---|
+| Put more classes in the class archive | Of the 7,900 classes that it lacks, 4,400 are lambdas. Scala's are serialisable, and the archive that we make with Java 17 has almost none of those, although its tour runs them. About 2,000 ordinary classes remain. Not built |
+| Compile later, with higher thresholds | 24.6 s against 24.9 and 21.9 for the tour: within the noise |
+| Apply all bytecode patches in one step | **Built.** Each step stops the JVM and visits every class. It can save at most that thread's 0.8 s |
+| Drop the rehearsal | It moves the cost into the job's own time |
+| Hand the JVM on, as SQL scripts do | **Chosen** |
+
+## When a JVM is fit for the next job
+
+A script's own code runs in its Python process, which is always new. It reaches the JVM only through Py4J, so `PythonCalls` sees every call. The JVM is handed on only if all of these hold:
+
+- Each call was to a listed method. The list has DataFrames, SQL, the catalog, Python functions and what PySpark needs for those. They can do no more than an SQL script can, whose [state is known](state-between-jobs.md).
+- Its code gave its context no setting that outlasts one, added no file or jar, and called neither a Hive function nor `java_method`.
+- No call is still running, and no process that it started is alive.
+- It ended well, and its clock was not set back for a retry.
+
+Anything unknown ends the JVM, as before. A list of forbidden calls was the other way, and would fail silently for the first one that nobody thought of.
+Only jobs of one `ProcessKind` take turns. Those with Iceberg's or Delta Lake's jars share the loader of those, as they do in executors. A job with any other jar, or in a temporary working folder, gets a JVM of its own.
+
+While processes come back, no spare is started. Once one has not, the next spare is again prepared during the job.
+
+## A library's jar
+
+`ShippedFileCache` had a folder for the driver's programs, one for the resident executor and one for the others, so a node could fetch a jar three times. It also passed over files of under 4 MB, and Delta Lake comes in several.
+Now a node has one folder, for files from 256 kB.
