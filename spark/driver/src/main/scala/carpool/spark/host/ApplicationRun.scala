@@ -99,7 +99,12 @@ private[spark] final class ApplicationRun(
 
   private def indexes: IndexSource =
     if (!KeptStage.isOn || !stageOptions.keeping.exists(_.scope.isEmpty)) IndexSource.Absent
-    else ProgramIndexes.of(podContext.pool, found, launch.mandate.filter(_ => !ApplicationSpec.isServer(job)))
+    else
+      ProgramIndexes.of(
+        podContext.pool,
+        found,
+        launch.mandate.filter(_ => !ApplicationSpec.isServer(job))
+      )
 
   /** A server that starts again resumes nothing: its queries are new ones. */
   private def functionSalt =
@@ -202,7 +207,9 @@ private[spark] final class ApplicationRun(
       closeLater: Using.Manager
   ): OutputRepair = {
     def letGo() = if (remote.isEmpty) processes.giveBack(process, kind) else process.close()
-    mayStay = remote.isEmpty && kind.nonEmpty && ProcessKind.mayComeBack(job) && process.runs + 1 < ProgramProcesses.MaxRuns
+    mayStay = remote.isEmpty && kind.nonEmpty && ProcessKind.mayComeBack(
+      job
+    ) && process.runs + 1 < ProgramProcesses.MaxRuns
     try found = tries.begin(record, tryId, remote.nonEmpty)
     catch { case refusal: Throwable => letGo(); throw refusal }
     var hasEndedWell = false

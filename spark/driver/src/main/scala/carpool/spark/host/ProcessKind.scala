@@ -50,8 +50,10 @@ private[spark] object ProcessKind {
     spec.form == Form.SQL || spec.form == Form.PYTHON && spec.folder != ApplicationSpec.TEMPORARY_FOLDER
   }
 
-  /** None if it needs a new process. An SQL script can take over another job's classes, and
-   * a PySpark script those of a known library. */
+  /**
+   * None if it needs a new process. An SQL script can take over another job's classes, and
+   * a PySpark script those of a known library.
+   */
   def of(job: Job): Option[ProcessKind] = Try {
     val (shape, form) = (ProgramChild.Shape.of(job), ApplicationSpec.of(job).form)
     val sql = new SQLConf

@@ -17,7 +17,12 @@ class ProgramIndexesTest {
   private def inANewTry(query: String): Seq[TableIndex] = {
     state = Json.fromBytes(Json.toBytes(state), classOf[ProgramState])
     val demand = new Demand(query, "scans", key, true, hash, false, key, 1, 1L << 30, 1, JMap.of())
-    new ProgramIndexes(_ => register(), _ => register(), state, Some(change => state = change(state)))
+    new ProgramIndexes(
+      _ => register(),
+      _ => register(),
+      state,
+      Some(change => state = change(state))
+    )
       .serving(Seq(demand))
   }
 

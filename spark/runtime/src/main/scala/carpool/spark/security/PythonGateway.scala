@@ -20,7 +20,8 @@ import py4j.ClientServer.ClientServerBuilder
 private[spark] object PythonGateway {
 
   /** @param environment tells Python how to call it */
-  final class Open(server: ClientServer, val environment: Map[String, String]) extends AutoCloseable {
+  final class Open(server: ClientServer, val environment: Map[String, String])
+      extends AutoCloseable {
     override def close(): Unit = server.shutdown()
   }
 

@@ -127,7 +127,9 @@ object ApplicationMain {
         Option.when(SparkClock.isSet)("had the clock of its first attempt") ++
         Option.unless(Try(ProcessTag.isOnlyOurs).getOrElse(false))("left a process running")
       if (doubts.nonEmpty && sys.props.contains(ExplainsProperty))
-        System.err.println(s"The next program needs a new JVM, as this one ${doubts.mkString(", ")}")
+        System.err.println(
+          s"The next program needs a new JVM, as this one ${doubts.mkString(", ")}"
+        )
       doubts.isEmpty
     }
 

@@ -92,7 +92,9 @@ object PythonCalls {
       note("added a file or a jar")
 
   def checkFunctions(analysed: LogicalPlan): Unit =
-    if (analysed.exists(_.expressions.exists(_.exists(_.getClass.getName.startsWith(s"$Sql.hive.")))))
+    if (
+      analysed.exists(_.expressions.exists(_.exists(_.getClass.getName.startsWith(s"$Sql.hive."))))
+    )
       note("called a Hive function")
 
   private def check(member: Executable, receiver: AnyRef): Unit = {

@@ -21,21 +21,35 @@ private[client] object IndexReads {
    * @param query with Carpool's exchanges
    * @param fetch runs a stage of one partition, and gives its blocks
    */
-  def of(job: String, query: SparkPlan, source: IndexSource, fetch: Stage => Array[Byte]): Shortcuts =
-    if (!query.exists(_.isInstanceOf[ShuffleExchangeExec]) || !query.exists(_.isInstanceOf[ChunkScan]))
+  def of(
+      job: String,
+      query: SparkPlan,
+      source: IndexSource,
+      fetch: Stage => Array[Byte]
+  ): Shortcuts =
+    if (
+      !query.exists(_.isInstanceOf[ShuffleExchangeExec]) || !query.exists(_.isInstanceOf[ChunkScan])
+    )
       Shortcuts.Absent
     else {
       val physical = PlanRules.beforeCutting(query)
       val demands = Indexes.measuredDemands(readerName(job, physical), physical) {
         (demand, scan, test) =>
-          ChunkSample.ofTable(scan).filter(_ => source.mayFound(demand)).map(partPassing(_, test, fetch))
+          ChunkSample
+            .ofTable(scan)
+            .filter(_ => source.mayFound(demand))
+            .map(partPassing(_, test, fetch))
       }
       val indexes = if (demands.isEmpty) Nil else source.serving(demands.toList)
       // No setting or function changes an index's stage, so all the program's queries have the same one.
       if (indexes.isEmpty) Shortcuts.Absent else Indexes.shortcuts(physical, indexes, salt = "")
     }
 
-  private def partPassing(sample: ChunkScan, test: Expression, fetch: Stage => Array[Byte]): Double = {
+  private def partPassing(
+      sample: ChunkScan,
+      test: Expression,
+      fetch: Stage => Array[Byte]
+  ): Double = {
     val counts = InputCountExec(FilterExec(test, sample.only(test.references)))
     val stage = new Stage(counts, Some(SinglePartition), None, salt = "")
     val passed = RowsBroadcast.decode(fetch(stage), stage.schema).map(_.getLong(1)).sum
