@@ -82,6 +82,7 @@ class SqlCommandTest {
         from pyspark.sql import SparkSession
         spark = SparkSession.builder.getOrCreate()
         print(os.getppid(), spark.conf.get("spark.app.name"), spark.table("rates").count())
+        spark._jvm.System.setProperty("left", "over")
         """;
     String[] printed =
         pool.carpool("run", pool.folder().write("tiny.py", program))
