@@ -57,9 +57,10 @@ the benchmark's first two jobs have such filters and send 10 MB each, and only t
 
 | Option | First night, MB |
 |---|--:|
-| Guess, as SQL nights do | 117 |
+| Take such a filter to be selective, as SQL nights do | 117 |
+| [Guess from the column's size](indexes.md), which a job that comes alone now does where it has no sample | Not measured here |
 | Tell the register what each shuffle took, once it has run. The third job would found the index | 98, computed |
-| Try the filter on up to four chunks, if the table is large and no index serves the query | **FIRST** |
+| Try the filter on up to four chunks, if the table is large and no index serves the query | **87** |
 
 The sample is one small stage. It runs again each night for a query that never gets an index.
 
@@ -76,6 +77,6 @@ Jobs 01–04, 07, 08, 19 and 20 of the benchmark, as PySpark programs that were 
 |---|--:|--:|
 | Code alone | 130 | 138 |
 | Plans and indexes | 117 | 18 |
-| With sampled filters | FIRST | NEXT |
+| With sampled filters | 87 | 17 |
 
 Plans alone were not measured. Job 04 still sends 14 MB on its first night, since a program keeps [its reply](replies.md) where an SQL job would read the index. That choice changes bytes, and would have to be recorded.

@@ -52,7 +52,8 @@ private final class Application(inherited: Option[(Job, Workspace)]) {
     .getOrElse {
       val own = newWorkspace
       val hasJars = own.nodeJars.jars.nonEmpty || job.files.asScala.exists(_.name.endsWith(".jar"))
-      if (spec.form == Form.PYTHON && hasJars && !ExecutorChoice.bringsCode(job))
+      val mayTakeTurns = spec.form == Form.PYTHON && spec.folder != ApplicationSpec.TEMPORARY_FOLDER
+      if (hasJars && mayTakeTurns && !ExecutorChoice.bringsCode(job))
         own.onLibrariesOf(inherited.map(_._2))
       else own
     }
