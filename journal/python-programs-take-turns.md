@@ -8,14 +8,17 @@ CPU seconds of each process for that script, less what an idle pool takes. The h
 
 | | Before | After |
 |---|--:|--:|
-| Starting and rehearsing the next script's JVM | 14.3 | TBD |
-| The script's own JVM | 2.0 | TBD |
-| `carpool run` | 3.3 | TBD |
-| Python | 1.4 | TBD |
-| Daemons | 3.1 | TBD |
-| The driver and the executors | 2.4 | TBD |
+| Starting and rehearsing the next script's JVM | 14.3 | 0 |
+| The script's own JVM | 2.0 | 1.0 |
+| `carpool run` | 3.3 | 3.6 |
+| Python | 1.4 | 1.8 |
+| Daemons | 3.1 | 2.0 |
+| The driver and the executors | 2.4 | 2.0 |
+| All | 26.5 | 10.4 |
 
-So half of it is a cold JVM, which the spare process hides from the clock but not from the processors. A quieter run took 9.5 s for it: 6.7 on the main thread, 1.0 in the compiler, and 0.8 in the JVM's own thread.
+The last column is the third of three runs in a JVM that was handed on, and the first two took 12.6 and 11.5 in all. A third of `carpool run` was its compiler. Higher thresholds have since brought it from 4.2 to 3.5 s, in two runs each.
+
+So half of it was a cold JVM, which the spare process hides from the clock but not from the processors. A quieter run took 9.5 s for it: 6.7 on the main thread, 1.0 in the compiler, and 0.8 in the JVM's own thread.
 
 | Option | Outcome |
 |---|---|
@@ -38,6 +41,8 @@ Anything unknown ends the JVM, as before. A list of forbidden calls was the othe
 Only jobs of one `ProcessKind` take turns. Those with Iceberg's or Delta Lake's jars share the loader of those, as they do in executors. A job with any other jar, or in a temporary working folder, gets a JVM of its own.
 
 While processes come back, no spare is started. Once one has not, the next spare is again prepared during the job.
+
+The eight jobs' next night fell from 222 CPU seconds to 116, of which indexes account for an unknown part. The first job of each kind still pays for a cold JVM, and so does every twentieth.
 
 ## A library's jar
 
