@@ -19,6 +19,8 @@ def formats() -> None:
     rows.orderBy("label").write.orc(f"{folder}/orc")
     rows.write.csv(f"{folder}/csv", compression="gzip")
     rows.write.json(f"{folder}/json")
+    unnamed = rows.selectExpr("id", "IF(id % 4 < 2, NULL, '') AS depot", "id % 2 AS bay")
+    unnamed.write.partitionBy("depot", "bay").parquet(f"{folder}/unnamed")
     rows.limit(0).write.parquet(f"{folder}/empty")
     rows.select("label").write.text(f"{folder}/twice")
     rows.where("id < 5").select("label").write.mode("overwrite").text(f"{folder}/twice")

@@ -58,6 +58,11 @@ class DirectSavesTest {
             output.resolve("depots/depot=a%3A1"),
             "SELECT rowid, id FROM output",
             "SELECT range, 2998 - 3 * range FROM range(1000)");
+    pool.oracle()
+        .assertAnswers(
+            output.resolve("unnamed/depot=__HIVE_DEFAULT_PARTITION__/bay=1"),
+            "SELECT id FROM output",
+            "SELECT * FROM range(1, 3000, 2)");
     Path json = partsIn(saved.resolve("json")).get(0);
     Files.writeString(json, Files.readString(json).replace("a:1", "a:9"));
     Files.delete(json.resolveSibling("." + json.getFileName() + ".crc"));

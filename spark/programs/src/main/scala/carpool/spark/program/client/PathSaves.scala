@@ -16,10 +16,11 @@ import org.apache.hadoop.conf.Configuration
 import org.apache.hadoop.fs.{FileSystem, Path}
 import org.apache.spark.carpool.core.Internals
 import org.apache.spark.sql.SaveMode
-import org.apache.spark.sql.catalyst.plans.logical.{CommandResult, LogicalPlan, Sort}
+import org.apache.spark.sql.catalyst.expressions.AttributeMap
+import org.apache.spark.sql.catalyst.plans.logical.{CommandResult, LogicalPlan, Project, Sort}
 import org.apache.spark.sql.classic.SparkSession
 import org.apache.spark.sql.execution.LogicalRDD
-import org.apache.spark.sql.execution.datasources.InsertIntoHadoopFsRelationCommand
+import org.apache.spark.sql.execution.datasources.{InsertIntoHadoopFsRelationCommand, V1WritesUtils}
 import org.apache.spark.sql.execution.datasources.csv.CSVFileFormat
 import org.apache.spark.sql.execution.datasources.json.JsonFileFormat
 import org.apache.spark.sql.execution.datasources.orc.OrcFileFormat
@@ -187,6 +188,18 @@ private object PathSaves {
   private def giveWay(write: Write, path: Path): Unit =
     if (write.mode == SaveMode.ErrorIfExists) throw StagedCommitProtocol.pathExists(path)
 
+  /** A null and an empty string share a folder, so their rows must be sorted as one. */
+  private def withEmptyFoldersAsNulls(write: Write): Write = {
+    val columns = V1WritesUtils.convertEmptyToNull(write.query.output, write.partitionColumns)
+    val converted = AttributeMap(write.query.output.zip(columns.map(_.toAttribute)))
+    if (columns.isEmpty) write
+    else
+      write.copy(
+        query = Project(columns, write.query),
+        partitionColumns = write.partitionColumns.map(converted)
+      )
+  }
+
   /**
    * Gives the number of rows. Spark sorts each partition by its folder before it writes. Within a folder
    * the rows must keep their order, so this asks for that sort, which the planner then makes stable.
@@ -197,10 +210,10 @@ private object PathSaves {
       rows: LogicalPlan,
       options: Map[String, String]
   ): Long = {
-    val staged = StagedCommitProtocol.withIntent(write)
+    val staged = withEmptyFoldersAsNulls(StagedCommitProtocol.withIntent(write).copy(query = rows))
     val order = staged.requiredOrdering
     val command = staged.copy(
-      query = if (order.isEmpty) rows else Sort(order, global = false, rows),
+      query = if (order.isEmpty) staged.query else Sort(order, global = false, staged.query),
       options = staged.options ++ options
     )
     val execution = session.sessionState.executePlan(command)
