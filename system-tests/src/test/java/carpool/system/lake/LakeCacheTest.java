@@ -10,6 +10,7 @@ import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -207,6 +208,31 @@ class LakeCacheTest {
     assertThat(pool.carpool("report", "--stages").succeeds().out())
         .containsOnlyOnce("fill the cache");
     assertThat(cachedRows()).isEqualTo(1_500_100);
+  }
+
+  @Test
+  void aTableThatPaysIsCopiedUnaskedUnlessItsFilesAreClosedToOthers() throws IOException {
+    Path closed = Files.createDirectory(pool.folder().root().resolve("closed"));
+    Files.setPosixFilePermissions(closed, PosixFilePermissions.fromString("rwx------"));
+    upstream(
+        """
+        CREATE TABLE codes USING parquet AS SELECT xxhash64(id) AS code FROM range(0, 2500000, 1, 2);
+        CREATE TABLE secrets USING parquet LOCATION '%s/secrets' AS FROM codes
+        """
+            .formatted(closed));
+    String queries =
+        """
+        SELECT count(*) FROM codes GROUP BY code * 0 + %d > 0 OR code IS NULL;
+        SELECT count(*) FROM secrets GROUP BY code * 0 + %<d > 0 OR code IS NULL
+        """;
+
+    assertThat(rowsOf(sql("-e", queries.formatted(1)))).isEqualTo("2500000, 2500000");
+    assertThat(pool.tables()).isEmpty();
+    Outcome second = pool.carpool("run", pool.job("second", queries.formatted(2))).succeeds();
+
+    assertThat(rowsOf(second)).isEqualTo("2500000, 2500000");
+    assertThat(cachedRows()).isEqualTo(2_500_000);
+    assertThat(second.err()).contains("secrets was read in place", "closed do not open it to all");
   }
 
   /** Returns once the new files are old enough for their times to tell them from later ones. */

@@ -13,7 +13,7 @@ import carpool.spark.load.{Loads, StoredColumn}
 import org.apache.hadoop.conf.Configuration
 import org.apache.hadoop.fs.{Path => LakePath}
 import org.apache.spark.sql.catalyst.InternalRow
-import org.apache.spark.sql.catalyst.expressions.AttributeSet
+import org.apache.spark.sql.catalyst.expressions.{AttributeSet, Expression, Literal, RaiseError}
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan
 import org.apache.spark.sql.types.StructType
 import org.junit.jupiter.api.Assertions._
@@ -83,6 +83,15 @@ class CopyStoreTest {
     assertEquals(Seq(1), fill(new Lake(1 to 400, isWanted = _ == 1, closed = Set(2))))
   }
 
+  @Test def aConditionThatMayThrowSeesNoRowOfASkippedFile(): Unit = {
+    fill(new Lake(1 to 400))
+    val throwing = Seq(new RaiseError(Literal("no")))
+    assertEquals(Seq(1), fill(new Lake(1 to 400, isWanted = _ == 1, conditions = throwing)))
+    // The chunk that it shared is replaced, and not kept beside the new ones.
+    fill(new Lake(1 to 400))
+    assertEquals(rowsIn(1 to 400).size, storedRows)
+  }
+
   @Test def ofJobsThatWantTheSameFilesOneFills(): Unit = {
     val copies = Seq.fill(4)(
       CompletableFuture.supplyAsync(
@@ -142,7 +151,8 @@ class CopyStoreTest {
       val isCurrent: Boolean = true,
       touched: Set[Int] = Set.empty,
       closed: Set[Int] = Set.empty,
-      bytes: Long = 100
+      bytes: Long = 100,
+      val conditions: Seq[Expression] = Nil
   ) extends LakeScan {
     val chosen: Seq[Int] = files.filter(isWanted)
 
@@ -155,7 +165,7 @@ class CopyStoreTest {
 
     override val name: CopyName = CopyName(table, "n", "")
     override val wanted: IndexedSeq[Piece] = chosen.map(pieceOf).toIndexedSeq
-    override def spare(key: String): Option[Piece] = byKey.get(key)
+    override protected def other(key: String): Option[Piece] = byKey.get(key)
     override def isGone(key: String): Boolean = !byKey.contains(key)
     override def prunedAtRunTimeBy: AttributeSet = AttributeSet.empty
     override def hadoopConf: Option[Configuration] = None

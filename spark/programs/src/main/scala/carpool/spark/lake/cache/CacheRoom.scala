@@ -29,7 +29,7 @@ private[cache] final class CacheRoom(pool: Pool) {
    */
   def whileReserved(scan: LakeScan, cover: Cover, isAsked: Boolean)(fill: => Unit): Boolean = {
     dropUnused(scan.name)
-    if (scan.isCurrent) dropSuperseded(scan)
+    if (scan.isCurrent) dropSuperseded(scan, cover)
     val bytes = cover.missingBytes * MaxCopies
     val ours = s"fill-$bytes-${Piece.hashOf(scan.name.text)}"
     val labels = (cover.stretches.flatMap(_.labels) ++ cover.missing.map(_.label)).toSet
@@ -73,14 +73,16 @@ private[cache] final class CacheRoom(pool: Pool) {
   }
 
   /** The copies of files that the table no longer has, or that were read with other columns. */
-  private def dropSuperseded(scan: LakeScan): Unit = {
+  private def dropSuperseded(scan: LakeScan, cover: Cover): Unit = {
     for (table <- cachedTables if scan.name.hasOtherColumnsThan(table.name))
       pool.catalog.drop(table.name)
     val labels = scan.wanted.map(it => it.key -> it.label).toMap
-    val live = pool.membership.live
+    val serving = cover.stretches.flatMap(it => it.labels.map(it.segment.originId -> _)).toSet
     def isStale(label: String) =
       labels.get(Piece.keyIn(label)).fold(scan.isGone(Piece.keyIn(label)))(_ != label)
-    def isReplaced(it: Stretch) = it.keys.forall(labels.contains) && !it.isReadable(live.contains)
+    // It has lost a chunk, or a later copy has some of its pieces.
+    def isReplaced(it: Stretch) =
+      it.keys.forall(labels.contains) && !serving(it.segment.originId -> it.labels.head)
     for (table <- pool.catalog.table(scan.name.text).toScala) {
       val trims = table.segments.asScala.flatMap { segment =>
         val stale = Stretch.in(segment).filter(it => it.labels.exists(isStale) || isReplaced(it))

@@ -9,7 +9,7 @@ import org.apache.spark.TaskContext
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.Dataset
 import org.apache.spark.sql.catalyst.InternalRow
-import org.apache.spark.sql.catalyst.expressions.AttributeSet
+import org.apache.spark.sql.catalyst.expressions.{AttributeSet, Expression}
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan
 import org.apache.spark.sql.catalyst.types.DataTypeUtils
 import org.apache.spark.sql.execution.datasources._
@@ -23,6 +23,7 @@ import org.apache.spark.sql.types.StructType
 private[cache] final class DeltaScan(
     scan: LogicalRelation,
     relation: HadoopFsRelation,
+    val conditions: Seq[Expression],
     job: LakeCache.Job
 ) extends LakeScan {
   import DeltaScan._
@@ -65,7 +66,7 @@ private[cache] final class DeltaScan(
     .sortBy(it => (it.minute, it.partition, it.path.toString))
     .map(_.piece)
 
-  override def spare(key: String): Option[Piece] = all.get(key).map(_.piece)
+  override protected def other(key: String): Option[Piece] = all.get(key).map(_.piece)
 
   override def isGone(key: String): Boolean = !all.contains(key)
 
@@ -134,9 +135,14 @@ private[cache] object DeltaScan {
     relation.fileFormat.getClass.getName.startsWith(Package)
 
   /** @throws UserError unless it is a plain read of a snapshot */
-  def apply(scan: LogicalRelation, relation: HadoopFsRelation, job: LakeCache.Job): DeltaScan =
+  def apply(
+      scan: LogicalRelation,
+      relation: HadoopFsRelation,
+      conditions: Seq[Expression],
+      job: LakeCache.Job
+  ): DeltaScan =
     if (relation.location.is(s"$Package.stats.PreparedDeltaFileIndex"))
-      new DeltaScan(scan, relation, job)
+      new DeltaScan(scan, relation, conditions, job)
     else throw new UserError(Unknown)
 
   /** The schema has each column's name and id in the files. */

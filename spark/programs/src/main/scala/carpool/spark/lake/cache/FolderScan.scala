@@ -24,7 +24,7 @@ import org.apache.spark.sql.execution.datasources.parquet.ParquetFileFormat
 private[cache] final class FolderScan(
     scan: LogicalRelation,
     relation: HadoopFsRelation,
-    conditions: Seq[Expression],
+    val conditions: Seq[Expression],
     job: LakeCache.Job
 ) extends LakeScan
     with PredicateHelper {
@@ -80,7 +80,7 @@ private[cache] final class FolderScan(
   )
 
   /** The partitions' conditions are not tested again, so no other partition may be read. */
-  override def spare(key: String): Option[Piece] = None
+  override protected def other(key: String): Option[Piece] = None
 
   override def isGone(key: String): Boolean =
     if (listedGroups(Piece.groupIn(key))) !byKey.contains(key) else !allGroups(Piece.groupIn(key))
@@ -116,8 +116,8 @@ private[cache] final class FolderScan(
    * As in Spark, a condition on partition columns alone is not tested again on each row. One that
    * might throw, as a cast may, would keep the scan from being shared.
    */
-  override def leftToTest(all: Seq[Expression]): Seq[Expression] =
-    all.filterNot(it =>
+  override def leftToTest: Seq[Expression] =
+    super.leftToTest.filterNot(it =>
       it.deterministic && it.references.nonEmpty && it.references.subsetOf(columns)
     )
 

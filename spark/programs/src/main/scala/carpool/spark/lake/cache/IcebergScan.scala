@@ -38,7 +38,7 @@ import org.apache.spark.sql.util.CaseInsensitiveStringMap
 private[cache] final class IcebergScan(
     session: SparkSession,
     relation: DataSourceV2Relation,
-    conditions: Seq[Expression]
+    val conditions: Seq[Expression]
 ) extends LakeScan {
   import IcebergScan._
 
@@ -99,7 +99,7 @@ private[cache] final class IcebergScan(
     }
   }
 
-  override def spare(key: String): Option[Piece] = byKey.get(key).map(_.piece)
+  override protected def other(key: String): Option[Piece] = byKey.get(key).map(_.piece)
 
   override def isGone(key: String): Boolean = !byKey.contains(key)
 

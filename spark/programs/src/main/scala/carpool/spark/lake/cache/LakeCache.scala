@@ -90,7 +90,7 @@ final class LakeCache(
           () =>
             (isDelta || table.nonEmpty || job.readsPathsInPlace) && files.sizeInBytes >= MinUnlistedBytes,
           () =>
-            if (isDelta) DeltaScan(scan, files, job)
+            if (isDelta) DeltaScan(scan, files, place.conditions, job)
             else new FolderScan(scan, files, place.conditions, job),
           isDelta
         )
@@ -168,7 +168,7 @@ final class LakeCache(
         )
       )
       val rows = StoredTable(copy.snapshot, table.leaf.output)
-      scan.leftToTest(place.conditions).reduceOption(And).fold[LogicalPlan](rows)(Filter(_, rows))
+      scan.leftToTest.reduceOption(And).fold[LogicalPlan](rows)(Filter(_, rows))
     }
   }
 

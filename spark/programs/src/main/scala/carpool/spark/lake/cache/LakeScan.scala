@@ -4,6 +4,7 @@ import java.nio.charset.StandardCharsets.UTF_8
 
 import carpool.link.Digest
 import carpool.metadata.common.Names
+import carpool.spark.expression.Total
 import carpool.spark.load.source.{LabelledRows, SlicedRows}
 import org.apache.hadoop.conf.Configuration
 import org.apache.hadoop.fs.Path
@@ -18,6 +19,9 @@ import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan
 private[cache] trait LakeScan {
   def name: CopyName
 
+  /** Those of the filter that is right above it. */
+  def conditions: Seq[Expression]
+
   /** Those that may have rows which meet the scan's conditions, in the table's order. */
   def wanted: IndexedSeq[Piece]
 
@@ -25,7 +29,11 @@ private[cache] trait LakeScan {
    * Another of the table's present pieces, by its key. The scan may read it too, since its conditions
    * reject all those rows.
    */
-  def spare(key: String): Option[Piece]
+  protected def other(key: String): Option[Piece]
+
+  /** An [[other]] piece, unless one of the conditions might throw for its rows, which Spark skips. */
+  final def spare(key: String): Option[Piece] =
+    if (conditions.forall(Total(_))) other(key) else None
 
   /** Whether the table no longer has the piece with this key. False if that is not known. */
   def isGone(key: String): Boolean
@@ -41,8 +49,11 @@ private[cache] trait LakeScan {
   /** The settings with which Hadoop opens the files, or None if another library does. */
   def hadoopConf: Option[Configuration]
 
-  /** Those of the scan's conditions that must still be tested on each row. */
-  def leftToTest(conditions: Seq[Expression]): Seq[Expression] = conditions
+  /**
+   * The conditions that must still be tested on each row. Those that might throw come last, since
+   * Spark's readers skip whole row groups by the others.
+   */
+  def leftToTest: Seq[Expression] = conditions.sortBy(!Total(_))
 
   /** Reads the same rows without the cache, and has the scan's columns. */
   def inPlace(): LogicalPlan
