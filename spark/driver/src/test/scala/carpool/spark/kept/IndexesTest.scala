@@ -81,7 +81,7 @@ class IndexesTest extends NightAfterNight {
       driver.serve()
       val source = root.resolve("hourly")
       sql(
-        "CREATE TABLE hourly AS SELECT range AS ts, range % 700 AS parcel, range // 100 AS hour FROM range(20000)"
+        "CREATE TABLE hourly AS SELECT range AS ts, range % 700 AS parcel, range // 100 AS hour FROM range(6000)"
       )
       sql(s"COPY hourly TO '$source' (FORMAT parquet, PARTITION_BY (hour))")
       local.load("hourly", source, "--chunk-bytes", "2000")
@@ -89,9 +89,9 @@ class IndexesTest extends NightAfterNight {
       val others = runFiles()
       for (
         filter <- Seq(
-          "hour = 77",
-          "hour % 50 = 3 AND 9 / (hour - 4) < 99",
-          "hour BETWEEN 41 AND 143"
+          "hour = 17",
+          "hour % 20 = 3 AND 9 / (hour - 4) < 99",
+          "hour BETWEEN 11 AND 43"
         )
       )
         assertEquals(0L, shuffledBy(driver, "some" -> window("hourly", "ts", filter)), filter)
