@@ -154,6 +154,7 @@ mostly taken once, on a busy machine; [BENCHMARKS.md](../BENCHMARKS.md) has the 
 - [The state that could pass from one job to another](state-between-jobs.md)
 - [Starting a program again after it has written](restarting-programs.md)
 - [Tasks save straight to the lake](direct-saves.md)
+- [Programs that outlive their driver](programs-outlive-their-driver.md)
 - [Resuming SQL scripts](resuming-scripts.md)
 - [Working on a Hive metastore](metastore.md)
 - [Caching a lake](lake-cache.md)

@@ -44,7 +44,7 @@ The guess was Iceberg's jar of 48 MB, and it was right. Each program's process f
 The first rule gave each node the programs that fit in its page cache's share. A standard node of 3 GB has no room for one, so on one host nothing changed. The memory that no node claims on the driver's machine now counts too.
 
 On another machine a program is a child of that node's executor, and its pipes lead through Spark's own connection. A child of the daemon would outlive executors, but needs a new protocol, and the code that guards a process tree is in the `spark` module.
-The price is that the program ends with that executor, so only scripts and restartable programs go there. If the executor stops answering, the driver waits until it must have killed the program, and then starts it beside itself.
+The price was that the program ended with that executor, so only scripts and restartable programs went there. All programs have since [moved under the daemons](programs-outlive-their-driver.md).
 
 ## What it gained
 

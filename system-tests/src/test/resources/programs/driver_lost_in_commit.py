@@ -1,7 +1,8 @@
-"""OUT: kills its driver in the middle of a commit. Its next try prints whether it finds a part of that save."""
+"""OUT: kills its driver and itself in the middle of a commit. Its next try prints whether it finds a part of that save."""
 
 import os
 import signal
+import subprocess
 import sys
 import threading
 from pathlib import Path
@@ -16,7 +17,7 @@ if out.exists():
 
 spark = SparkSession.builder.getOrCreate()
 jvm = spark._jvm.java.lang.ProcessHandle.current().pid()
-driver = int(Path(f"/proc/{jvm}/stat").read_text().rpartition(")")[2].split()[1])
+driver = int(subprocess.check_output(["pgrep", "-g", "0", "-f", "carpool.spark.DriverMain"]))
 for day in range(DAYS):
     (out / f"day={day}").mkdir(parents=True)
 

@@ -14,7 +14,7 @@ import java.util.stream.Stream;
  * @param stagesDone by unfinished program or recursive query, with a fraction for those that are
  *     under way
  * @param drained the nodes that get no new tasks, and have none left
- * @param runningPrograms the nodes on other machines than the driver's on which a program runs
+ * @param runningPrograms the nodes other than the driver's on which a program runs
  */
 public record DriverView(
     Map<Integer, String> troubles,

@@ -38,7 +38,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class DamagedScratchTest {
   private static final String EXECUTOR = "scratch/executor/";
   private static final String DRIVER = "scratch/driver/";
-  private static final String PROGRAM = DRIVER + "application\\d+/";
+  private static final String PROGRAM = "scratch/applications/application\\d+/";
   private static final String ANY_PROCESS = "(" + EXECUTOR + "|" + DRIVER + "|" + PROGRAM + ")";
   private static final String STAGE = "stages/\\p{XDigit}{32}/";
   private static final String SPARK = PROGRAM + "spark-[^/]*/";
@@ -72,6 +72,7 @@ class DamagedScratchTest {
           entry(EXECUTOR + "(.*/python-spill-.*|.*/python/\\d+/objects/\\d+)", HERE),
           entry(DRIVER + "(printed\\d+|local-data\\d+\\.tmp)", "ProgramFilesTest"),
           entry(PROGRAM + "(arguments\\d+|application\\d+/.*)", HERE),
+          entry("scratch/applications/message\\d+", "ProgramSupervisorTest"),
           entry(PROGRAM + "shipped\\d+", "ProgramFilesTest"),
           entry(PROGRAM + "written\\d+/.*", "ScratchFilesTest"),
           entry(PROGRAM + "lease\\d+", "none: it holds a time, and is rewritten every few seconds"),

@@ -163,7 +163,7 @@ class ProgramWritesTest {
   }
 
   @Test
-  void aRerunJoinsARunningProgramAndItsWholeProcessTreeDiesWithItsDriver() throws IOException {
+  void aRerunJoinsARunningProgramAndItsWholeProcessTreeDiesWithItsDaemon() throws IOException {
     Object[] run = command("joined");
     var first = heldAtTheGate("joined", run);
     List<Long> tree = pidsOf("joined");
@@ -174,6 +174,7 @@ class ProgramWritesTest {
     awaitEndOf(tree);
     open("joined");
     first.join().failsSaying("was not started again", "confirmed: create table stamps");
+    pool.carpool("up").succeeds();
     assertThat(rowsOf("stamps")).isEqualTo(10);
 
     // Now only the program's own JVM is killed, which leaves its Python without a parent.
@@ -197,7 +198,7 @@ class ProgramWritesTest {
   }
 
   @Test
-  void aDriversCrashNeitherRepeatsAnAppendNorDeletesOne() {
+  void theLossOfAProgramsNodeNeitherRepeatsAnAppendNorDeletesOne() {
     Path watermark = pool.folder().write("watermarked/watermark", "0");
     Object[] incremental = command("watermarked", watermark);
     var rejoined = heldAtTheGate("rejoined", command("rejoined"));
@@ -485,10 +486,10 @@ class ProgramWritesTest {
     return Outcome.ofShell(command).succeeds().out().lines().map(Long::valueOf).toList();
   }
 
-  /** The program must be the only one that its driver runs. */
+  /** The program must be the only one that its daemon runs. */
   private static void killWatchdogOf(long program) {
-    long driver = ProcessHandle.of(program).flatMap(ProcessHandle::parent).orElseThrow().pid();
-    String command = "pgrep -P %d -f 'while beat='".formatted(driver);
+    long daemon = ProcessHandle.of(program).flatMap(ProcessHandle::parent).orElseThrow().pid();
+    String command = "pgrep -P %d -f 'while beat='".formatted(daemon);
     List<Long> pids = Outcome.ofShell(command).succeeds().out().lines().map(Long::valueOf).toList();
     pids.forEach(pid -> ProcessHandle.of(pid).ifPresent(ProcessHandle::destroyForcibly));
     awaitEndOf(pids);

@@ -195,7 +195,7 @@ class SickNodeTest {
 
     assertThat(pool.carpool("logs", "--follow", "starts").succeeds().out())
         .contains("hello")
-        .doesNotContain("cannot run on the driver's node");
+        .doesNotContain("cannot run on its node");
   }
 
   /** A program calls the nodes from 127.0.0.1. */

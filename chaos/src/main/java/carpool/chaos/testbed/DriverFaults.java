@@ -3,7 +3,6 @@ package carpool.chaos.testbed;
 import carpool.chaos.history.Kind;
 import carpool.chaos.history.PlannedFault;
 import carpool.chaos.history.Role;
-import carpool.metadata.membership.DriverAddress;
 import carpool.metadata.spec.NodeSpec;
 import java.util.ArrayList;
 import java.util.List;
@@ -12,7 +11,7 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /**
- * The faults that can cost a program its driver or its own process, which runs on the same node.
+ * The faults that can cost a program its process. One that strikes only its driver cannot.
  * Thread-safe.
  */
 public final class DriverFaults {
@@ -24,7 +23,7 @@ public final class DriverFaults {
   /**
    * What has been observed since one try of a program began.
    *
-   * @param node where the try ran, or {@link DriverAddress#CREW}
+   * @param node where the try ran, which is negative for a crew
    * @param lostDriver whether the driver that started it has been replaced
    * @param lostSession whether that node has lost its ZooKeeper session
    */
@@ -33,17 +32,13 @@ public final class DriverFaults {
   private record Fault(PlannedFault blow, Set<Integer> nodes, Spell untilHealed) {
     boolean explains(Loss loss) {
       Role role = blow.role();
-      if (blow.isMild() || role == Role.EXECUTOR) {
+      if (blow.isMild() || role == Role.EXECUTOR || role == Role.DRIVER) {
         return false;
       }
       if (nodes.contains(loss.node)) {
-        boolean isWholeNode = role.isNode() || role.isSeveralNodes();
-        return loss.lostDriver || isWholeNode && ENDING_A_PROGRAM.contains(blow.kind());
+        return loss.lostDriver || loss.lostSession || ENDING_A_PROGRAM.contains(blow.kind());
       }
-      if (role == Role.DRIVER && nodes.isEmpty()) {
-        return loss.lostDriver && loss.node == DriverAddress.CREW;
-      }
-      // A node whose session expires with its ZooKeeper server may lose its pod to another node.
+      // A node whose session expires with its ZooKeeper server may be out of touch for too long.
       boolean takesAKeeper = role == Role.KEEPER || role == Role.KEEPER_LEADER || role == Role.RACK;
       return takesAKeeper && loss.lostSession && loss.lostDriver;
     }

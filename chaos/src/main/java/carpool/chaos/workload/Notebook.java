@@ -6,8 +6,6 @@ import carpool.cli.job.ConnectSession;
 import carpool.metadata.jobs.JobAssignment;
 import java.io.IOException;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Random;
 import java.util.function.BooleanSupplier;
@@ -15,7 +13,7 @@ import java.util.stream.Stream;
 
 /**
  * Someone who audits {@link Ledger} rows through Spark Connect. A session may be lost with the
- * server's driver, but a new one at the same address must answer.
+ * server's node, but a new one at the same address must answer.
  */
 final class Notebook implements Routine {
   private static final int QUERIES = 3;
@@ -37,8 +35,14 @@ final class Notebook implements Routine {
 
   @Override
   public void play(Client client, Random random) throws IOException, InterruptedException {
+    try (TryWatch tries = client.watchTriesOf(ConnectSession.JOB)) {
+      visit(client, tries);
+    }
+    client.rest(random.nextInt(MAX_REST_MILLIS));
+  }
+
+  private void visit(Client client, TryWatch tries) throws IOException, InterruptedException {
     List<String> command = List.of(python, client.copy("notebook.py"), table, "" + QUERIES);
-    Map<Integer, Long> epochs = chaosContext.observer().epochs();
     BooleanSupplier wasStruck = client.terminal().ownFault().watch();
     var podsAway = chaosContext.activeFaults().watchPods();
     Optional<String> said = client.terminal().script(command);
@@ -47,17 +51,13 @@ final class Notebook implements Routine {
         client.answered("notebook", rows.census(), answer);
       }
       JobAssignment server = chaosContext.observer().job(ConnectSession.JOB).posting();
-      Map<Integer, Long> now = chaosContext.observer().epochs();
       boolean excused =
           wasStruck.getAsBoolean()
+              || tries.anyLossIsExplained()
               || Stream.concat(server.formerPods().stream(), Stream.of(server.pod()))
-                  .anyMatch(
-                      pod ->
-                          podsAway.get().contains(pod)
-                              || !Objects.equals(epochs.get(pod), now.get(pod)));
+                  .anyMatch(podsAway.get()::contains);
       chaosContext.history().add(new Event.Visited(linesOf(said.get(), "lost: "), excused));
     }
-    client.rest(random.nextInt(MAX_REST_MILLIS));
   }
 
   private static List<String> linesOf(String text, String prefix) {

@@ -4,8 +4,10 @@ import carpool.chaos.testbed.DriverFaults;
 import carpool.chaos.testbed.Observer;
 import carpool.metadata.common.Subscription;
 import carpool.metadata.jobs.ProgramState;
+import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Predicate;
 
 /**
@@ -25,6 +27,7 @@ final class TryWatch implements AutoCloseable {
   private final Observer observer;
   private final DriverFaults faults;
   private final Subscription subscription;
+  private final List<Start> starts = new CopyOnWriteArrayList<>();
   private volatile Start last;
 
   TryWatch(String job, Observer observer, DriverFaults faults) {
@@ -36,14 +39,23 @@ final class TryWatch implements AutoCloseable {
 
   boolean lossIsExplained() {
     Start start = last;
-    if (start == null) {
-      return false;
-    }
+    return start != null && isExplained(start);
+  }
+
+  /** The same for any try that it has seen, or whether its node has been restarted. */
+  boolean anyLossIsExplained() {
+    return starts.stream().anyMatch(start -> isExplained(start) || hasLostSession(start));
+  }
+
+  private boolean hasLostSession(Start start) {
+    return !start.session.equals(observer.sessionOf(start.site.node()));
+  }
+
+  private boolean isExplained(Start start) {
     int node = start.site.node();
     boolean lostDriver =
         !Objects.equals(start.epochOrNull, observer.epochs().get(start.site.pod()));
-    boolean lostSession = !start.session.equals(observer.sessionOf(node));
-    return start.isExplained.test(new DriverFaults.Loss(node, lostDriver, lostSession));
+    return start.isExplained.test(new DriverFaults.Loss(node, lostDriver, hasLostSession(start)));
   }
 
   @Override
@@ -58,6 +70,7 @@ final class TryWatch implements AutoCloseable {
     if (state.tryId() != null && (last == null || !last.tryId.equals(state.tryId()))) {
       Long epoch = observer.epochs().get(site.pod());
       last = new Start(state.tryId(), site, epoch, observer.sessionOf(site.node()), isExplained);
+      starts.add(last);
     }
   }
 }

@@ -44,12 +44,16 @@ class DriverFaultsTest {
   }
 
   @Test
-  void aFaultOnTheDriverExplainsALossOnlyIfTheDriverChanged() {
-    assertThat(after(Kind.PAUSE, Role.DRIVER, HOME)).accepts(NEW_DRIVER).rejects(SAME_DRIVER);
+  void aFaultOnTheDriverExplainsNothing() {
+    for (Kind kind : List.of(Kind.KILL, Kind.PAUSE)) {
+      assertThat(after(kind, Role.DRIVER, HOME)).rejects(SAME_DRIVER, NEW_DRIVER);
+      assertThat(after(kind, Role.DRIVER)).rejects(new Loss(DriverAddress.CREW, true, false));
+    }
+  }
+
+  @Test
+  void aThrottledNodeExplainsALossOnlyIfItHasLostItsStanding() {
     assertThat(after(Kind.THROTTLE, Role.LEADER, HOME)).accepts(NEW_DRIVER).rejects(SAME_DRIVER);
-    assertThat(after(Kind.PAUSE, Role.DRIVER))
-        .accepts(new Loss(DriverAddress.CREW, true, false))
-        .rejects(new Loss(DriverAddress.CREW, false, false));
   }
 
   @Test

@@ -12,6 +12,7 @@ import carpool.metadata.common.Subscription;
 import carpool.metadata.common.UserError;
 import carpool.metadata.jobs.ApplicationSpec;
 import carpool.metadata.jobs.JobRecord;
+import carpool.metadata.jobs.ProgramState;
 import carpool.metadata.membership.DriverAddress;
 import carpool.metadata.membership.PendingRestart;
 import carpool.metadata.spec.NodeSpec;
@@ -206,19 +207,25 @@ public final class RollingRestart implements AutoCloseable {
                     .formatted(node.name(), it.owner()));
   }
 
-  /** A program ends with its own node and with its driver's, and may not be restartable. */
+  /** A program ends with its own node, and its driver's takes its running tasks along. */
   private Optional<String> runningProgram(NodeSpec node) {
-    Optional<String> program =
+    List<JobRecord> programs =
         pool.journal().jobs().stream()
             .filter(
                 it -> it.runState() == JobRecord.State.RUNNING && it.posting().pod() == node.pod())
-            .map(JobRecord::job)
-            .filter(job -> job.isProgram() && !ApplicationSpec.isServer(job))
+            .filter(it -> it.job().isProgram() && !ApplicationSpec.isServer(it.job()))
+            .toList();
+    boolean hasDriver = nodesWithDrivers().contains(node.id());
+    var site = new ProgramState.Site(node.pod(), node.id());
+    Optional<String> program =
+        programs.stream()
+            .filter(it -> hasDriver || site.equals(it.program().runningAt()))
             .findAny()
-            .map(job -> "the program " + job.name() + " runs on " + node.name());
-    if (program.isEmpty() || nodesWithDrivers().contains(node.id())) {
+            .map(it -> "the program " + it.job().name() + " runs on " + node.name());
+    if (programs.isEmpty() || program.isPresent()) {
       return program;
     }
+    // Only the driver knows of one that has a slot there, and is about to start.
     return viewOf(node).filter(view -> !view.runningPrograms().contains(node.id())).isPresent()
         ? Optional.empty()
         : Optional.of("a program or script may still run on " + node.name());

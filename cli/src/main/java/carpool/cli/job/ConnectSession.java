@@ -6,11 +6,13 @@ import carpool.metadata.Pool;
 import carpool.metadata.common.UnavailableException;
 import carpool.metadata.common.UserError;
 import carpool.metadata.jobs.JobRecord;
+import carpool.metadata.jobs.ProgramState;
 import carpool.metadata.membership.DriverAddress;
 import java.io.Closeable;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.SocketAddress;
+import java.util.Optional;
 import java.util.function.Consumer;
 
 /** A local address that leads to the pool's Spark Connect server, wherever that moves. */
@@ -84,10 +86,8 @@ public final class ConnectSession implements Closeable {
       restartsLeft--;
     } else if (job.state().finished()) {
       throw new UserError("the Spark Connect server has ended: " + job.error());
-    } else if (job.posting().hasPod()) {
-      pool.membership()
-          .driver(job.posting().pod())
-          .map(driver -> DriverAddress.connectAddress(driver.url()))
+    } else if (job.program().runningAt() != null) {
+      addressOn(job.program().runningAt())
           .filter(address -> !address.equals(exit))
           .ifPresent(
               moved -> {
@@ -95,6 +95,12 @@ public final class ConnectSession implements Closeable {
                 entrance.hangUp();
               });
     }
+  }
+
+  private Optional<InetSocketAddress> addressOn(ProgramState.Site site) {
+    return pool.spec().has(site.node())
+        ? Optional.of(DriverAddress.connectAddress(pool.spec().node(site.node())))
+        : pool.membership().driver(site.pod()).map(it -> DriverAddress.connectAddress(it.url()));
   }
 
   @Override

@@ -5,7 +5,6 @@ import carpool.metadata.catalog.LoadHistory.SeenFile;
 import carpool.metadata.client.Document;
 import carpool.metadata.client.DocumentFolder;
 import carpool.metadata.client.Documents;
-import carpool.metadata.client.FencedException;
 import carpool.metadata.client.Session;
 import carpool.metadata.client.Transaction;
 import carpool.metadata.client.Watches;
@@ -66,9 +65,9 @@ public final class Catalog {
 
   /**
    * The same tables, for a program. Each change is also entered in the job's log of writes. Once
-   * its mandate has ended, a change throws {@link FencedException} or {@link UserError}, and is not
-   * applied. A change also throws {@link UserError} if it would remove rows that were added after
-   * the night's submission, unless this job or one that it needs added them.
+   * its mandate has ended, a change throws {@link UserError}, and is not applied. A change also
+   * throws {@link UserError} if it would remove rows that were added after the night's submission,
+   * unless this job or one that it needs added them.
    */
   public Catalog under(FencingToken mandate) {
     return new Catalog(session, documents, watches, tables, snapshots, jobs, mandate, null);
@@ -116,6 +115,32 @@ public final class Catalog {
   /** Take one before storing any chunk, and commit with it. */
   public Lease lease() {
     return new Lease(session, documents);
+  }
+
+  /**
+   * A lease that outlasts this client's session, for a catalog {@link #under} a try. It ends when
+   * it is closed, or by {@link #endLeasesOfEndedTries}.
+   */
+  public Lease leaseOfTry() {
+    return new Lease(session, documents, mandate);
+  }
+
+  /** Such a try can commit nothing any more. */
+  public void endLeasesOfEndedTries() {
+    for (String path : session.children(ZnodePaths.LEASES)) {
+      Optional<FencingToken> holder = Lease.tryThatHolds(path);
+      if (holder.isPresent()
+          && !new ProgramTry(session, documents, jobs, holder.get()).isCurrent()) {
+        documents.transact(
+            null,
+            transaction -> {
+              if (session.stat(path) != null) {
+                transaction.add(session.delete(path, -1));
+              }
+              return null;
+            });
+      }
+    }
   }
 
   /**
@@ -538,7 +563,7 @@ public final class Catalog {
       return documents.transactAndConfirm(null, change);
     }
     return documents.transactAndConfirm(
-        mandate.fence(),
+        null,
         transaction -> {
           session.barrier();
           R result = change.apply(transaction);

@@ -5,7 +5,10 @@ import carpool.metadata.client.Session;
 import carpool.metadata.client.Transaction;
 import carpool.metadata.common.UserError;
 import carpool.metadata.common.ZnodePaths;
+import carpool.metadata.jobs.FencingToken;
+import java.util.Optional;
 import java.util.UUID;
+import org.apache.zookeeper.Op;
 import org.apache.zookeeper.data.Stat;
 
 /**
@@ -21,14 +24,40 @@ public final class Lease implements AutoCloseable {
   }
 
   private final Session session;
-  private final String path = ZnodePaths.of(ZnodePaths.LEASES, UUID.randomUUID().toString());
+  private final String path;
 
   Lease(Session session, Documents documents) {
     this.session = session;
+    path = ZnodePaths.of(ZnodePaths.LEASES, UUID.randomUUID().toString());
+    create(documents, session.createEphemeral(path));
+  }
+
+  /** One that does not end with the session. Its name says which try holds it. */
+  Lease(Session session, Documents documents, FencingToken holder) {
+    this.session = session;
+    String name =
+        "%s %d %s %s".formatted(UUID.randomUUID(), holder.pod(), holder.tryId(), holder.job());
+    path = ZnodePaths.of(ZnodePaths.LEASES, name);
+    try {
+      create(documents, session.create(path, Session.EMPTY));
+    } catch (RuntimeException mayHaveBeenMade) {
+      close();
+      throw mayHaveBeenMade;
+    }
+  }
+
+  static Optional<FencingToken> tryThatHolds(String path) {
+    String[] words = ZnodePaths.nameOf(path).split(" ", 4);
+    return words.length < 4
+        ? Optional.empty()
+        : Optional.of(new FencingToken(Integer.parseInt(words[1]), words[3], words[2]));
+  }
+
+  private static void create(Documents documents, Op creation) {
     documents.transact(
         null,
         transaction -> {
-          transaction.add(session.createEphemeral(path));
+          transaction.add(creation);
           return null;
         });
   }

@@ -85,7 +85,7 @@ public record ProgramState(
   private static final int MAX_INDEXED_QUERIES = 100;
   private static final int MAX_FAILED_TRIES = 100;
 
-  /** The driver that started a try. */
+  /** The node whose daemon runs a try. It is negative for the daemon of the pod's crew. */
   public record Site(int pod, int node) {}
 
   /**
@@ -191,6 +191,11 @@ public record ProgramState(
           draft.tries = Stream.concat(tries.stream(), Stream.ofNullable(id)).distinct().toList();
           draft.stagingFolders = last(MAX_STAGING_FOLDERS, stagingFolders);
         });
+  }
+
+  /** From now on no try may write, though the last may still be running. */
+  public ProgramState revokeTry() {
+    return beginTry(null, runningAt);
   }
 
   /** For when the current try's processes have ended. */

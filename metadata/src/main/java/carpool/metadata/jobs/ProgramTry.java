@@ -1,14 +1,12 @@
 package carpool.metadata.jobs;
 
 import carpool.metadata.client.Documents;
-import carpool.metadata.client.FencedException;
 import carpool.metadata.client.Session;
 import carpool.metadata.client.Transaction;
 import carpool.metadata.common.UserError;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.UnaryOperator;
-import org.apache.zookeeper.data.Stat;
 
 /**
  * The journal as one try of a program uses it. Each change is one transaction with a check of the
@@ -34,7 +32,7 @@ public final class ProgramTry {
    *
    * @param change may run several times
    * @return the new state
-   * @throws DeposedException or {@link FencedException}, if the mandate has ended
+   * @throws DeposedException if the mandate has ended
    */
   public ProgramState update(UnaryOperator<ProgramState> change) {
     AtomicReference<ProgramState> before = new AtomicReference<>();
@@ -43,8 +41,7 @@ public final class ProgramTry {
           before.set(state);
           return change.apply(state);
         };
-    ProgramState after =
-        documents.transact(mandate.fence(), transaction -> update(transaction, noting));
+    ProgramState after = documents.transact(null, transaction -> update(transaction, noting));
     if (listsMore(after, before.get())) {
       documents.witnesses().confirm();
     } else if (!after.writes().equals(before.get().writes())) {
@@ -68,10 +65,7 @@ public final class ProgramTry {
   /** False is final. True is only a hint, but it is cheap: nothing is written. */
   public boolean isCurrent() {
     session.sync();
-    Stat epoch = session.stat(mandate.fence().path());
-    return epoch != null
-        && epoch.getVersion() == mandate.epochVersion()
-        && mandate.isAllowedBy(store.read(mandate.job()).record());
+    return mandate.isAllowedBy(store.read(mandate.job()).record());
   }
 
   /**
@@ -81,7 +75,7 @@ public final class ProgramTry {
    */
   public boolean end() {
     return documents.transact(
-        mandate.fence(),
+        null,
         transaction -> {
           JobStore.Entry entry = store.read(mandate.job());
           JobRecord record = entry.record();
@@ -93,7 +87,7 @@ public final class ProgramTry {
         });
   }
 
-  /** Adds the change, and the check of the mandate, to a transaction under the mandate's fence. */
+  /** Adds the change, and the check of the mandate, to a transaction. */
   ProgramState update(Transaction transaction, UnaryOperator<ProgramState> change) {
     JobStore.Entry entry = store.read(mandate.job());
     if (!mandate.isAllowedBy(entry.record())) {

@@ -152,7 +152,7 @@ public final class Attempt {
 
   /** For the process that runs the job, once its record names that try: see {@link ProgramTry}. */
   public FencingToken mandate(String jobName, String tryId) {
-    return new FencingToken(fence.pod(), fence.version(), jobName, tryId);
+    return new FencingToken(fence.pod(), jobName, tryId);
   }
 
   /**

@@ -1,5 +1,6 @@
 package carpool.metadata.membership;
 
+import carpool.metadata.spec.SparkSite;
 import java.net.InetSocketAddress;
 import java.net.URI;
 
@@ -13,13 +14,20 @@ import java.net.URI;
 public record DriverAddress(long epoch, int node, String url, boolean ready) {
   public static final int CREW = -1;
 
+  private static final int CONNECT_PORT_OFFSET = 3;
+
   public boolean belongsToNode() {
     return node != CREW;
   }
 
-  /** Where a Spark Connect server of the driver at that URL would listen: its site's tenth port. */
+  /** Where a Spark Connect server on that site would listen: its tenth port. */
+  public static InetSocketAddress connectAddress(SparkSite site) {
+    return new InetSocketAddress(site.address(), site.driverPort() + CONNECT_PORT_OFFSET);
+  }
+
+  /** The same for the site of the driver at that URL. */
   public static InetSocketAddress connectAddress(String url) {
     URI rpc = URI.create(url);
-    return new InetSocketAddress(rpc.getHost(), rpc.getPort() + 3);
+    return new InetSocketAddress(rpc.getHost(), rpc.getPort() + CONNECT_PORT_OFFSET);
   }
 }

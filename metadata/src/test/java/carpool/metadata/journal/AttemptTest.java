@@ -11,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import carpool.metadata.OneKeeper;
+import carpool.metadata.Pool;
 import carpool.metadata.Samples;
 import carpool.metadata.catalog.Catalog;
 import carpool.metadata.catalog.Lease;
@@ -20,6 +21,7 @@ import carpool.metadata.client.FencedException;
 import carpool.metadata.client.Session;
 import carpool.metadata.common.UserError;
 import carpool.metadata.common.ZnodePaths;
+import carpool.metadata.jobs.FencingToken;
 import carpool.metadata.jobs.Job;
 import carpool.metadata.jobs.JobAssignment;
 import carpool.metadata.jobs.JobRecord;
@@ -109,29 +111,53 @@ class AttemptTest extends OneKeeper {
   }
 
   @Test
-  void aProgramChangesNoTableOnceItsDriverIsDeposedOrItsJobMovedOrCancelled() {
+  void aProgramOutlastsItsDriverButChangesNoTableOnceItIsRevokedMovedOrCancelled() {
     pool.journal().submit(night("one", job));
-    Catalog deposed = catalogOfAProgramIn(0);
-    deposed.commit(table("t", 1));
-    Catalog moved = catalogOfAProgramIn(0);
-    assertChangesNothing(deposed, FencedException.class);
+    Catalog revoked = catalogOfAProgramIn(0, "revoked");
+    Attempt next = pool.journal().takeOver(0);
+    revoked.commit(table("t", 1));
+    next.update("j", job, now -> now.withProgram(now.program().revokeTry()));
+    assertChangesNothing(revoked, UserError.class);
 
-    Catalog cancelled = catalogOfAProgramIn(1);
+    Catalog replaced = catalogOfAProgramIn(0, "replaced");
+    Catalog moved = catalogOfAProgramIn(0, "moved");
+    assertChangesNothing(replaced, UserError.class);
+
+    JobRecord record = pool.journal().job("j").orElseThrow();
+    pool.journal().post(Map.of(record, new JobAssignment(1, 1, 0, List.of())));
     assertChangesNothing(moved, UserError.class);
 
+    Catalog cancelled = catalogOfAProgramIn(1, "cancelled");
     cancelled.commit(table("t", 2));
     pool.journal().cancel(List.of("j"));
     assertChangesNothing(cancelled, UserError.class);
     assertThat(pool.catalog().tables()).containsExactly(table("t", 2));
   }
 
-  private Catalog catalogOfAProgramIn(int pod) {
+  @Test
+  void aTrysLeaseOutlastsItsSessionAndItsDriverButNotTheTry() {
+    pool.journal().submit(night("one", job));
+    catalogOfAProgramIn(0, "try");
+    try (Pool program = keepers.connect()) {
+      program.catalog().under(new FencingToken(0, "j", "try")).leaseOfTry();
+    }
+    pool.journal().takeOver(0);
+
+    pool.catalog().endLeasesOfEndedTries();
+    assertThat(pool.catalog().leases()).hasSize(1);
+
+    pool.journal().cancel(List.of("j"));
+    pool.catalog().endLeasesOfEndedTries();
+    assertThat(pool.catalog().leases()).isEmpty();
+  }
+
+  private Catalog catalogOfAProgramIn(int pod, String tryId) {
     JobRecord record = pool.journal().job("j").orElseThrow();
     pool.journal().post(Map.of(record, new JobAssignment(pod, 1, 0, List.of())));
     Attempt attempt = pool.journal().takeOver(pod);
     var site = new ProgramState.Site(pod, 0);
-    attempt.update("j", job, now -> now.withProgram(now.program().beginTry("try", site)));
-    return pool.catalog().under(attempt.mandate("j", "try"));
+    attempt.update("j", job, now -> now.withProgram(now.program().beginTry(tryId, site)));
+    return pool.catalog().under(attempt.mandate("j", tryId));
   }
 
   private void assertChangesNothing(Catalog catalog, Class<?> refusal) {

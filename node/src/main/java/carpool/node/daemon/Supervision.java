@@ -16,6 +16,8 @@ import carpool.node.process.ExecutorFiles;
 import carpool.node.process.ExecutorOrders;
 import carpool.node.process.Jvm;
 import carpool.node.process.LogFile;
+import carpool.node.program.ProgramCall;
+import carpool.node.program.ProgramSupervisor;
 import carpool.node.store.PeriodicTask;
 import carpool.node.store.Resources;
 import carpool.shuffle.worker.storage.Folders;
@@ -24,6 +26,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,6 +35,8 @@ import org.slf4j.LoggerFactory;
 public final class Supervision implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Supervision.class);
   private static final long TICK_MILLIS = 100;
+  private static final long RENEWAL_MILLIS = 1_000;
+  private static final long REVIEW_MILLIS = 500;
 
   /** A longer tick means that this daemon was paused, and its children with it. */
   private static final long LONGEST_TICK_MILLIS = 1_000;
@@ -41,6 +46,7 @@ public final class Supervision implements AutoCloseable {
   private final DriverSupervisor driver;
   private final ExecutorSupervisor executor;
   private final ProgramExecutorSupervisor programs;
+  private final ProgramSupervisor applications;
   private final Supplier<Optional<ExecutorFiles>> wantedFiles;
   private Optional<ExecutorFiles> files = Optional.empty();
   private volatile Optional<DriverAddress> published = Optional.empty();
@@ -59,20 +65,24 @@ public final class Supervision implements AutoCloseable {
         new Supervision(
             pool, self, self.pod(), candidacy, delayMillis, node::executorFiles, poolDir, jvm);
     node.serve(ExecutorOrders.SERVICE, supervision.programs);
+    node.serve(ProgramCall.SERVICE, supervision.applications);
     return supervision;
   }
 
-  /** A crew's daemon listens only for its driver's {@link ExecutorOrders}. */
+  /** A crew's daemon listens only for its driver's orders about programs and their executors. */
   public static Supervision ofCrew(Pool pool, SharedExecutor crew, Path poolDir, Jvm jvm)
       throws IOException {
     ExecutorFiles files = ExecutorFiles.inFolderOf(crew);
     Folders.delete(files.folders().get(0).programsTemp());
+    Folders.delete(Jvm.applicationsTemp(crew));
     int pod = crew.pods().get(0);
     Supervision supervision =
         new Supervision(
             pool, crew, pod, Election.UNOPPOSED, 0, () -> Optional.of(files), poolDir, jvm);
-    supervision.resources.add(
-        CallServer.tcp(pool.secret(), crew.socketAddress(), supervision.programs));
+    Services services = new Services();
+    services.addForCalls(ExecutorOrders.SERVICE, supervision.programs);
+    services.addForCalls(ProgramCall.SERVICE, supervision.applications);
+    supervision.resources.add(CallServer.tcp(pool.secret(), crew.socketAddress(), services));
     return supervision;
   }
 
@@ -116,6 +126,7 @@ public final class Supervision implements AutoCloseable {
               return new ProgramExecutor(
                   id, child, its.spillFolders(), ProgramExecutor.COMMANDS_LIMIT_MILLIS);
             });
+    applications = superviseApplications(pool, poolDir, jvm);
     resources.add(driver::stop);
     resources.add(programs::killAll);
     resources.add(executor::stop);
@@ -123,6 +134,27 @@ public final class Supervision implements AutoCloseable {
     resources.add(membership.watchDriver(pod, () -> published = membership.driver(pod)));
     resources.add(membership.watchHealth(pod, () -> health = membership.health(pod)));
     resources.add(new PeriodicTask("supervision", TICK_MILLIS, this::tick));
+  }
+
+  private ProgramSupervisor superviseApplications(Pool pool, Path poolDir, Jvm jvm) {
+    var supervisor =
+        resources.add(
+            new ProgramSupervisor(
+                Jvm.applicationsTemp(self),
+                ProgramSupervisor.applications(jvm, poolDir),
+                self.name(),
+                true,
+                System::nanoTime));
+    BooleanSupplier isLive =
+        () ->
+            !(self instanceof NodeSpec node) || pool.membership().sessionOf(node.id()).isPresent();
+    resources.add(
+        new PeriodicTask(
+            "program-leases",
+            RENEWAL_MILLIS,
+            () -> supervisor.renewLeases(it -> pool.journal().under(it).isCurrent(), isLive)));
+    resources.add(new PeriodicTask("programs", REVIEW_MILLIS, supervisor::review));
+    return supervisor;
   }
 
   @Override
@@ -136,6 +168,7 @@ public final class Supervision implements AutoCloseable {
         Math.min(LONGEST_TICK_MILLIS, TimeUnit.NANOSECONDS.toMillis(now - lastTickNanos));
     lastTickNanos = now;
     driver.tick(elapsedMillis);
+    published.ifPresent(it -> applications.follow(it.epoch()));
     if (self instanceof NodeSpec node) {
       executor.follow(health, node.id());
     }

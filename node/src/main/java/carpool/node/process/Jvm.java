@@ -33,6 +33,9 @@ public final class Jvm {
   /** Tells a node's own executor where its daemon listens. */
   public static final String SOCKET_PROPERTY = "carpool.socket";
 
+  /** Tells a program or an executor the pool's folder. */
+  public static final String POOL_DIR_PROPERTY = "carpool.pool.dir";
+
   /** Gives a program's executor its id. The resident executor has none. */
   public static final String PROGRAM_EXECUTOR_PROPERTY = "carpool.program.executor";
 
@@ -301,7 +304,7 @@ public final class Jvm {
         List.of(poolDir.toString()));
   }
 
-  /** A user's own Spark program, which a driver or the reference starts. */
+  /** A user's own Spark program, which a daemon or the reference starts. */
   public List<String> application(long heapBytes, Path temp, Map<String, String> properties) {
     List<String> flags = sparkFlags(heapBytes);
     Collections.addAll(
@@ -362,6 +365,11 @@ public final class Jvm {
 
   public static Path driverTemp(SparkSite site) {
     return site.scratch().resolve("driver").toAbsolutePath();
+  }
+
+  /** Each program's process has a folder in this one. */
+  public static Path applicationsTemp(SparkSite site) {
+    return site.scratch().resolve("applications").toAbsolutePath();
   }
 
   public static Path executorTemp(SparkSite site) {

@@ -4,6 +4,7 @@ import java.io.OutputStream
 import java.nio.file.{Files, Path}
 import java.nio.file.StandardCopyOption.REPLACE_EXISTING
 import java.util.UUID
+import java.util.concurrent.CompletableFuture
 
 import scala.concurrent.{ExecutionContext, Future}
 import scala.jdk.CollectionConverters._
@@ -12,17 +13,19 @@ import scala.util.Using
 import carpool.link.Digest
 import carpool.metadata.catalog.Table
 import carpool.metadata.common.{Json, UserError}
-import carpool.metadata.jobs.{ApplicationSpec, JobRecord}
+import carpool.metadata.jobs.{ApplicationSpec, FencingToken, JobRecord}
 import carpool.metadata.spec.StoredFile
+import carpool.node.process.Jvm
+import carpool.node.program.ProgramSupervisor
 import carpool.shuffle.worker.storage.Folders
 import carpool.spark.output.ParquetPart
 import carpool.spark.plan.Stage
 import carpool.spark.program.protocol.{
   ApplicationProcess,
-  LocalChild,
   ProgramChild,
   Host,
   Launch,
+  ProgramDaemon,
   ProgramService,
   Request,
   Workspace
@@ -52,10 +55,20 @@ private[spark] final class ApplicationReference(
     ProgramEnvironment.install()
     Workspace.useWorkingFolder()
     val programService = new ProgramService(session, this, job, launch, decisions.salt)
-    Using.resource(programService.transcript) { transcript =>
-      val child = new LocalChild(ProgramChild.Shape.of(job), poolDir, isWatched = false)
-      try new ApplicationProcess(child).run(job, programService)
+    val site = sys.props.getOrElse("carpool.site", "this machine")
+    val command = ProgramSupervisor.applications(Jvm.installed, poolDir)
+    val temp = Path.of(sys.props("java.io.tmpdir"))
+    val supervisor = new ProgramSupervisor(temp, command, site, false, () => System.nanoTime())
+    val daemon = new ProgramDaemon(
+      site,
+      epoch = 0,
+      CompletableFuture.completedFuture(_).thenCompose(supervisor.handle(_))
+    )
+    Using.resources(supervisor, programService.transcript) { (_, transcript) =>
+      val process = new ApplicationProcess(ProgramChild.start(daemon, ProgramChild.shapeOf(job)))
+      try process.run(job, new FencingToken(0, job.name, launch.run), programService)
       catch { case failure: UserError => throw reference.outage.getOrElse(failure) }
+      finally process.close()
       transcript.standardOutput.foreach(_.copyTo(folder.resolve(ApplicationSpec.PRINTED)))
     }
     def deliver(file: Path, name: String): Unit = {
@@ -75,7 +88,6 @@ private[spark] final class ApplicationReference(
   override def claim(stage: Stage): Unit = ()
   override def release(stage: Stage): Unit = ()
   override def demote(stage: Stage): Unit = ()
-  override def lease(): AutoCloseable = () => ()
   override def memos(stage: Stage): Seq[Array[Byte]] = Nil
   override def log(lines: String): Unit = ()
 

@@ -13,7 +13,7 @@ import carpool.spark.driver.{Driver, PodContext}
 import carpool.spark.executors.ExecutorSets
 import carpool.spark.process.Supervised
 import carpool.spark.program.protocol.JavaCalls
-import carpool.spark.task.LocalNode
+import carpool.spark.task.{LocalNode, TaskRDD}
 import org.apache.spark.scheduler.carpool.{ExecutorCall, PinnedCluster}
 import org.apache.spark.sql.SparkSession
 
@@ -36,6 +36,7 @@ object DriverMain {
     val attempts = pods.map(pod => pod -> pool.journal.takeOver(pod))
     // The daemons now start executors, which wait for this driver.
     attempts.foreach { case (_, attempt) => Driver.publish(site, attempt, ready = false) }
+    TaskRDD.numberAttemptsFor(attempts.head._2.epoch)
     LocalNode.serve(id => pool.spec.node(id))
     val session = SparkSession
       .builder()
@@ -51,6 +52,7 @@ object DriverMain {
       val work = () => Try(call())
       executors.call(need, if (crew.isPresent) 0 else node.id)(ExecutorCall.to(sc, _).run(work)).get
     }
-    new Driver(poolDir, pool, site, session, calls, executors).serve(attempts)
+    new Driver(poolDir, pool, site, attempts.head._2.epoch, session, calls, executors)
+      .serve(attempts)
   }
 }

@@ -26,10 +26,11 @@ import org.junit.jupiter.params.provider.EnumSource;
 
 /**
  * Kills a script's process, its driver or its node within a statement. The script then ends as on
- * stock Spark, or fails and names the statement, and then ends so once its user has decided.
+ * stock Spark. Unless only its driver was lost, it may instead fail and name the statement, and
+ * then ends so once its user has decided.
  *
- * <p>The four waves have every statement that writes. Each wave meets one fault, or with {@code
- * -Dresume.all=true} all of them.
+ * <p>The four waves have every statement that writes. Each wave meets a fault that ends it, or with
+ * {@code -Dresume.all=true} all of them.
  */
 @InjectsFaults
 class ResumedScriptTest {
@@ -37,9 +38,15 @@ class ResumedScriptTest {
       Host.ROOT.resolve("system-tests/src/test/resources/programs/lake");
 
   private enum Fault {
-    PROCESS,
-    DRIVER,
-    NODE
+    PROCESS(0, 1, 3),
+    DRIVER(1),
+    NODE(2);
+
+    final List<Integer> waves;
+
+    Fault(Integer... waves) {
+      this.waves = List.of(waves);
+    }
   }
 
   /**
@@ -112,10 +119,7 @@ class ResumedScriptTest {
   void theLakeEqualsSparksOrTheJobNamesItsStatement(Fault fault) {
     List<List<Point>> waves =
         IntStream.range(0, POINTS.size())
-            .filter(
-                it ->
-                    Boolean.getBoolean("resume.all")
-                        || it % Fault.values().length == fault.ordinal())
+            .filter(it -> Boolean.getBoolean("resume.all") || fault.waves.contains(it))
             .mapToObj(POINTS::get)
             .toList();
     for (List<Point> wave : waves) {
@@ -141,8 +145,10 @@ class ResumedScriptTest {
       case DRIVER -> processesOf(node, "DriverMain").forEach(ProcessHandle::destroyForcibly);
       case NODE -> node.kill();
     }
-    Meanwhile.await(
-        "the scripts to end", () -> programs.stream().noneMatch(ResumedScriptTest::isRunning));
+    if (fault != Fault.DRIVER) {
+      Meanwhile.await(
+          "the scripts to end", () -> programs.stream().noneMatch(ResumedScriptTest::isRunning));
+    }
   }
 
   /** A zombie has no command line. */
@@ -172,6 +178,7 @@ class ResumedScriptTest {
 
   /** One run of the script, in a database of its own. */
   private final class Trial {
+    private final Fault fault;
     private final Point point;
     private final String name;
     private final Path script;
@@ -179,6 +186,7 @@ class ResumedScriptTest {
     private final CompletableFuture<Outcome> first;
 
     Trial(Fault fault, Point point) {
+      this.fault = fault;
       this.point = point;
       name = fault.name().toLowerCase() + point.statement();
       String event = point.event().formatted(name);
@@ -199,7 +207,9 @@ class ResumedScriptTest {
 
     /** Gives all that the script has printed. */
     String finish() {
-      if (point.verdict() != null) {
+      if (fault == Fault.DRIVER) {
+        assertThat(first.join().succeeds().err()).doesNotContain("it was resumed");
+      } else if (point.verdict() != null) {
         String choice = name + ":" + point.statement();
         for (Outcome refused : List.of(first.join(), run())) {
           refused.failsSaying(

@@ -21,7 +21,7 @@ import carpool.node.store.StoreClient
 import carpool.shuffle.health.ExclusiveTurns
 import carpool.spark.common.Failures
 import carpool.spark.executors.ExecutorSets
-import carpool.spark.host.{ProgramPlaces, ProgramProcesses}
+import carpool.spark.host.{ProgramDaemons, ProgramPlaces, ProgramProcesses}
 import carpool.spark.night.{CrashSuspectQueue, Leader, NightRunner, WarmUp}
 import carpool.spark.stage.KeptStage
 import org.apache.spark.carpool.BlockFolders
@@ -34,6 +34,7 @@ final class Driver(
     val poolDir: Path,
     val pool: Pool,
     val site: SparkSite,
+    epoch: Long,
     val session: SparkSession,
     val calls: Calls,
     private[spark] val executorSets: ExecutorSets
@@ -50,7 +51,9 @@ final class Driver(
   val home: Option[NodeSpec] = Some(site).collect { case node: NodeSpec => node }
 
   private[spark] val programPlaces = new ProgramPlaces(pool, home, giveUpSeat)
-  private[spark] val programProcesses = new ProgramProcesses(poolDir)
+  private[spark] val programProcesses = new ProgramProcesses(
+    new ProgramDaemons(pool, site, epoch, calls)
+  )
 
   val multicast: MulticastCheck = home
     .map(MulticastCheck.inPodOf(_, () => pool.spec, pool.secret))

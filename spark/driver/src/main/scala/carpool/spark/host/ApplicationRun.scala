@@ -3,14 +3,16 @@ package carpool.spark.host
 import java.io.IOException
 import java.util.UUID
 
-import scala.concurrent.Promise
+import scala.concurrent.duration.Duration
+import scala.concurrent.{Await, ExecutionContext, Promise}
 import scala.jdk.CollectionConverters._
+import scala.jdk.OptionConverters._
 import scala.util.{Try, Using}
 
 import carpool.link.Threads
 import carpool.metadata.common.{Json, UserError}
 import carpool.metadata.jobs.{ApplicationSpec, Decisions, JobRecord, Output, ProgramState, Redactor}
-import carpool.metadata.journal.Recomputation
+import carpool.metadata.journal.{Consoles, Recomputation}
 import carpool.metadata.membership.DriverAddress
 import carpool.metadata.spec.{NodeSpec, StoredFile}
 import carpool.node.client.Uploader
@@ -31,7 +33,10 @@ import carpool.spark.program.protocol.{
 import carpool.spark.stage.{KeptStage, ReplicaLocator, StageOptions, StageRuns}
 import org.apache.spark.scheduler.carpool.PinnedCluster
 
-/** One try at an application: from the start of its process to an output that is fit to commit. */
+/**
+ * One try at an application, until it has an output that is fit to commit. It starts the try's
+ * process, or takes over the one that an earlier driver has left running.
+ */
 private[spark] final class ApplicationRun(
     podContext: HostContext,
     runs: StageRuns,
@@ -49,8 +54,16 @@ private[spark] final class ApplicationRun(
     ) {
   private val name = record.job.name
   private val tries = new ProgramTries(podContext)
-  private val tryId = UUID.randomUUID.toString.replace("-", "")
-  private val mandate = podContext.attempt.mandate(name, tryId)
+
+  /** The search begins at once, since it takes long if the try's node is lost. */
+  private val search = podContext.background(tries.recover(record))
+
+  /** These three block until that has ended. */
+  private def inherited = Await.result(search, Duration.Inf)
+  private lazy val tryId =
+    inherited.fold(UUID.randomUUID.toString.replace("-", ""))(_ => record.program.tryId)
+  private lazy val mandate = podContext.attempt.mandate(name, tryId)
+
   private val ended = Promise[Unit]()
 
   private lazy val ticket =
@@ -112,7 +125,7 @@ private[spark] final class ApplicationRun(
 
   /** What it is waiting for, until it has a process. */
   @volatile private var obstacle =
-    Option(record.program.runningAt).map(_ => "once its earlier try has stopped")
+    Option(record.program.runningAt).map(_ => "once its earlier try has been found, or has stopped")
 
   /** Others share a server, and one's query of a table that is gone must not end their sessions. */
   override protected def abandon(void: StageFailure): Unit = {
@@ -143,9 +156,14 @@ private[spark] final class ApplicationRun(
     host.progress + (if (waits) ", and waits until the nodes have room for its executors" else "")
   }
 
+  override def isRepeatable: Boolean =
+    super.isRepeatable && !(hasProcess && programService.variedEarlier)
+
+  private def isRestart = inherited.isEmpty && !found.writes.isEmpty
+
   /** A script says for itself where it went on. */
   override def notes: Seq[String] =
-    programService.notes ++ Option.when(!found.writes.isEmpty && found.script == null) {
+    programService.notes ++ Option.when(isRestart && found.script == null) {
       s"it was started again, as it is restartable, after it had written:\n${found.writes.describe}"
     }
 
@@ -157,90 +175,163 @@ private[spark] final class ApplicationRun(
 
   /** Programs are started by priority, so each joins the queue for a place before the next starts. */
   override def start(): Unit = {
-    Try(ticket) // If that fails, it does so again in `work`.
+    // If that fails, it does so again in `work`.
+    Try(if (tries.mayBeRunning(record)) ticket.takeAt(remoteOfEarlierTry) else ticket)
     super.start()
   }
 
+  /** The node of that try, unless it is this driver's. */
+  private def remoteOfEarlierTry: Option[NodeSpec] = Some(record.program.runningAt.node)
+    .filter(id => podContext.spec.has(id) && !podContext.home.exists(_.id == id))
+    .map(podContext.spec.node(_))
+
   override protected def work(): Output = {
-    if (record.program.runningAt != null) ticket.release() // It must hold up no other meanwhile.
-    tries.awaitEarlierTry(record)(requireWanted())
-    tries.fenceEarlierTry(record)
-    tries.undoSavesOfLostTry(record)
-    def waiting(reason: String): Unit = {
-      requireWanted()
-      obstacle = Some(reason)
-    }
-    def runInItsPlace(): Option[Seq[StoredFile]] =
-      podContext.programPlaces.run(record, ticket, ended.future, waiting) { remote =>
-        requireWanted() // It may have been cancelled while it waited.
-        obstacle = None
-        val shape = ProgramChild.Shape.of(record.job)
-        val started =
-          remote.fold(Option(processes.here(shape, kind)))(processes.on(_, shape, podContext))
-        started.map { process =>
-          Using.Manager { closeLater =>
-            val repair = runProcess(process, remote, closeLater)
-            confirm(repair, programService.transcript.standardOutput.map(store))
-          }.get
-        }
-      }
+    // It must hold up no other while it waits for an earlier try to stop.
+    if (record.program.runningAt != null && !tries.mayBeRunning(record)) ticket.release()
     val files =
       try
-        runInItsPlace().getOrElse {
-          ticket.mayLeave = false
-          runInItsPlace().get
+        inherited.fold(runNewTry()) { child =>
+          val remote = remoteOfEarlierTry
+          found = record.program
+          podContext.programPlaces.inherit(record, remote, ended.future)
+          host.log(s"its process on ${child.daemon.name} goes on under this driver")
+          runTry(new ApplicationProcess(child, isInherited = true), remote)
         }
       catch {
-        case fault @ (_: NodeFault | _: IOException) if !output.isCompleted =>
-          if (isFirstKillOfAScript(fault)) podContext.programPlaces.excuse(name)
-          throw new StageFailure(
-            if (anotherNodeMayDo) FailureKind.HOME else FailureKind.POD,
-            Failures.explain(fault)
-          )
+        case failure: Throwable =>
+          Try(ticket.release())
+          throw blamed(failure)
       }
     programService.output.withFiles(files.asJava)
   }
 
-  private def runProcess(
-      process: ApplicationProcess,
-      remote: Option[NodeSpec],
-      closeLater: Using.Manager
-  ): OutputRepair = {
-    def letGo() = if (remote.isEmpty) processes.giveBack(process, kind) else process.close()
-    mayStay = remote.isEmpty && kind.nonEmpty && ProcessKind.mayComeBack(
-      job
-    ) && process.runs + 1 < ProgramProcesses.MaxRuns
-    try found = tries.begin(record, tryId, remote.nonEmpty)
-    catch { case refusal: Throwable => letGo(); throw refusal }
-    var hasEndedWell = false
-    try {
-      try {
-        closeLater.acquire(programService.transcript)
-        programService.transcript.console = console
-        remote.foreach(node => host.log(s"its process runs on ${node.name}"))
-        val repair = closeLater(
-          new OutputRepair(podContext, () => programService.output.files.asScala.toSeq)
-        )
-        // Its process is unlikely to come back, so the next is prepared meanwhile.
-        if (!mayStay || processes.lastHasEnded) kind.foreach(processes.startSpare)
-        hasProcess = true
-        process.run(job, programService, unwanted = output.failed)
-        hasEndedWell = true
-        repair
-      } finally {
-        letGo()
-        endWhatTasksLeft(hasEndedWell)
+  private def blamed(failure: Throwable): Throwable = failure match {
+    case _: NodeFault | _: IOException if !output.isCompleted =>
+      if (isFirstKillOfAScript(failure)) podContext.programPlaces.excuse(name)
+      val blame = if (anotherNodeMayDo) FailureKind.HOME else FailureKind.POD
+      new StageFailure(blame, Failures.explain(failure))
+    case _ => failure
+  }
+
+  private def runNewTry(): Seq[StoredFile] = {
+    if (!ProgramTries.mayStart(record)) throw new ProgramTries.Lost
+    if (tries.mayBeRunning(record)) ticket.release()
+    def waiting(reason: String): Unit = {
+      requireWanted()
+      obstacle = Some(reason)
+    }
+    def runInItsPlace(): Option[Seq[StoredFile]] = {
+      val remote = podContext.programPlaces.await(record, ticket, ended.future, waiting)
+      requireWanted() // It may have been cancelled while it waited.
+      val shape = ProgramChild.shapeOf(record.job)
+      remote.fold(Option(processes.here(shape, kind)))(processes.on(_, shape)).map { process =>
+        mayStay = remote.isEmpty && kind.nonEmpty && ProcessKind.mayComeBack(job) &&
+          process.runs + 1 < ProgramProcesses.MaxRuns
+        try found = tries.begin(record, tryId, remote)
+        catch { case refusal: Throwable => Try(letGo(process, remote)); throw refusal }
+        remote.foreach(node => Try(host.log(s"its process runs on ${node.name}")))
+        runTry(process, remote)
       }
-    } finally {
-      tries.undoUnfinishedSaves(record.job, tryId)
-      if (!podContext.pool.journal.under(mandate).end()) throw new ProgramTries.Superseded
+    }
+    runInItsPlace().getOrElse {
+      ticket.release()
+      ticket.mayLeave = false
+      runInItsPlace().get
     }
   }
 
+  /**
+   * A try that ends well stays on record, and its daemon keeps all that is known of it, until the
+   * journal has the job's outcome. So the next driver can commit the job if this one is lost.
+   */
+  private def runTry(process: ApplicationProcess, remote: Option[NodeSpec]): Seq[StoredFile] = {
+    obstacle = None
+    var hasEndedWell = false
+    try
+      Using.resources(programService.transcript, repairOfOutput(process)) { (transcript, repair) =>
+        transcript.console = console
+        // Its process is unlikely to come back, so the next is prepared meanwhile.
+        if (!mayStay || processes.lastHasEnded) kind.foreach(processes.startSpare)
+        hasProcess = true
+        awaitEnd(process, remote)
+        hasEndedWell = true
+        endWhatTasksLeft(hasEndedWell)
+        tries.undoUnfinishedSaves(record.job, tryId)
+        if (!journalOfTry.isCurrent) throw new ProgramTries.Superseded
+        val files = confirm(repair, transcript.standardOutput.map(store))
+        ended.future.foreach(_ => podContext.background(tidyUp(process, remote)))(
+          ExecutionContext.parasitic
+        )
+        files
+      }
+    catch {
+      case failure: Throwable =>
+        val isOurs = stop(process, endsTasks = !hasEndedWell)
+        throw if (isOurs) failure else new ProgramTries.Superseded
+    }
+  }
+
+  private def awaitEnd(process: ApplicationProcess, remote: Option[NodeSpec]): Unit = {
+    val watch = remote.map(new SickNodeWatch(podContext, _, process.isInherited))
+    try process.run(job, mandate, programService, unwanted)
+    catch {
+      case own: UserError if !own.isInstanceOf[NodeFault] && watch.exists(_.wasSickLately) =>
+        throw new NodeFault(s"while ${remote.get.name} was in trouble, ${own.getMessage}")
+    } finally watch.foreach(_.close())
+  }
+
+  /** A driver that has been replaced sees failures that the next will not, and must kill nothing. */
+  private def unwanted = output.failed.flatMap(_ => podContext.background(host.requireInCharge()))(
+    ExecutionContext.parasitic
+  )
+
+  private def journalOfTry = podContext.pool.journal.under(mandate)
+
+  private def repairOfOutput(process: ApplicationProcess) = new OutputRepair(
+    podContext,
+    () => programService.output.files.asScala.toSeq,
+    moved => {
+      programService.noteRepaired(moved)
+      process.saveRecords()
+    }
+  )
+
+  /** Blocks until the try cannot be running. False if the job has been submitted anew meanwhile. */
+  private def stop(process: ApplicationProcess, endsTasks: Boolean): Boolean = {
+    host.requireInCharge()
+    val isClosed = Try(process.close()).isSuccess
+    val wasOurs = !isClosed && tries.giveUp(record, tryId, Some(process.child.daemon))
+    kind.foreach(processes.startSpare)
+    if (endsTasks && hasProcess) endWhatTasksLeft(hasEndedWell = false)
+    if (isClosed) tries.undoUnfinishedSaves(record.job, tryId)
+    if (isClosed) journalOfTry.end() else wasOurs
+  }
+
+  private def tidyUp(process: ApplicationProcess, remote: Option[NodeSpec]): Unit = {
+    Try(process.release())
+    val isLetGo = Try(letGo(process, remote)).isSuccess
+    ticket.release()
+    if (isLetGo) journalOfTry.end() // The commit has done that, unless the job was cancelled.
+  }
+
+  private def letGo(process: ApplicationProcess, remote: Option[NodeSpec]): Unit =
+    if (remote.isEmpty && !process.isInherited) processes.giveBack(process, kind)
+    else process.close()
+
   private def console: Option[ConsoleFeed] = {
     val journal = podContext.pool.journal
+    def earlierErrors = inherited
+      .flatMap(_ => journal.consoles.read(name).toScala)
+      .collect { case shown if shown.tryId == tryId => shown.err }
     Option.when(journal.night(record.night).filter(_.attended).isPresent && !record.hasCompleted) {
-      new ConsoleFeed(record.firstNight, tryId, Redactor.of(job), journal.consoles.put(name, _))
+      val errors = earlierErrors.getOrElse(Consoles.Tail.EMPTY)
+      new ConsoleFeed(
+        record.firstNight,
+        tryId,
+        Redactor.of(job),
+        journal.consoles.put(name, _),
+        errors
+      )
     }
   }
 

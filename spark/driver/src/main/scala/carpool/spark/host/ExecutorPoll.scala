@@ -1,6 +1,5 @@
 package carpool.spark.host
 
-import java.io.IOException
 import java.util.concurrent.TimeoutException
 
 import scala.concurrent.{Await, Promise}
@@ -15,11 +14,6 @@ private[spark] final class ExecutorPoll(podContext: HostContext) {
   /** Blocks. True as soon as one says yes, and also if any fails to answer. */
   def mayAny(question: () => Boolean): Boolean =
     ask(podContext.nodesWithExecutors.toIndexedSeq, question, 1.minute).getOrElse(true)
-
-  /** Blocks. Throws unless that node's executor has run `work` in time. */
-  def runOn(node: Int, limit: FiniteDuration)(work: () => Unit): Unit =
-    if (!ask(IndexedSeq(node), ExecutorPoll.saysYesAfter(work), limit).contains(true))
-      throw new IOException("its executor did not take the task")
 
   /** Whether one says yes. None if there is no such answer, and one has failed to answer. */
   private def ask(
@@ -55,8 +49,4 @@ private[spark] final class ExecutorPoll(podContext: HostContext) {
       }
     }
   }
-}
-
-private object ExecutorPoll {
-  private def saysYesAfter(work: () => Unit): () => Boolean = () => { work(); true }
 }

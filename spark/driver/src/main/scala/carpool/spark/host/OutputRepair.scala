@@ -14,9 +14,13 @@ import org.apache.spark.internal.Logging
  * for hours, and the pool repairs only what has been committed. Thread-safe.
  *
  * @param written gives those files, with the holders that they were written to
+ * @param onMoved is told of the files that have got other holders, and may block
  */
-private[spark] final class OutputRepair(podContext: HostContext, written: () => Seq[StoredFile])
-    extends AutoCloseable
+private[spark] final class OutputRepair(
+    podContext: HostContext,
+    written: () => Seq[StoredFile],
+    onMoved: Seq[StoredFile] => Unit = _ => ()
+) extends AutoCloseable
     with Logging {
   import podContext.onLoop
 
@@ -37,8 +41,11 @@ private[spark] final class OutputRepair(podContext: HostContext, written: () => 
   def confirmed(printed: Option[StoredFile] = None): Seq[StoredFile] = synchronized {
     val files = written() ++ printed
     def latest = files.map(withLatestHolders)
-    def remember(now: java.util.List[StoredFile]): Unit =
+    def remember(now: java.util.List[StoredFile]): Unit = {
+      val moved = now.asScala.toSeq.diff(latest)
       holders ++= files.map(key).zip(now.asScala.map(_.holders))
+      if (moved.nonEmpty) Try(onMoved(moved)).failed.foreach(warn)
+    }
     if (files.nonEmpty)
       Using.resource(new Uploader(podContext.pool))(_.confirmForJob(latest.asJava, remember))
     latest

@@ -21,7 +21,7 @@ import carpool.shuffle.health.StageFailure.FailureKind
 import carpool.shuffle.tasks.Reruns
 import carpool.spark.plan.Stage
 import carpool.spark.plan.jobs.JobPlan
-import carpool.spark.program.protocol.{Host, Request}
+import carpool.spark.program.protocol.{FinishedRows, Host, Request}
 import carpool.spark.stage.{
   Fetch,
   KeptStage,
@@ -55,6 +55,9 @@ private[spark] final class PodHost(
   private val claimed = mutable.LinkedHashSet.empty[Stage]
   private val demoted = mutable.Set.empty[Stage]
   private val publishing = mutable.Map.empty[Stage, JobRun]
+
+  /** The program may be halfway through reading these, so not a byte of them may differ. */
+  private val inheritedResults = mutable.Map.empty[Stage, Digest]
   private var reports = Vector.empty[StageReport]
   private val released = mutable.LinkedHashSet.empty[Digest]
   private var earlierEvictionNotes = Seq.empty[String]
@@ -102,7 +105,11 @@ private[spark] final class PodHost(
 
   override def run(stage: Stage, mostBytes: Long, cancelled: Future[Unit]): Long =
     await(action(stage, cancelled) {
-      ready(stage, runs.run(stage), tries = 1).flatMap(finalBytes(_, mostBytes, cancelled))
+      ready(stage, runs.run(stage), tries = 1).flatMap { done =>
+        runs.requireAsInherited(stage, done)
+        inheritedResults -= stage
+        finalBytes(done, mostBytes, cancelled)
+      }
     })
 
   /** Until results have been read, they may still turn out lost, and come out differently. */
@@ -140,10 +147,34 @@ private[spark] final class PodHost(
 
   override def stretch(stage: Stage, from: Long): Array[Byte] =
     await(runs.run(stage).ready.flatMap { done =>
+      done.exchange.freezeOutputs()
+      inheritedResults.get(stage).foreach(StageRuns.requireContents(stage, done, _))
       new Fetch(podContext, done.exchange, from, Request.StretchBytes).blocks()
     })
 
-  override def lease(): AutoCloseable = podContext.pool.catalog.lease()
+  override def requireInCharge(): Unit =
+    Await.result(podContext.background(podContext.attempt.requireCurrent()), Duration.Inf)
+
+  override def beforeTasksOf(stage: Stage)(step: () => Unit): Unit =
+    await(Future.successful(runs.beforeTasksOf(stage)(() => podContext.background(step()))))
+
+  override def awaitEarlierTasks(): Unit = new ProgramTries(podContext).awaitEarlierTasks()
+
+  override def finishedRows(stages: Seq[Stage]): Map[Stage, FinishedRows] = await {
+    val finished = for {
+      stage <- stages
+      run <- runs.started(stage)
+      done <- run.ready.value.flatMap(_.toOption)
+    } yield stage -> FinishedRows(done.contentsDigest, run.storedAs.toList)
+    Future.successful(finished.toMap)
+  }
+
+  override def inherit(stage: Stage, rows: FinishedRows, mayDiffer: Boolean): Unit = await {
+    inheritedResults(stage) = rows.contents
+    Future.successful(runs.inherit(stage, rows.names, Option.when(mayDiffer)(rows.contents)))
+  }
+
+  override def hasVaried: Boolean = await(Future.successful(!isRepeatable))
 
   override def savesSent(totalBytes: Long): Unit = sentBySaves.accumulateAndGet(totalBytes, _ max _)
 
@@ -227,6 +258,7 @@ private[spark] final class PodHost(
     earlierSetbacks ++= takeSetbacksOf(stage)
     earlierPartsAdopted += publishing.get(stage).fold(0)(_.partsAdopted)
     claimed -= stage
+    inheritedResults -= stage
     if (demoted.remove(stage)) runs.countDemotions(stage, -1)
     val written = publishing.remove(stage).toSeq.flatMap { run =>
       run.cancel()

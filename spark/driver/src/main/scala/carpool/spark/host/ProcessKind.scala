@@ -9,6 +9,7 @@ import carpool.link.Digest
 import carpool.metadata.jobs.ApplicationSpec.Form
 import carpool.metadata.jobs.{ApplicationSpec, Job, SparkSettings}
 import carpool.metadata.spec.StoredFile
+import carpool.node.program.ProgramCall.Shape
 import carpool.spark.program.protocol.{ExecutorChoice, NodeJars, ProgramChild, Workspace}
 import org.apache.spark.sql.internal.SQLConf
 
@@ -19,7 +20,7 @@ import org.apache.spark.sql.internal.SQLConf
  * @param settings all but those that a session can change at any time
  */
 private[spark] final case class ProcessKind(
-    shape: ProgramChild.Shape,
+    shape: Shape,
     settings: Map[String, String],
     files: Seq[(String, Digest)],
     nodeJars: NodeJars
@@ -37,7 +38,7 @@ private[spark] object ProcessKind {
     SparkSettings.VARIABLES_DIGEST
   )
 
-  def plain(shape: ProgramChild.Shape): ProcessKind =
+  def plain(shape: Shape): ProcessKind =
     ProcessKind(shape, Map.empty, Nil, NodeJars(Nil))
 
   /** Those of a job's files that may bring classes or settings. */
@@ -55,7 +56,7 @@ private[spark] object ProcessKind {
    * a PySpark script those of a known library.
    */
   def of(job: Job): Option[ProcessKind] = Try {
-    val (shape, form) = (ProgramChild.Shape.of(job), ApplicationSpec.of(job).form)
+    val (shape, form) = (ProgramChild.shapeOf(job), ApplicationSpec.of(job).form)
     val sql = new SQLConf
     val settings = job.settings.asScala.toMap.filterNot { case (key, _) =>
       sql.isModifiable(key) || ReadByEachJob(key)

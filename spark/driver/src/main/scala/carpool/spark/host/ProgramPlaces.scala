@@ -12,8 +12,8 @@ import carpool.spark.program.protocol.ProgramChild
 import com.sun.management.OperatingSystemMXBean
 
 /**
- * Decides when and where a program's process may start. A program ends with the driver's
- * node, so none starts on a node that is draining. It waits until those that are running have ended,
+ * Decides when and where a program's process may start. A program ends with its
+ * node, so none starts on one that is draining. It waits until those that are running have ended,
  * and the driver then leaves the pod to another node. A program that needs another node waits in the
  * same way, but holds up no other. Thread-safe.
  *
@@ -33,13 +33,13 @@ private[spark] final class ProgramPlaces(
   /** The jobs whose programs could not run on this node, with the reasons. */
   private var misfits = Map.empty[String, String]
 
-  /** The jobs whose latest tries were given another machine than this one. */
+  /** The jobs whose latest tries ran on another node than this one. */
   private var away = Set.empty[String]
 
   /** The jobs whose latest failures are not held against this node. */
   private var excused = Set.empty[String]
 
-  /** The nodes on other machines that run a program. A restart of one of them waits for it. */
+  /** The other nodes that run a program. A restart of one of them waits for it. */
   def remoteNodes: Seq[Int] = slots.remoteNodes
 
   /** The next [[recordMisfit]] of that job has no effect. */
@@ -55,17 +55,13 @@ private[spark] final class ProgramPlaces(
   }
 
   /**
-   * It does not block. Only a program that can be started again may run on another machine, where it
-   * also ends if that node's executor does.
+   * It does not block. A server, and a program that has been moved before, start beside the driver.
    *
    * @param nodes gives the nodes of its pod that have an executor
    */
   def enqueue(record: JobRecord, priority: Int)(nodes: () => Set[Int]): ProgramSlots#Ticket = {
-    val canRestart = record.program.restartable ||
-      ApplicationSpec.of(record.job).form == ApplicationSpec.Form.SQL
-    val mayLeave = canRestart && !ApplicationSpec.isServer(record.job) &&
-      record.posting.formerPods.isEmpty
-    slots.enqueue(priority, ProgramChild.Shape.of(record.job).heapBytes, mayLeave) { () =>
+    val mayLeave = !ApplicationSpec.isServer(record.job) && record.posting.formerPods.isEmpty
+    slots.enqueue(priority, ProgramChild.shapeOf(record.job).heapBytes, mayLeave) { () =>
       val (spec, cordoned) = (pool.spec, pool.membership.cordoned)
       (nodes() -- home.map(_.id)).toSeq.sorted
         .filter(id => spec.has(id) && spec.takesWork(id) && !cordoned.contains(id))
@@ -74,23 +70,34 @@ private[spark] final class ProgramPlaces(
   }
 
   /**
-   * Blocks, and runs `body` once it has a place. That is given the node, if it is on another machine.
+   * Blocks until the ticket has a place, and gives its node if that is on another machine.
    *
    * @param waiting is told what the program waits for, and throws if that is no longer wanted
    */
-  def run[T](
+  def await(
       record: JobRecord,
       ticket: ProgramSlots#Ticket,
       ended: Future[Unit],
       waiting: String => Unit
-  )(
-      body: Option[NodeSpec] => T
-  ): T =
-    try {
-      val remote = admit(record, ticket, ended, waiting).filterNot(slots.isOnDriversMachine)
-      synchronized(if (remote.isEmpty) away -= record.job.name else away += record.job.name)
-      body(remote)
-    } finally ticket.release()
+  ): Option[NodeSpec] = {
+    val remote = admit(record, ticket, ended, waiting).filterNot(slots.isOnDriversMachine)
+    synchronized(notePlace(record, remote))
+    remote
+  }
+
+  /** For a program that an earlier driver has left running, on that node or else on this one. */
+  def inherit(record: JobRecord, remote: Option[NodeSpec], ended: Future[Unit]): Unit =
+    synchronized {
+      noteRunning(record, ended)
+      notePlace(record, remote)
+    }
+
+  private def notePlace(record: JobRecord, remote: Option[NodeSpec]): Unit =
+    if (remote.isEmpty) away -= record.job.name else away += record.job.name
+
+  private def noteRunning(record: JobRecord, ended: Future[Unit]): Unit =
+    if (ApplicationSpec.isServer(record.job)) servers = ended :: running(servers)
+    else programs = ended :: running(programs)
 
   /** Returns with a place. It holds none while it waits for the driver to move. */
   private def admit(
@@ -112,8 +119,7 @@ private[spark] final class ProgramPlaces(
       // A notebooks' server starts again by itself, so it may run on a draining node.
       val mayStart = misfit.isEmpty &&
         (isServer || home.forall(takesPrograms))
-      if (mayStart && isServer) servers = ended :: running(servers)
-      else if (mayStart) programs = ended :: running(programs)
+      if (mayStart) noteRunning(record, ended)
       else if (running(programs).isEmpty && !queriesAreRunning)
         giveUpSeat(misfit.getOrElse("it is draining"))
       mayStart

@@ -4,13 +4,14 @@ import java.nio.file.{Files, Path}
 
 import scala.concurrent.duration._
 import scala.jdk.CollectionConverters._
+import scala.util.Try
 import scala.util.control.NonFatal
 
 import carpool.metadata.Pool
 import carpool.metadata.jobs.ApplicationSpec
 import carpool.metadata.spec.NodeSpec
-import carpool.spark.program.protocol.{ApplicationProcess, LocalChild, ProgramChild, RemoteChild}
-import org.apache.spark.carpool.ExecutorService
+import carpool.node.program.ProgramCall.Shape
+import carpool.spark.program.protocol.{ApplicationProcess, ProgramChild}
 import org.apache.spark.internal.Logging
 
 /**
@@ -18,7 +19,7 @@ import org.apache.spark.internal.Logging
  * the process of a finished script is kept for the next job of its [[ProcessKind]], and one process is
  * started in advance. See journal/starting-programs.md. Thread-safe.
  */
-private[spark] final class ProgramProcesses(poolDir: Path) extends Logging {
+private[spark] final class ProgramProcesses(val daemons: ProgramDaemons) extends Logging {
   import ProgramProcesses._
 
   /** Oldest first. */
@@ -38,14 +39,16 @@ private[spark] final class ProgramProcesses(poolDir: Path) extends Logging {
     val programs = pool.journal.jobs.asScala.filter(_.job.isProgram)
     val last = programs.maxByOption(_.startedAtMillis).map(it => ApplicationSpec.of(it.job).folder)
     for (folder <- last.orElse(sys.env.get("PWD")) if Files.isDirectory(Path.of(folder)))
-      startSpare(ProcessKind.plain(ProgramChild.Shape(ProgramChild.Shape.DefaultHeapBytes, folder)))
+      startSpare(
+        ProcessKind.plain(new Shape(ProgramChild.DefaultHeapBytes, folder, java.util.Map.of()))
+      )
   }
 
   /**
    * An idle process of that kind, or else a new one in the place of the oldest idle one. So there
    * are never more than have run at once, and a spare.
    */
-  def here(shape: ProgramChild.Shape, kind: Option[ProcessKind]): ApplicationProcess = {
+  def here(shape: Shape, kind: Option[ProcessKind]): ApplicationProcess = {
     discard(!_.isUsable)
     val (found, evicted) = synchronized {
       val same = idle.findLast(it => kind.contains(it.kind))
@@ -53,8 +56,8 @@ private[spark] final class ProgramProcesses(poolDir: Path) extends Logging {
       idle = idle.filterNot(taken.contains)
       (same, taken.filter(_ => same.isEmpty))
     }
-    evicted.foreach(_.process.close())
-    found.fold(new ApplicationProcess(new LocalChild(shape, poolDir, isWatched = true)))(_.process)
+    evicted.foreach(it => Try(it.process.close()))
+    found.fold(new ApplicationProcess(ProgramChild.start(daemons.home, shape)))(_.process)
   }
 
   /** For a process from [[here]], once its program has ended in any way. */
@@ -72,14 +75,10 @@ private[spark] final class ProgramProcesses(poolDir: Path) extends Logging {
     discard(it => !it.isUsable || (it.since + MaxIdle).isOverdue() && !kept.contains(it))
   }
 
-  /** Blocks. None if that node's executor does not start one soon. */
-  def on(node: NodeSpec, shape: ProgramChild.Shape, pod: HostContext): Option[ApplicationProcess] =
-    try {
-      val runThere = new ExecutorPoll(pod).runOn(node.id, RemoteStartLimit)(_)
-      val executor =
-        ExecutorService.open(pod.session.sparkContext, runThere, RemoteStartLimit)(relayOf(shape))
-      Some(new ApplicationProcess(new RemoteChild(executor, node.name)))
-    } catch {
+  /** Blocks. None if that node's daemon does not start one. */
+  def on(node: NodeSpec, shape: Shape): Option[ApplicationProcess] =
+    try Some(new ApplicationProcess(ProgramChild.start(daemons.of(node), shape)))
+    catch {
       case NonFatal(e) =>
         logWarning(s"A program could not be started on ${node.name}: $e")
         None
@@ -91,7 +90,7 @@ private[spark] final class ProgramProcesses(poolDir: Path) extends Logging {
     synchronized {
       if (!idle.exists(_.kind == kind))
         try {
-          val child = new LocalChild(kind.shape, poolDir, isWatched = true, isSpare = true)
+          val child = ProgramChild.start(daemons.home, kind.shape, isSpare = true)
           idle :+= Idle(new ApplicationProcess(child), kind, Deadline.now)
         } catch { case NonFatal(e) => logWarning(s"No process was started in advance: $e") }
     }
@@ -101,7 +100,7 @@ private[spark] final class ProgramProcesses(poolDir: Path) extends Logging {
     val (unwanted, wanted) = idle.partition(isUnwanted)
     idle = wanted
     unwanted
-  }.foreach(_.process.close())
+  }.foreach(it => Try(it.process.close()))
 }
 
 private[spark] object ProgramProcesses {
@@ -111,14 +110,8 @@ private[spark] object ProgramProcesses {
 
   private val MaxIdle = 10.minutes
 
-  /** Its executor must first have a free core. */
-  private val RemoteStartLimit = 15.seconds
-
   private final case class Idle(process: ApplicationProcess, kind: ProcessKind, since: Deadline) {
     def isSpare: Boolean = process.runs == 0
-    def isUsable: Boolean = process.isIdle && process.child.asInstanceOf[LocalChild].isFresh
+    def isUsable: Boolean = process.isIdle && Try(process.child.isFresh).getOrElse(false)
   }
-
-  private def relayOf(shape: ProgramChild.Shape): () => ExecutorService.Handler = () =>
-    new RemoteChild.Relay(new LocalChild(shape, LocalChild.poolDir, isWatched = true))
 }

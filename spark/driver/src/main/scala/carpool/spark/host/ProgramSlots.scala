@@ -35,6 +35,9 @@ private[spark] final class ProgramSlots(
       val nodes: () => Seq[NodeSpec]
   ) {
 
+    /** A new process on the driver's machine is a child of the driver's daemon, whatever its slot. */
+    private[ProgramSlots] var isUnderItsDaemon = false
+
     /**
      * Waits up to `millis` for its turn. It keeps its place in the queue, or joins it anew.
      *
@@ -53,8 +56,16 @@ private[spark] final class ProgramSlots(
       }
     }
 
+    /** For a program that is running already, whether or not there is room for it. */
+    def takeAt(node: Option[NodeSpec]): Unit = ProgramSlots.this.synchronized {
+      release()
+      seated(this) = node
+      isUnderItsDaemon = true
+    }
+
     /** Gives up its slot, or its place in the queue. */
     def release(): Unit = ProgramSlots.this.synchronized {
+      isUnderItsDaemon = false
       waiting -= this
       seated -= this
       ProgramSlots.this.notifyAll()
@@ -69,9 +80,13 @@ private[spark] final class ProgramSlots(
       waiting.last
     }
 
-  /** The nodes on other machines than the driver's that have given a program a slot. */
+  /** The nodes other than the driver's whose daemons run a program, or are about to. */
   def remoteNodes: Seq[Int] =
-    synchronized(seated.values.flatten.filterNot(isOnDriversMachine).map(_.id).toSeq.distinct)
+    synchronized {
+      seated.toSeq.collect {
+        case (ticket, Some(node)) if ticket.isUnderItsDaemon || !isOnDriversMachine(node) => node.id
+      }.distinct
+    }
 
   def isOnDriversMachine(node: NodeSpec): Boolean = driverHost.forall(_ == node.host)
 

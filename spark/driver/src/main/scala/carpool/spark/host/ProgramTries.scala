@@ -1,5 +1,6 @@
 package carpool.spark.host
 
+import scala.annotation.tailrec
 import scala.concurrent.duration._
 import scala.jdk.CollectionConverters._
 import scala.jdk.OptionConverters._
@@ -9,10 +10,11 @@ import carpool.metadata.common.UserError
 import carpool.metadata.jobs.{ApplicationSpec, Job, JobRecord, ProgramState, Redactor}
 import carpool.metadata.jobs.JobRecord.State
 import carpool.metadata.membership.DriverAddress
+import carpool.metadata.spec.NodeSpec
 import carpool.node.process.FenceCommand
 import carpool.spark.commit.WriteRecorder
 import carpool.spark.program.compat.TryLease
-import carpool.spark.program.protocol.JobFileSystems
+import carpool.spark.program.protocol.{JobFileSystems, ProgramChild, ProgramDaemon}
 import carpool.spark.stage.ReplicaLocator
 import org.apache.hadoop.fs.Path
 import org.apache.spark.internal.Logging
@@ -22,33 +24,90 @@ import org.apache.spark.internal.Logging
  * user allows it. See journal/restarting-programs.md.
  */
 private[spark] final class ProgramTries(podContext: HostContext) extends Logging {
-  private val here =
-    new ProgramState.Site(podContext.podId, podContext.home.fold(DriverAddress.CREW)(_.id))
+
+  /** Whether the record names a try that this driver could take over, if it is still there. */
+  def mayBeRunning(record: JobRecord): Boolean =
+    record.program.tryId != null && Option(record.program.runningAt)
+      .exists(_.pod == podContext.podId)
 
   /**
-   * Blocks until an earlier try on another node must have stopped itself. That node may be cut off
-   * rather than dead. One on this node was killed with its driver.
+   * Blocks. Gives the process of the try that an earlier driver has left, if its daemon still has
+   * it. Otherwise it returns once no earlier try can be running.
    */
-  def awaitEarlierTry(record: JobRecord)(requireWanted: => Unit): Unit =
-    for (site <- Option(record.program.runningAt) if site != here) {
-      val deposedFor =
-        if (site.pod == here.pod) podContext.attempt.ageNanos.nanos else Duration.Zero
-      val deadline = (TryLease.StoppedAfter - deposedFor).fromNow
-      while (deadline.hasTimeLeft() && !ApplicationSpec.isServer(record.job)) {
-        requireWanted
-        Thread.sleep(200)
-      }
+  def recover(record: JobRecord): Option[ProgramChild] =
+    Option(record.program.runningAt).flatMap { site =>
+      val daemon = podContext.programProcesses.daemons.at(site, podContext.podId)
+      val found = daemon.filter(_ => mayBeRunning(record)).flatMap(find(record, _))
+      if (found.isEmpty) giveUp(record, record.program.tryId, daemon)
+      found
+    }
+
+  @tailrec private def find(record: JobRecord, daemon: ProgramDaemon): Option[ProgramChild] =
+    daemon.processesOf(record.job.name) match {
+      case Some(byTry) => byTry.get(record.program.tryId).map(new ProgramChild(daemon, _))
+      case None if daemon.isGivenUp => None
+      case None => find(record, daemon)
     }
 
   /**
-   * Blocks. The earlier try, or one of its tasks, may be frozen on any node of its pod that is down,
-   * and would write again when it woke.
+   * Blocks. Revokes a try's right to write, waits until it must have stopped, and undoes any save
+   * that it was committing. Its node may be cut off rather than dead. A driver that has itself been
+   * deposed throws before it has done any of that.
+   *
+   * @param tryId null if it has been revoked already
+   * @return whether it was the job's current try until now
    */
-  def fenceEarlierTry(record: JobRecord): Unit = for {
-    command <- FenceCommand.ofThisPool.toScala if !ApplicationSpec.isServer(record.job)
-    site <- Option(record.program.runningAt) if ProgramTries.mayStart(record)
+  def giveUp(record: JobRecord, tryId: String, daemon: Option[ProgramDaemon]): Boolean = {
+    var found = Option.empty[ProgramState]
+    val isRevoked = podContext.attempt.update(
+      record,
+      now => {
+        found = Some(now.program).filter(it => it.tryId == null || it.tryId == tryId)
+        found.fold(now)(it => now.withProgram(it.revokeTry))
+      }
+    )
+    // A server repeats no statement when it starts again, so it may overlap with one that is deposed.
+    if (!ApplicationSpec.isServer(record.job)) awaitEnd(record.job, daemon)
+    for (state <- found if isRevoked) {
+      if (!ApplicationSpec.isServer(record.job) && state.mayStart)
+        Option(state.runningAt).foreach(site => fenceLostNodes(site.pod))
+      for (last <- Option(tryId).orElse(state.tries.asScala.lastOption))
+        if (!state.stagingFolders.isEmpty) undoUnfinishedSaves(record.job, last)
+      // Until a program that cannot start is run again, its node need not be fenced.
+      def isOver(now: ProgramState) =
+        now.tryId == null && now.tries == state.tries && state.mayStart
+      podContext.attempt.update(
+        record,
+        now => if (isOver(now.program)) now.withProgram(now.program.endTry) else now
+      )
+    }
+    isRevoked && found.exists(_.tryId != null)
+  }
+
+  /** Call it once the try has been revoked. */
+  private def awaitEnd(job: Job, daemon: Option[ProgramDaemon]): Unit = {
+    val deadline = TryLease.StoppedAfter.fromNow
+    def hasEnded(at: ProgramDaemon) =
+      at.hasOutlivedItsLease || at.processesOf(job.name).exists(_.isEmpty)
+    while (deadline.hasTimeLeft() && !daemon.exists(hasEnded)) Thread.sleep(ProgramTries.PollMillis)
+  }
+
+  /**
+   * Blocks until no task with side effects that an earlier driver started can be running. A daemon
+   * kills its executors before it starts one for this driver, and the others' leases run out.
+   */
+  def awaitEarlierTasks(): Unit = {
+    def areAllReplaced = podContext.nodes.map(_.id).forall(podContext.nodesWithExecutors)
+    while (podContext.attempt.ageNanos.nanos < TryLease.StoppedAfter && !areAllReplaced)
+      Thread.sleep(ProgramTries.PollMillis)
+    fenceLostNodes(podContext.podId)
+  }
+
+  /** Blocks. A try or a task may be frozen on any node that is down, and would write when it woke. */
+  private def fenceLostNodes(pod: Int): Unit = for {
+    command <- FenceCommand.ofThisPool.toScala
     live = podContext.pool.membership.live
-    node <- podContext.pool.spec.nodesOf(site.pod).asScala if !live.contains(node.id)
+    node <- podContext.pool.spec.nodesOf(pod).asScala if !live.contains(node.id)
   } command.switchOff(node)
 
   /**
@@ -56,11 +115,14 @@ private[spark] final class ProgramTries(podContext: HostContext) extends Logging
    * start. So no write can slip in between. If a later night has joined the job, and runs the jobs
    * that it needs again, it goes back to wait for those.
    *
-   * @param isRemote whether its process is on another machine than this driver
+   * @param remote the node of its process, unless that is this driver's
    * @return the state that it found
    */
-  def begin(run: JobRecord, tryId: String, isRemote: Boolean): ProgramState = {
-    val site = if (isRemote) new ProgramState.Site(here.pod, ProgramTries.AnotherMachine) else here
+  def begin(run: JobRecord, tryId: String, remote: Option[NodeSpec]): ProgramState = {
+    val site = new ProgramState.Site(
+      podContext.podId,
+      remote.orElse(podContext.home).fold(DriverAddress.CREW)(_.id)
+    )
     var found = ProgramState.NONE
     var mustWait = false
     val isOurs = podContext.attempt.update(
@@ -68,9 +130,9 @@ private[spark] final class ProgramTries(podContext: HostContext) extends Logging
       now => {
         found = now.program
         if (now.state.finished || !now.posting.hasPod) throw new ProgramTries.Superseded
-        if (!ProgramTries.mayStart(now)) throw new UserError(ProgramTries.NotRestarted)
+        if (!ProgramTries.mayStart(now)) throw new ProgramTries.Lost
         mustWait = !now.neededRuns.isEmpty
-        if (mustWait) now.awaitingItsNeeds.withProgram(found.beginTry(null, found.runningAt))
+        if (mustWait) now.awaitingItsNeeds.withProgram(found.revokeTry)
         else now.withProgram(found.beginTry(tryId, site))
       }
     )
@@ -103,20 +165,13 @@ private[spark] final class ProgramTries(podContext: HostContext) extends Logging
     }
     new SaveUndo(folder => fileSystems.using(folder), warn).run(folders)
   }
-
-  /** The same for a try that an earlier driver ran. A driver that has itself been deposed throws. */
-  def undoSavesOfLostTry(record: JobRecord): Unit =
-    for (tryId <- Option(record.program.tryId) if !record.program.stagingFolders.isEmpty) {
-      if (podContext.attempt.update(record, now => now))
-        undoUnfinishedSaves(record.job, tryId)
-    }
 }
 
 private[spark] object ProgramTries {
-  val NotRestarted = "its driver or its node was lost, and it was not started again."
+  private val PollMillis = 200L
 
-  /** No driver has this for its node, so every later driver waits until such a try has stopped. */
-  private val AnotherMachine = -2
+  /** The program had begun, is gone, and may not be started again. */
+  final class Lost extends UserError("its node was lost, and it was not started again.")
 
   /** The job was cancelled or submitted anew, so what became of this try no longer matters. */
   final class Superseded extends Exception

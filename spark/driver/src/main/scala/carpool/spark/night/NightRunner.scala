@@ -10,7 +10,7 @@ import carpool.metadata.jobs.{Decisions, JobRecord, Night, Preparation, Redactor
 import carpool.metadata.journal.CrashMarkers.Phase
 import carpool.planner.Prices
 import carpool.spark.common.RedactedConsole
-import carpool.spark.host.{ApplicationRun, ProgramTries}
+import carpool.spark.host.ApplicationRun
 import carpool.spark.kept.DroppedTables
 import carpool.spark.plan.jobs.JobPlan
 import carpool.spark.stage._
@@ -85,6 +85,7 @@ final class NightRunner(podContext: NightContext, keepsIndexesCurrent: Boolean =
     )
     podContext.every(SweepMillis) {
       podContext.attempt.requireCurrent()
+      podContext.pool.catalog.endLeasesOfEndedTries()
       reading.request()
       podContext.loop.execute(() => runs.unusedStages.sweepPeriodically())
       if (keepsIndexesCurrent) podContext.loop.execute(() => upkeep.look())
@@ -134,9 +135,7 @@ final class NightRunner(podContext: NightContext, keepsIndexesCurrent: Boolean =
             .map(new Submission(podContext, planner, _, night))
             .partition(_.record.job.isProgram)
           takeCareOf(programs)
-          val (startable, stopped) = programs.partition(job => ProgramTries.mayStart(job.record))
-          stopped.foreach(job => until(job, job.failUnrestarted()))
-          if (startable.nonEmpty) beginApplications(night, startable)
+          if (programs.nonEmpty) beginApplications(night, programs)
           if (planned.nonEmpty) begin(night, all, planned)
         }
     }
@@ -318,11 +317,14 @@ final class NightRunner(podContext: NightContext, keepsIndexesCurrent: Boolean =
     podContext.loop.schedule(MeasureMillis, () => startMore())
   }
 
-  /** The gravest suspects go first: they must otherwise wait until the driver has nothing else. */
+  /**
+   * The gravest suspects go first: they must otherwise wait until the driver has nothing else.
+   * Programs that are running already come next, so that no other takes their memory.
+   */
   private def startMore(): Unit =
     for {
       (job, suspicion) <- waiting.toSeq.sortBy { case (job, its) =>
-        (-its.crashes, -job.priority, !doubtful(job))
+        (-its.crashes, job.record.program.tryId == null, -job.priority, !doubtful(job))
       }
       if isServing && admission.admits(job, running.toSeq)
       if job.isServer || turns.take(job, suspicion)

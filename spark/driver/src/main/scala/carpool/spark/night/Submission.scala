@@ -67,21 +67,6 @@ private[spark] final class Submission(
 
   def fail(failure: Throwable): Future[Unit] = finish(Failure(failure), Nil, record.decisions)
 
-  /** For a program that an earlier driver ran, and that may not be started again. */
-  def failUnrestarted(): Future[Unit] =
-    podContext.background(new ProgramTries(podContext).undoSavesOfLostTry(record)).transformWith {
-      _ =>
-        if (cancelled) Future.unit
-        else
-          write { now =>
-            ProgramTries.failed(
-              ended(now, now.decisions, State.FAILED),
-              ProgramTries.NotRestarted,
-              isFault = true
-            )
-          }
-    }
-
   /** The earlier output is committed again, as it is in the journal by now. */
   def keepOutput(plan: JobPlan): Future[Unit] = commit(plan.decisions, identity) { now =>
     val maps = plan.stages.lineage.flatMap(_.scans).map(_.snapshot.chunks.size.toLong).sum
@@ -186,6 +171,8 @@ private[spark] final class Submission(
     outcome match {
       case _ if cancelled => Future.unit
       case Failure(_: ProgramTries.Superseded) => Future.unit
+      case Failure(lost: ProgramTries.Lost) =>
+        write(now => failedWith(now, now.decisions, lost.getMessage, isFault = true))
       case Success(output) =>
         logInfo(s"job=$name has written its ${output.files.size} files")
         val p6Applies = !isResumed && !costs.exists(_.lackedANode)
@@ -234,7 +221,7 @@ private[spark] final class Submission(
     // It may have been planned while a program that it needs was running again and still writing.
     val loadedToo = isTakenOver || !now.recomputation.isUnderWay
     // A script that has run to its end can only be run again whole.
-    val whole = now.withProgram(now.program.withScript(null))
+    val whole = now.withProgram(now.program.endTry.withScript(null))
     if (!mayBeStale || planner.inputsAreUnchanged(now, decisions, loadedToo)) {
       withResult(ended(charged(whole), decisions, State.COMPLETE))
     } else if (!ProgramTries.mayStart(whole))

@@ -83,6 +83,8 @@ private[spark] final case class Shuffled(
   def contents: Seq[Digest] =
     kept.fold(exchange.acceptedChecksums.asScala.toSeq)(it => Seq(it.family))
 
+  def contentsDigest: Digest = contents.foldLeft(Digest.hasher())(_.putDigest(_)).finish()
+
   /**
    * The node needs the partition whoever owns it, so one copy for it is part of the computed load.
    * Other partitions of its share, which come along, are not.

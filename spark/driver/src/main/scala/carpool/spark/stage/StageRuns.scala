@@ -6,6 +6,8 @@ import scala.util.{Success, Try}
 
 import carpool.link.{Digest, Meter}
 import carpool.metadata.metrics.StageReport
+import carpool.shuffle.health.StageFailure
+import carpool.shuffle.health.StageFailure.FailureKind
 import carpool.spark.plan.Stage
 import carpool.spark.stage.context.StageContext
 
@@ -19,6 +21,11 @@ private[spark] final class StageRuns(podContext: StageContext) {
     var demotions = 0
     var run = Option.empty[StageRun]
     var lacksRoom = Option.empty[Future[Boolean]]
+    var beforeTasks: () => Future[Unit] = () => Future.unit
+
+    /** See [[inherit]]. */
+    var inheritedNames = Seq.empty[Digest]
+    var inheritedContents = Option.empty[Digest]
 
     /** By their ids. Later actions may read them again, so they are kept as long as this stage. */
     val regrouped = mutable.LinkedHashMap.empty[Digest, RegroupedStage]
@@ -33,11 +40,16 @@ private[spark] final class StageRuns(podContext: StageContext) {
 
   val unusedStages = new UnusedStages(podContext, () => dataOf(entries.values), () => evictable)
 
-  private def dataOf(stages: Iterable[Entry]) = stages.flatMap(_.run).flatMap(_.inUse).toSeq
+  private def dataOf(stages: Iterable[Entry]) =
+    stages.flatMap(it => (it.run.toSeq.flatMap(_.inUse) ++ it.inheritedNames).distinct).toSeq
 
   private def evictable: Seq[Digest] = {
     val demoted = entries.values.filter(entry => entry.demotions == entry.users)
-    dataOf((demoted ++ demoted.flatMap(_.regrouped.keys.map(entries))).filter(it => isReady(it.id)))
+    dataOf(
+      (demoted ++ demoted.flatMap(_.regrouped.keys.map(entries))).filter(it =>
+        it.run.isEmpty || isReady(it.id)
+      )
+    )
   }
 
   /** The nodes may evict a finished stage once all its users need it only to recover from a loss. */
@@ -79,13 +91,35 @@ private[spark] final class StageRuns(podContext: StageContext) {
     readers.retain(entries.contains)
     val unused = mine.filter(_.users == 0)
     unused.flatMap(_.run).foreach(_.cancel())
-    val deletable = unwanted.flatMap(_.run).flatMap(_.storedAs)
+    val deletable =
+      unwanted.flatMap(it => (it.run.toSeq.flatMap(_.storedAs) ++ it.inheritedNames).distinct)
     val ofRegrouped =
       unused
         .filter(_.regrouped.nonEmpty)
         .map(it => release(it.regrouped.values.toSeq, keepData = !unwanted.contains(it)))
     (reports ++ ofRegrouped.flatMap(_._1), deletable ++ ofRegrouped.flatMap(_._2))
   }
+
+  /**
+   * For a claimed stage that has finished under an earlier driver. The nodes keep its data.
+   *
+   * @param contents if given, no task reads the stage unless it still has those
+   */
+  def inherit(stage: Stage, names: Seq[Digest], contents: Option[Digest]): Unit =
+    for (entry <- entries.get(stage.id)) {
+      entry.inheritedNames = names
+      entry.inheritedContents = contents
+    }
+
+  def requireAsInherited(stage: Stage, done: Shuffled): Unit =
+    entries
+      .get(stage.id)
+      .flatMap(_.inheritedContents)
+      .foreach(StageRuns.requireContents(stage, done, _))
+
+  /** Each run of the claimed stage waits for `step` once its inputs are ready. */
+  def beforeTasksOf(stage: Stage)(step: () => Future[Unit]): Unit =
+    entries(stage.id).beforeTasks = step
 
   def delete(stored: Seq[Digest]): Unit = unusedStages.delete(stored)
 
@@ -163,6 +197,7 @@ private[spark] final class StageRuns(podContext: StageContext) {
       .zip(StageRuns.all(blocks))
       .zip(chosen)
       .flatMap { case ((shuffles, bytes), destinations) =>
+        needed.lazyZip(shuffles).foreach(requireAsInherited)
         val name = Digest.hasher().putDigest(stage.id)
         shuffles.flatMap(_.contents).foreach(name.putDigest)
         val (earlier, fetched) = (needed.zip(shuffles).toMap, stage.fetched.zip(bytes).toMap)
@@ -201,11 +236,16 @@ private[spark] final class StageRuns(podContext: StageContext) {
         .map(byId => earlier.transform((stage, placed) => byId.getOrElse(stage.id, placed)))
         .recover { case _ => earlier }
 
+  private def prepareRun(entry: Entry, stage: Stage) =
+    prepare(stage).flatMap(prepared => entry.beforeTasks().map(_ => prepared))
+
   /** A stage that failed for one job is tried afresh for the next. */
   def run(stage: Stage): StageRun = {
     val entry = entries(stage.id)
     if (entry.run.forall(_.ready.value.exists(_.isFailure))) {
-      entry.run = Some(new StageRun(podContext, stage, entry.stageOptions, policy, prepare(stage)))
+      entry.run = Some(
+        new StageRun(podContext, stage, entry.stageOptions, policy, prepareRun(entry, stage))
+      )
     }
     entry.run.get
   }
@@ -217,7 +257,7 @@ private[spark] final class StageRuns(podContext: StageContext) {
   def runAnew(stage: Stage): StageRun = {
     val entry = entries(stage.id)
     if (entry.run.forall(_.ready.value.exists(_.isFailure))) {
-      val renamed = prepare(stage).map { case (name, inputs) =>
+      val renamed = prepareRun(entry, stage).map { case (name, inputs) =>
         Digest.hasher().putDigest(name).putLong(podContext.pod.newId()).finish() -> inputs
       }
       entry.run = Some(new StageRun(podContext, stage, entry.stageOptions, policy, renamed))
@@ -227,6 +267,14 @@ private[spark] final class StageRuns(podContext: StageContext) {
 }
 
 private[spark] object StageRuns {
+
+  /** Rows from two runs of a random stage must never mix. */
+  def requireContents(stage: Stage, done: Shuffled, expected: Digest): Unit =
+    if (done.contentsDigest != expected)
+      throw new StageFailure(
+        FailureKind.IRREPRODUCIBLE,
+        s"the output of '$stage' was lost with the pod's driver, and making it again gave other rows"
+      )
 
   /** Like `Future.sequence`, but fails as soon as any one does. */
   private[stage] def all[T](futures: Seq[Future[T]]): Future[Seq[T]] = {

@@ -12,7 +12,7 @@ import carpool.metadata.journal.Attempt
 import carpool.metadata.spec.{NodeSpec, SparkSite}
 import carpool.node.store.StoreClient
 import carpool.shuffle.health.{Loop, NodeTracker}
-import carpool.spark.host.{ProgramPlaces, ProgramProcesses}
+import carpool.spark.host.{ProgramDaemons, ProgramPlaces, ProgramProcesses}
 import carpool.spark.night.{
   CrashLoopGuard,
   CrashSuspectQueue,
@@ -72,7 +72,9 @@ private[spark] final class InProcessDriver(
   override private[spark] val turns = new CrashSuspectQueue
   override private[spark] val crashLoopGuard = new CrashLoopGuard(this)
   override private[spark] val programPlaces = new ProgramPlaces(pool, home, sys.error)
-  override private[spark] lazy val programProcesses = new ProgramProcesses(poolDir)
+  override private[spark] lazy val programProcesses = new ProgramProcesses(
+    new ProgramDaemons(pool, site, attempt.epoch, calls)
+  )
 
   ask(nodes.foreach(node => pod.executors.setPresent(node.id, true)))
   runtime.await(ask(pod.availableMembers.size) == nodes.size)

@@ -123,6 +123,7 @@ private[spark] final class WideDriver(
       dir,
       pool,
       spec.node(0),
+      epoch = 1,
       session,
       simulated,
       ExecutorSets.ofDriver(session.sparkContext, pool, spec.node(0), 0, simulated)

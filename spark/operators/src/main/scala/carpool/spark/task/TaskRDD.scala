@@ -126,6 +126,12 @@ object TaskRDD extends Logging {
    */
   private val attemptIds = new AtomicLong(1L << 30)
 
+  /**
+   * A program's save may go on under the next driver. Its files are named by the low 31 bits of
+   * their tasks' attempt ids, so each of 32 drivers in a row begins at another part of that range.
+   */
+  def numberAttemptsFor(epoch: Long): Unit = attemptIds.set((1L << 30) + (epoch % 32 << 25))
+
   /** The class of SQLSTATE. */
   private val DataException = "22"
 

@@ -4,6 +4,7 @@ import java.nio.file.{Files, Path}
 import java.util.concurrent.ConcurrentHashMap
 
 import carpool.metadata.common.UserError
+import carpool.node.program.SubstituteFolder
 import org.apache.hadoop.fs.{FileSystem, Path => HadoopPath}
 
 /**
@@ -29,7 +30,7 @@ final class LocalSaves(
         "the rows in its output, for `carpool get`, until the job runs again."
     )
     if (substitute.contains(target))
-      refuse(workingFolder.relativize(target), SubstituteFolder.Explanation)
+      refuse(workingFolder.relativize(target), SubstituteFolder.EXPLANATION)
     if (!target.startsWith(temp) && !isShared(staging))
       refuse(target, "that path is on one machine's disk, and the next run may be on another")
   }

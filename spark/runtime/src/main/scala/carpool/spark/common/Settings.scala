@@ -5,6 +5,7 @@ import java.util.{HexFormat, TimeZone}
 
 import carpool.link.PoolSecret
 import carpool.metadata.spec.SparkSite
+import carpool.node.process.Jvm
 import carpool.spark.scratch.CheckedCodec
 
 /** Spark's settings, in every process that runs jobs. */
@@ -30,7 +31,7 @@ object Settings {
   val TimeZoneKey = "spark.sql.session.timeZone"
 
   /** The system property with the pool's folder on this machine, in a program and in an executor. */
-  val PoolDirProperty = "carpool.pool.dir"
+  val PoolDirProperty: String = Jvm.POOL_DIR_PROPERTY
 
   /** In a program, the number of partitions that the pool chose for it, or 0 if `--conf` did. */
   val DefaultPartitionsKey = "spark.carpool.defaultPartitions"

@@ -8,6 +8,7 @@ import scala.util.Using
 
 import carpool.metadata.common.UserError
 import carpool.metadata.jobs.{ProgramState, Redactor}
+import carpool.node.program.SubstituteFolder
 import jdk.jfr.Recording
 import jdk.jfr.consumer.RecordingFile
 import org.apache.hadoop.conf.Configuration

@@ -2,15 +2,18 @@ package carpool.spark.program.client
 
 import java.nio.file.{Files, Path}
 import java.nio.file.StandardOpenOption.DELETE_ON_CLOSE
+import java.util.concurrent.CompletableFuture
 
 import scala.jdk.CollectionConverters._
-import scala.util.Try
+import scala.util.{Try, Using}
 
+import carpool.link.Threads
 import carpool.metadata.Pool
 import carpool.metadata.common.Json
 import carpool.metadata.jobs.ApplicationSpec.Form
 import carpool.metadata.jobs.{ApplicationSpec, Job, Redactor}
 import carpool.metadata.spec.{LocalMetastore, StoredFile}
+import carpool.node.process.Jvm
 import carpool.node.store.{SharedFolders, StoreClient}
 import carpool.spark.commit.LocalSaves
 import carpool.spark.lake.CatalogChoice
@@ -21,7 +24,6 @@ import carpool.spark.program.sinks.KeptFiles
 import carpool.spark.program.protocol.{
   ExecutorChoice,
   Launch,
-  LocalChild,
   NodeJars,
   Request,
   ShippedFileCache,
@@ -41,7 +43,7 @@ private final class Application(inherited: Option[(Job, Workspace)]) {
   val launch: Launch = host(Request.Begin)
   val job: Job = Json.fromBytes(launch.job, classOf[Job])
   val spec: ApplicationSpec = ApplicationSpec.of(job)
-  val pool: Pool = Pool.connect(LocalChild.poolDir)
+  val pool: Pool = Pool.connect(Application.poolDir)
   private val calls = pool.newCalls(null)
   val store = new StoreClient(calls)
 
@@ -92,7 +94,7 @@ private final class Application(inherited: Option[(Job, Workspace)]) {
   val pathSaves = new PathSaves(this, outputs)
   val settings = new ProgramSettings(Plugin.fixedFor(job), tell)
   val catalogChoice =
-    new CatalogChoice(new LocalMetastore(LocalChild.poolDir), launch.isReference)
+    new CatalogChoice(new LocalMetastore(Application.poolDir), launch.isReference)
 
   TodaysDate.setRun(launch.functionSalt, job.name, ApplicationSpec.isServer(job))
 
@@ -108,15 +110,17 @@ private final class Application(inherited: Option[(Job, Workspace)]) {
     sys.props.toMap.filter { case (key, _) => key.startsWith("spark.") } ++ Plugin.settings(this)
 
   /**
-   * Meanwhile the nodes keep what it reads and stores. For any but a server they do so anyway. The host
-   * holds the lease, since a server outlives its own session with ZooKeeper, but not its host's.
+   * Meanwhile the nodes keep what it reads and stores. For any but a server they do so anyway. The lease
+   * is the try's, since a server outlives both its own session with ZooKeeper and its driver.
    */
   def holdingFiles[T](body: => T): T =
     if (!ApplicationSpec.isServer(job)) body
     else {
-      val lease = host.uninterruptibly(Request.TakeLease)
-      try body
-      finally host.uninterruptibly(Request.EndLease(lease))
+      val catalog = pool.catalog.under(launch.mandate.get)
+      // On another thread, or an interruption could leave a lease that nobody ends.
+      val lease =
+        CompletableFuture.supplyAsync(() => catalog.leaseOfTry(), Threads.start("lease", _))
+      Using.resource(lease.join())(_ => body)
     }
 
   /** What the program has read from its own files must change nothing if they are damaged. */
@@ -169,4 +173,6 @@ private object Application {
 
   /** Spark makes plug-ins, rules and catalogs from their class names, and they start from here. */
   @volatile var current: Application = _
+
+  def poolDir: Path = Path.of(sys.props(Jvm.POOL_DIR_PROPERTY))
 }

@@ -16,6 +16,7 @@ import carpool.metadata.jobs.{ApplicationSpec, Job, Redactor}
 import carpool.metadata.jobs.ProgramState.ClockUse
 import carpool.metadata.journal.RetryClock
 import carpool.node.process.{ExitStatus, ProcessTag}
+import carpool.node.program.ProgramSupervisor
 import carpool.spark.commit.{HadoopWrites, WriteRecorder}
 import carpool.spark.clock.{ClockGap, ProgramClock, ProgramCode}
 import carpool.spark.common.{Settings, ZstdLibrary}
@@ -31,14 +32,7 @@ import carpool.spark.program.compat.{
   PythonCalls,
   TryLease
 }
-import carpool.spark.program.protocol.{
-  JavaCalls,
-  LocalChild,
-  NodeFault,
-  Rehearsal,
-  SparkClock,
-  Workspace
-}
+import carpool.spark.program.protocol.{JavaCalls, NodeFault, Rehearsal, SparkClock, Workspace}
 import carpool.spark.scratch.DamagedFileException
 import carpool.spark.security.ProgramSecurity
 import org.apache.hadoop.fs.FileSystem
@@ -75,7 +69,7 @@ object ApplicationMain {
     LocalHostName.replaceIfUnknown()
     val status =
       try {
-        if (sys.props.get(LocalChild.SpareProperty).contains("true")) rehearse()
+        if (sys.props.get(ProgramSupervisor.SPARE_PROPERTY).contains("true")) rehearse()
         runInTurn(inherited = None)
       } catch {
         // What the program itself throws comes wrapped, so these are ours.
@@ -91,7 +85,7 @@ object ApplicationMain {
   private def rehearse(): Unit = {
     ZstdLibrary.load()
     patches
-    Rehearsal.run(LocalChild.poolDir, ProgramSecurity.Fixed)
+    Rehearsal.run(Application.poolDir, ProgramSecurity.Fixed)
   }
 
   @tailrec private def runInTurn(inherited: Option[(Job, Workspace)]): Int = {

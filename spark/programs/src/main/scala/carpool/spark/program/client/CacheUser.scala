@@ -9,7 +9,7 @@ import carpool.metadata.jobs.{ApplicationSpec, SparkSettings}
 import carpool.spark.lake.Metastore
 import carpool.spark.lake.cache.{CopyStore, FileAccess, LakeCache}
 import carpool.spark.program.client.reads.Locally
-import carpool.spark.program.protocol.{LocalChild, Request}
+import carpool.spark.program.protocol.Request
 import org.apache.hadoop.conf.Configuration
 import org.apache.spark.sql.SparkSession
 
@@ -24,8 +24,8 @@ private final class CacheUser(application: Application) extends LakeCache.Job {
       .toSeq
       .map(_.trim)
       .filter(_.nonEmpty),
-    new CopyStore(application.pool, LocalChild.poolDir, hasExecutors = !launch.isReference),
-    new FileAccess(LocalChild.poolDir, application.spec.environment.keySet.asScala.toSet),
+    new CopyStore(application.pool, Application.poolDir, hasExecutors = !launch.isReference),
+    new FileAccess(Application.poolDir, application.spec.environment.keySet.asScala.toSet),
     this
   )
 

@@ -9,7 +9,7 @@ import carpool.metadata.common.UserError
 import carpool.spark.program.protocol.{Channel, Refusal, Request}
 import org.apache.spark.scheduler.carpool.RunningAction
 
-/** One program's calls to the host that started this process. The process ends when the host has gone. */
+/** One program's calls to its host. They wait while the pod has no driver. The process ends with its daemon. */
 private final class HostLine {
   import HostLine._
 

@@ -69,7 +69,7 @@ private final class PythonProgram(workspace: Workspace, variables: Map[String, S
             "name that release in $SPARK_HOME where you submit."
         )
       throw new NodeFault(
-        s"${workspace.python} is missing on the driver's node, or has no PySpark ${Interpreter.Release}x. " +
+        s"${workspace.python} is missing on the program's node, or has no PySpark ${Interpreter.Release}x. " +
           s"Run `pip install pyspark==$SPARK_VERSION_SHORT` on every node, or choose with --python."
       )
     }

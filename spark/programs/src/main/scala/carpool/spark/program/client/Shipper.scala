@@ -244,7 +244,8 @@ private final class Shipper(host: HostLine, job: Job, standIns: () => RDD[_] => 
       keepsPartitions = bound.router == Router.ByExpression(inputs.size, SparkPartitionID()),
       reply.map { case ToHolders(_, ToHolders.Chunks(table), isLast) =>
         ReplySpec(jsonOf(table), table.places.toList, isLast)
-      }
+      },
+      pack.hasOwnAccumulators
     )
     host(Request.Define(shipped.number, spec))
     shipped

@@ -24,7 +24,7 @@ import carpool.spark.load.TableLoad.Remainder
 import carpool.spark.load.source.{Source, Workers}
 import carpool.spark.plan.{Snapshot, StoredTable}
 import carpool.spark.process.Progress
-import carpool.spark.program.protocol.{Launch, LocalChild}
+import carpool.spark.program.protocol.Launch
 import carpool.spark.tables.TableShape
 import com.google.common.cache.CacheBuilder
 import org.apache.spark.sql.catalyst.analysis.TableAlreadyExistsException
@@ -264,7 +264,7 @@ private final class Tables(
     result
   }
 
-  private def request(name: String) = LoadRequest(LocalChild.poolDir, name, "")
+  private def request(name: String) = LoadRequest(Application.poolDir, name, "")
 
   private def forWrites: Catalog = batch.get.fold(catalog)(_.catalog)
 

@@ -9,6 +9,7 @@ import scala.util.control.NonFatal
 
 import carpool.link.Threads
 import carpool.metadata.jobs.{DeposedException, ProgramTry}
+import carpool.node.program.ProgramSupervisor
 
 /**
  * Keeps a program's process from running beside the try that replaces it. The process asks the
@@ -85,8 +86,7 @@ final class TryLease(journal: ProgramTry, job: String) {
 
 object TryLease {
 
-  /** Longer than ZooKeeper takes to replace a server, or that would stop healthy programs. */
-  val Length: FiniteDuration = 20.seconds
+  val Length: FiniteDuration = ProgramSupervisor.LEASE.toSeconds.seconds
 
   /** So long after a try was deposed, it has stopped, unless its whole machine is paused. */
   val StoppedAfter: FiniteDuration = Length + 2.seconds

@@ -3,6 +3,7 @@ package carpool.spark.program.protocol
 import java.io._
 
 import carpool.link.MalformedException
+import carpool.node.program.ProgramCall
 
 /** Numbered messages over two pipes. Any thread may send, and one receives. */
 final class Channel(input: InputStream, output: OutputStream) {
@@ -12,19 +13,14 @@ final class Channel(input: InputStream, output: OutputStream) {
   private val out = new DataOutputStream(new BufferedOutputStream(output))
 
   /** @return false, with nothing sent, if the message is too large */
-  def send(number: Long, message: AnyRef): Boolean = {
-    val bytes = new ByteArrayOutputStream
-    val objects = new ObjectOutputStream(bytes)
-    objects.writeObject(message)
-    objects.flush()
-    val fits = bytes.size <= MaxBytes
-    if (fits) out.synchronized {
+  def send(number: Long, message: AnyRef): Boolean = encode(message).exists { bytes =>
+    out.synchronized {
       out.writeLong(number)
-      out.writeInt(bytes.size)
-      bytes.writeTo(out)
+      out.writeInt(bytes.length)
+      out.write(bytes)
       out.flush()
     }
-    fits
+    true
   }
 
   /** None once the other end has gone. Throws [[MalformedException]] if it sends nonsense. */
@@ -36,8 +32,22 @@ final class Channel(input: InputStream, output: OutputStream) {
       in.readFully(bytes)
       Some(number -> decode(bytes))
     } catch { case _: IOException => None }
+}
 
-  private def decode(bytes: Array[Byte]): AnyRef =
+object Channel {
+  val MaxBytes: Int = ProgramCall.MAX_MESSAGE_BYTES
+
+  /** None if the message is too large. */
+  def encode(message: AnyRef): Option[Array[Byte]] = {
+    val bytes = new ByteArrayOutputStream
+    val objects = new ObjectOutputStream(bytes)
+    objects.writeObject(message)
+    objects.flush()
+    Option.when(bytes.size <= MaxBytes)(bytes.toByteArray)
+  }
+
+  /** Throws [[MalformedException]] unless the bytes are a message. */
+  def decode(bytes: Array[Byte]): AnyRef =
     try {
       val objects = new ObjectInputStream(new ByteArrayInputStream(bytes))
       objects.setObjectInputFilter(
@@ -45,12 +55,6 @@ final class Channel(input: InputStream, output: OutputStream) {
       )
       objects.readObject()
     } catch { case e: Exception => throw new MalformedException(s"not a message: $e") }
-}
-
-object Channel {
-
-  /** A driver's heap may be as small as 1 GB, and it holds a few copies of a message. */
-  val MaxBytes: Int = 96 << 20
 
   private val Classes = "carpool.spark.program.protocol.*;carpool.link.Digest;" +
     "org.apache.spark.carpool.JvmState;" +

@@ -9,15 +9,17 @@ import carpool.metadata.journal.Consoles.{Console, Tail}
  * Passes on what a program prints, to a client that shows it as it comes. Thread-safe.
  *
  * @param publish blocks
+ * @param earlierErrors what an earlier driver has published of this try's standard error
  */
 final class ConsoleFeed(
     night: String,
     tryId: String,
     redactor: Redactor,
-    publish: Console => Unit
+    publish: Console => Unit,
+    earlierErrors: Tail = Tail.EMPTY
 ) {
   private var out = Tail.EMPTY
-  private var err = Tail.EMPTY
+  private var err = earlierErrors
   private var status = 0
   private var published: Console = _
 

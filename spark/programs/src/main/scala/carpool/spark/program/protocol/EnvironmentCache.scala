@@ -13,6 +13,7 @@ import scala.util.Using
 
 import carpool.link.Digest
 import carpool.node.process.Jvm
+import carpool.node.program.ProgramSupervisor
 import carpool.shuffle.worker.storage.Folders
 
 /**
@@ -67,7 +68,9 @@ private object EnvironmentCache {
   def ofThisProcess: EnvironmentCache = {
     val temp = Path.of(sys.props("java.io.tmpdir"))
     val isChild =
-      Seq(LocalChild.SpareProperty, Jvm.PROGRAM_EXECUTOR_PROPERTY).exists(sys.props.contains)
+      Seq(ProgramSupervisor.SPARE_PROPERTY, Jvm.PROGRAM_EXECUTOR_PROPERTY).exists(
+        sys.props.contains
+      )
     new EnvironmentCache((if (isChild) temp.getParent else temp).resolve("environments"))
   }
 

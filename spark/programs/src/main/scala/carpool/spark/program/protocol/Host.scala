@@ -36,9 +36,6 @@ trait Host {
   def stow(bytes: Array[Byte]): BlockSource
   def publish(stage: Stage, cancelled: Future[Unit]): Seq[StoredFile]
 
-  /** See [[Request.TakeLease]]. Closing it does not block. */
-  def lease(): AutoCloseable
-
   /** See [[Request.MissingChunks]]. */
   def missingChunks: Set[Digest] = Set.empty
 
@@ -50,6 +47,28 @@ trait Host {
 
   /** What one run of each map has taken, for a stage that has run. */
   def cpuSeconds(stage: Stage): Double = 0
+
+  /** Blocks unless this host may still act for the program. One that has been replaced ends here. */
+  def requireInCharge(): Unit = ()
+
+  /** The host runs `step` once the stage's inputs are ready, and before any of its tasks starts. */
+  def beforeTasksOf(stage: Stage)(step: () => Unit): Unit = ()
+
+  /** Blocks until no task of an earlier driver's can be running. */
+  def awaitEarlierTasks(): Unit = ()
+
+  /** Of those stages that have finished. */
+  def finishedRows(stages: Seq[Stage]): Map[Stage, FinishedRows] = Map.empty
+
+  /**
+   * The claimed stage has finished under an earlier driver.
+   *
+   * @param mayDiffer whether it could give other rows if they are lost. All work is then void.
+   */
+  def inherit(stage: Stage, rows: FinishedRows, mayDiffer: Boolean): Unit = ()
+
+  /** Whether any stage so far is known not to be deterministic. */
+  def hasVaried: Boolean = false
 
   /** Some lines for the job's log. */
   def log(lines: String): Unit

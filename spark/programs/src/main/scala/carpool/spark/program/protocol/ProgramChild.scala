@@ -1,67 +1,82 @@
 package carpool.spark.program.protocol
 
-import java.io.{InputStream, OutputStream}
+import java.util.UUID
 
-import scala.concurrent.duration.FiniteDuration
 import scala.jdk.CollectionConverters._
+import scala.reflect.{ClassTag, classTag}
 
-import carpool.metadata.jobs.{ApplicationSpec, Job}
+import carpool.metadata.common.Json
+import carpool.metadata.jobs.{ApplicationSpec, FencingToken, Job}
+import carpool.node.program.ProgramCall
+import carpool.node.program.ProgramCall._
 import org.apache.spark.network.util.JavaUtils
 
 /**
- * A program's JVM, on this machine or another. It learns which program to run through its
- * [[Channel]], so it can be started before that is known. It and all that it has started end when
- * the process that holds this object does, however that happens.
+ * A program's JVM, which is a child of a node's daemon. It learns which program to run through its
+ * requests, so it can be started before that is known. See the [[ProgramCall]]s of the same names.
+ * Every method blocks, and throws as [[ProgramDaemon.ask]] does. Thread-safe.
  */
-trait ProgramChild {
-  def requests: InputStream
-  def replies: OutputStream
-  def errors: InputStream
-
-  /** None if it is still running. Throws a [[NodeFault]] if its machine no longer answers. */
-  def awaitEnd(limit: FiniteDuration): Option[ProgramChild.Ending]
-
-  /** From any thread. */
-  def kill(): Unit
+final class ProgramChild(val daemon: ProgramDaemon, id: String) {
+  def isFresh: Boolean = ask[java.lang.Boolean](new IsFresh)
+  def assign(token: FencingToken): Unit = daemon.ask(id, new Assign(token))
+  def poll(order: Poll): News = ask[News](order)
+  def markBegun(request: Long): Unit = daemon.ask(id, new MarkBegun(request))
+  def release(): Unit = daemon.ask(id, new Release)
+  def kill(): Unit = daemon.ask(id, new Kill)
 
   /** Returns once it cannot be running any more. It may be called again. */
-  def close(): Unit
+  def close(): Unit =
+    try daemon.ask(id, new Close)
+    catch { case _: ProgramDaemon.UnknownProcess => () }
+
+  /** Those that earlier drivers have left, oldest first. */
+  def records: Iterator[AnyRef] = Iterator
+    .unfold(0L) { after =>
+      val listed = ask[Array[Listed]](new ListRecords(after))
+      listed.lastOption.map(listed -> _.sequence)
+    }
+    .flatten
+    .map(read)
+
+  def read(message: Listed): AnyRef = Channel.decode(
+    Array.concat(
+      (0 until message.slices).map(it =>
+        daemon.ask(id, new ProgramCall.Read(message.sequence, it))
+      ): _*
+    )
+  )
+
+  def write(request: Long, key: String, message: Array[Byte]): Unit =
+    for ((from, index) <- (0 until message.length by SLICE_BYTES).zipWithIndex)
+      daemon.ask(id, new Write(request, key, index), message.slice(from, from + SLICE_BYTES))
+
+  def commit(order: Commit): Unit = daemon.ask(id, order)
+
+  private def ask[T: ClassTag](order: Order): T =
+    Json.fromBytes(daemon.ask(id, order), classTag[T].runtimeClass).asInstanceOf[T]
 }
 
 object ProgramChild {
   val HeapKey = "spark.driver.memory"
+  val DefaultHeapBytes: Long = 1L << 30
 
-  /**
-   * All that is fixed when the JVM starts.
-   *
-   * @param folder its working folder, if its machine has that
-   * @param variables besides the pool's. Only a jar has them here: a script's Python starts later.
-   */
-  final case class Shape(
-      heapBytes: Long,
-      folder: String,
-      variables: Map[String, String] = Map.empty
-  )
-
-  object Shape {
-    val DefaultHeapBytes: Long = 1L << 30
-
-    def of(job: Job): Shape = {
-      val spec = ApplicationSpec.of(job)
-      Shape(
-        Option(job.settings.get(HeapKey)).fold(DefaultHeapBytes)(JavaUtils.byteStringAsBytes),
-        spec.folder,
-        if (spec.form == ApplicationSpec.Form.JAR) spec.environment.asScala.toMap else Map.empty
-      )
-    }
+  def start(
+      daemon: ProgramDaemon,
+      shape: Shape,
+      isSpare: Boolean = false,
+      id: String = s"${UUID.randomUUID}"
+  ): ProgramChild = {
+    daemon.ask(id, new Start(shape, isSpare))
+    new ProgramChild(daemon, id)
   }
 
-  /** @param unsaved the error for files that it has left in a working folder that is not kept */
-  final case class Ending(
-      status: Int,
-      wasKilledForAStall: Boolean,
-      diskWasFull: Boolean,
-      unsaved: Option[String],
-      site: String
-  )
+  def shapeOf(job: Job): Shape = {
+    val spec = ApplicationSpec.of(job)
+    new Shape(
+      Option(job.settings.get(HeapKey)).fold(DefaultHeapBytes)(JavaUtils.byteStringAsBytes),
+      spec.folder,
+      if (spec.form == ApplicationSpec.Form.JAR) spec.environment
+      else Map.empty[String, String].asJava
+    )
+  }
 }

@@ -3,36 +3,34 @@ package carpool.spark.program.protocol
 import carpool.metadata.common.UserError
 import carpool.metadata.jobs.{ApplicationSpec, Job}
 import carpool.node.process.ExitStatus
-import carpool.spark.program.compat.TryLease
+import carpool.node.program.ProgramCall.Ending
 
 /** Says who is to blame for the way in which a program's process has ended. */
 private object ProgramEnding {
   private val MissingClass = Seq("ClassNotFoundException", "NoClassDefFoundError")
 
   /** Throws a [[NodeFault]] or a [[UserError]], unless the program has ended well. */
-  def check(ending: ProgramChild.Ending, job: Job, service: ProgramService): Unit = {
+  def check(ending: Ending, job: Job, service: ProgramService): Unit = {
     service.transcript.console.foreach(_.end(ending.status))
     if (ending.status != 0) throw failure(ending, job, service.transcript)
-    else if (!service.isForReference) ending.unsaved.foreach(files => throw new UserError(files))
+    else if (!service.isForReference)
+      Option(ending.unsaved).foreach(files => throw new UserError(files))
   }
 
   /** Spark words some of a full disk's effects without the cause, so the disk is asked too. */
-  private def failure(ending: ProgramChild.Ending, job: Job, transcript: Transcript): Exception = {
+  private def failure(ending: Ending, job: Job, transcript: Transcript): Exception = {
     val (main, status, words) = (ApplicationSpec.of(job).main, ending.status, transcript.lastWords)
     def fault(what: String, wasKilled: Boolean = false) =
       new NodeFault(s"$main $what:\n$words", wasKilled)
-    if (ending.wasKilledForAStall)
-      fault(
-        s"was killed because its driver did not run for ${TryLease.Length.toSeconds} s, after " +
-          "which another node may start it. Look for swapping or a pause on the driver's machine"
-      )
+    if (ending.killedBecause != null) fault(s"was killed because ${ending.killedBecause}")
     else if (ExitStatus.wasKilled(status))
       fault(s"was killed, with status $status", wasKilled = true)
-    else if (status == ExitStatus.TRY_ELSEWHERE) fault("cannot run on the driver's node")
+    else if (status == ExitStatus.TRY_ELSEWHERE) fault("cannot run on its node")
+    else if (ending.diskHadFailed) fault("lost its folder on its node's disk")
     else if (ending.diskWasFull || words.contains("No space left")) fault("ran out of disk space")
     else if (transcript.ranOutOfMemory)
       new UserError(
-        s"$main ran out of its ${ProgramChild.Shape.of(job).heapBytes >> 20} MB of memory. " +
+        s"$main ran out of its ${ProgramChild.shapeOf(job).heapBytes >> 20} MB of memory. " +
           "Either it collects too much, or a file that it reads expands to a huge record. If " +
           s"neither is a mistake, raise ${ProgramChild.HeapKey}"
       )

@@ -1,7 +1,9 @@
 package carpool.spark.program.protocol
 
 import java.io.ByteArrayInputStream
+import java.util.UUID
 import java.util.concurrent.ConcurrentHashMap
+import java.util.concurrent.atomic.AtomicLong
 
 import scala.collection.concurrent.TrieMap
 import scala.collection.immutable.BitSet
@@ -26,9 +28,10 @@ import carpool.metadata.jobs.{
 import carpool.metadata.spec.StoredFile
 import carpool.spark.common.Failures
 import carpool.spark.plan.{BroadcastCost, Snapshot, Stage, ToHolders}
+import carpool.spark.program.protocol.Handover._
 import carpool.spark.program.protocol.Request._
 import carpool.spark.stream.ShippedFiles
-import carpool.spark.task.BlockSource
+import carpool.spark.task.{BlockSource, ChunkSource}
 import com.google.common.cache.CacheBuilder
 import org.apache.spark.broadcast.Broadcast
 import org.apache.spark.carpool.{AttachedBroadcast, PackedValue}
@@ -59,16 +62,23 @@ final class ProgramService(
   private val untoldPlans = TrieMap.empty[Stage, Long]
   private val holds = new StageHolds
   private val localData = new LocalData(ProgramService.MaxHeldBytes)
-  private val leases = new HeldLeases
   private val stowed = TrieMap.empty[Digest, BlockSource]
   private val stowedSizes = TrieMap.empty[Digest, Long]
-  private val written = mutable.SortedMap.empty[String, (Stage, Seq[StoredFile])]
+  private val written = mutable.SortedMap.empty[String, Published]
   private val saves = mutable.SortedMap.empty[String, Save]
   private val said = mutable.LinkedHashSet.empty[String]
   private val read = mutable.Map.empty[String, Seq[String]]
   private val ownSegmentsRead = mutable.Set.empty[String]
   private var seen = Option(ProgramReads.NONE)
   private var seenBytes = 0L
+
+  val handover = new Handover
+  private val history = new StageHistory(host, handover, stages.asScala)
+  private val keyPrefix = UUID.randomUUID
+  private val recordNumbers = new AtomicLong
+
+  /** By digest, where earlier drivers have put the output's files when they repaired them. */
+  private val laterHolders = mutable.Map.empty[Digest, Seq[Int]]
 
   /** Every request brings all that it needs. What several stages share is kept, and sent, once. */
   private val shared = CacheBuilder.newBuilder.weakValues.build[Digest, AnyRef]()
@@ -88,51 +98,126 @@ final class ProgramService(
 
   val transcript = new Transcript(host.log, redactor, keepsOutput = !ApplicationSpec.isServer(job))
 
-  def answer(request: Request[_], cancelled: Future[Unit]): Any = request match {
-    case Begin => launch
+  def answer(request: Request[_], call: ProgramService.Call): Answer = request match {
+    case Begin => Answer(launch)
     case Define(number, spec) =>
       val stage = define(number, spec)
       stages.put(number, stage)
       holds.add(number, spec.earlier)
-      host.claim(stage)
-    case plan: DefinePlan => definePlan(plan)
-    case AskForIndexes(demands) => indexes.serving(demands)
-    case MayFoundAnIndex(demand) => indexes.mayFound(demand)
-    case Run(number, mostBytes) => done(stages.get(number))(host.run(_, mostBytes, cancelled))
-    case Stretch(number, from) => host.stretch(stages.get(number), from)
+      Answer(host.claim(stage), Some(KeysOf(number).definition))
+    case plan: DefinePlan =>
+      val defined = definePlan(plan)
+      Answer(defined, defined.map(_ => KeysOf(plan.number).definition))
+    case AskForIndexes(demands) => Answer(indexes.serving(demands))
+    case MayFoundAnIndex(demand) => Answer(indexes.mayFound(demand))
+    case Run(number, mostBytes) =>
+      history.guardSideEffects(stages.get(number), call)
+      telling(done(stages.get(number))(host.run(_, mostBytes, call.cancelled)))
+    case Stretch(number, from) =>
+      history.requireReadable(number)
+      Answer(host.stretch(stages.get(number), from))
     case Stow(bytes) =>
-      val digest = Digest.of(bytes)
+      val (digest, source) = (Digest.of(bytes), host.stow(bytes))
       stowedSizes(digest) = bytes.length
-      stowed(digest) = host.stow(bytes)
+      stowed(digest) = source
+      val record = Some(source).collect { case ChunkSource(file) => Stowed(digest, file) }
+      Answer((), records = record.map(s"stowed $digest" -> _).toSeq)
     case Publish(number, name) =>
       val stage = stages.get(number)
-      val published = done(stage)(host.publish(_, cancelled))
-      if (!ApplicationSpec.isServer(job)) synchronized(written(name) = stage -> published.value)
-      published
-    case MissingChunks => host.missingChunks
-    case TakeLease => leases.add(host.lease())
-    case EndLease(number) => leases.end(number)
-    case Cancel(_) | Finish => ()
+      val published = done(stage)(host.publish(_, call.cancelled))
+      val record = Option.unless(ApplicationSpec.isServer(job)) {
+        Published(name, stage.schema.json, published.value.toList)
+      }
+      record.foreach(it => synchronized(written(name) = it))
+      telling(published, record.map(s"output $name" -> _).toSeq)
+    case MissingChunks => Answer(host.missingChunks)
+    case Cancel(_) | Finish => Answer(())
     case ListSave(json) =>
       val save = Json.fromBytes(json, classOf[Save])
       synchronized(saves(save.name) = save)
-    case SavesSent(totalBytes) => host.savesSent(totalBytes)
-    case Withdraw(name) => synchronized[Unit](Seq(written, saves).foreach(_ -= name))
-    case Demote(number) => demote(number)
+      Answer((), Option.unless(ApplicationSpec.isServer(job))(s"save ${save.name}"))
+    case SavesSent(totalBytes) => Answer(host.savesSent(totalBytes))
+    case Withdraw(name) =>
+      synchronized(Seq(written, saves).foreach(_ -= name))
+      Answer(Seq(s"output $name", s"save $name").foreach(handover.drop))
+    case Demote(number) =>
+      Answer(demote(number), Option.when(stages.containsKey(number))(KeysOf(number).demoted))
     case Forget(number) =>
-      holds.forget(number).foreach(release)
-      demote(number)
-    case ReadNothing(table, Seq()) => synchronized(if (!read.contains(table)) read(table) = Nil)
-    case ReadNothing(table, segmentIds) => noteRead(table, segmentIds)
+      forget(number).foreach(release)
+      Answer(demote(number), Option.when(stages.containsKey(number))(KeysOf(number).forgotten))
+    case ReadNothing(table, Seq()) =>
+      synchronized(if (!read.contains(table)) read(table) = Nil)
+      Answer((), Option.unless(ApplicationSpec.isServer(job))(s"read $table"))
+    case ReadNothing(table, segmentIds) => Answer(noteRead(table, segmentIds))
     case Saw(json) =>
       synchronized {
+        val key = seen.map(_ => nextKey())
         seenBytes += json.length
         seen = seen
           .filter(_ => seenBytes <= ProgramService.MaxSeenBytes)
           .map(_.plus(Json.fromBytes(json, classOf[ProgramReads])))
+        Answer((), key)
       }
-    case Note(text) => synchronized[Unit](if (said.size < ProgramService.MaxNotes) said += text)
-    case Print(bytes) => transcript.printed(bytes)
+    case Note(text) =>
+      val isNew = synchronized(said.size < ProgramService.MaxNotes && said.add(text))
+      Answer((), Option.when(isNew)(nextKey()))
+    case Print(bytes) =>
+      Answer(transcript.printed(bytes), Option.unless(ApplicationSpec.isServer(job))(nextKey()))
+  }
+
+  /** A driver that has been replaced sees failures that the next will not, and must not pass them on. */
+  def refuse(failure: Throwable): Refusal = {
+    host.requireInCharge()
+    noteHooks()
+    Refusal.of(failure)
+  }
+
+  /** Takes one of an earlier driver's records. Give it all, in order, before any request. */
+  def restore(record: AnyRef): Unit = {
+    record match {
+      case Print(bytes) => transcript.recallOutput(bytes)
+      case plan: DefinePlan =>
+        if (definePlan(plan).isEmpty) throw new NodeFault("the next driver cannot use its plans")
+      case request: Request[_] =>
+        answer(request, ProgramService.Call(Future.never, false, () => ()))
+      case Stowed(digest, file) =>
+        stowedSizes(digest) = file.bytes
+        stowed(digest) = host.source(file)
+      case published: Published => synchronized(written(published.name) = published)
+      case Repaired(digest, holders) => synchronized(laterHolders(digest) = holders)
+      case HadHooks => executorsWithHooks.add(ShippedStage.EarlierExecutors)
+      case other => history.restore(other)
+    }
+    handover.take() // The daemon has those already.
+  }
+
+  /** Tells the next driver where these files of the output are now. */
+  def noteRepaired(files: Seq[StoredFile]): Unit = for (file <- files) {
+    val holders = file.holders.asScala.map(_.toInt).toList
+    handover.put(s"holders ${file.digest}", Repaired(file.digest, holders))
+  }
+
+  /** Whether one of its stages was not deterministic under an earlier driver. */
+  def variedEarlier: Boolean = history.variedEarlier
+
+  /** The keys of different drivers never meet. */
+  private def nextKey() = s"$keyPrefix ${recordNumbers.incrementAndGet()}"
+
+  private def telling(done: Done[_], records: Seq[(String, AnyRef)] = Nil): Answer = {
+    noteHooks()
+    Answer(
+      done,
+      records = records ++ done.news.map(it => KeysOf(it.number).told -> Told(it.number))
+    )
+  }
+
+  private def noteHooks(): Unit = if (!executorsWithHooks.isZero) handover.put("hooks", HadHooks)
+
+  /** A stage's records go before those of the stages that it reads, whichever thread frees them. */
+  private def forget(number: Long): Seq[Long] = holds.synchronized {
+    val free = holds.forget(number)
+    free.foreach(history.forget)
+    free
   }
 
   def isForReference: Boolean = launch.isReference
@@ -161,11 +246,14 @@ final class ProgramService(
   /** Its files have their final names: if it wrote more than once, each write has a folder. */
   def output: Output = synchronized {
     val hasFolders = written.size + saves.size > 1
-    val files = written.toSeq.flatMap { case (name, (_, parts)) =>
+    val files = written.values.toSeq.flatMap { case Published(name, _, parts) =>
       val folder = if (hasFolders) s"$name/" else ""
-      parts.map(p => new StoredFile(folder + p.name, p.digest, p.bytes, p.rows, p.holders))
+      parts.map { part =>
+        val holders = laterHolders.get(part.digest).fold(part.holders)(_.map(Int.box).asJava)
+        new StoredFile(folder + part.name, part.digest, part.bytes, part.rows, holders)
+      }
     }
-    val schema = written.values.headOption.filterNot(_ => hasFolders).map(_._1.schema.json)
+    val schema = written.values.headOption.filterNot(_ => hasFolders).map(_.schemaJson)
     new Output(launch.run, files.asJava, schema.orNull, java.util.Map.of())
       .withSaves(saves.values.map(it => if (hasFolders) it.inItsOwnFolder else it).toSeq.asJava)
       .withProgramRevision(PlanRevisions.OF_PROGRAMS)
@@ -173,7 +261,6 @@ final class ProgramService(
 
   /** Call it once the application has ended. */
   def close(): Unit = {
-    leases.close()
     localData.close()
     // Otherwise executors keep the program's broadcasts until the driver next collects its garbage.
     if (!sc.isStopped) shared.asMap.values.forEach {
@@ -198,7 +285,8 @@ final class ProgramService(
       case code: ShippedStage => code.takeNews(host.memos(code))
       case plan => untoldPlans.remove(plan).map(StageNews(_, metricsOf(plan), updates = Nil))
     }
-    Done(value, news)
+    history.noteFinished(stage.lineage)
+    Done(value, news.filterNot(it => history.wasTold(it.number)))
   }
 
   /**
@@ -326,6 +414,11 @@ final class ProgramService(
     if (!ApplicationSpec.isServer(job)) ownSegmentsRead ++= own
     // A job on a lake has no reference, and may read thousands of its cached partitions.
     if (others.nonEmpty && !table.startsWith(Names.LAKE_CACHE_PREFIX)) read(table) = others
+    if (!ApplicationSpec.isServer(job) && !table.startsWith(Names.LAKE_CACHE_PREFIX)) {
+      val version = Digest.of(segmentIds.mkString(" ").getBytes)
+      if (segmentIds.nonEmpty)
+        handover.put(s"read $table $version", ReadNothing(table, segmentIds.toList))
+    }
   }
 
   /**
@@ -345,7 +438,14 @@ final class ProgramService(
   }
 }
 
-private object ProgramService {
+object ProgramService {
+
+  /**
+   * @param hadBegun whether an earlier driver had called `markBegun` for this very request
+   * @param markBegun blocks until every later driver will know of it
+   */
+  final case class Call(cancelled: Future[Unit], hadBegun: Boolean, markBegun: () => Unit)
+
   private val MaxNotes = 20
   private val MaxSeenBytes = 16 << 20
   private val MaxRecordedBytes = 256 << 10

@@ -76,11 +76,6 @@ object Request {
   /** Takes what was published under that name out of the job's output. Its files can still be read. */
   final case class Withdraw(name: String) extends Request[Unit]
 
-  /** The nodes keep all files that are read or stored until [[EndLease]] of the number that this gives. */
-  case object TakeLease extends Request[Long]
-
-  final case class EndLease(number: Long) extends Request[Unit]
-
   /** The chunks that the pod's tasks are waiting for, because no holder has them. */
   case object MissingChunks extends Request[Set[Digest]]
 
@@ -226,6 +221,7 @@ final case class ReplayInputs(
  * @param labels local properties for its tasks that are not part of its id
  * @param isSpreadOnPurpose see [[carpool.spark.plan.Stage]]
  * @param keepsPartitions whether each input's rows all go to the partition of the same number
+ * @param hasOwnAccumulators whether any of `accumulators` is more than one of Spark's SQL metrics
  */
 final case class StageSpec(
     id: Digest,
@@ -253,7 +249,8 @@ final case class StageSpec(
     labels: Map[String, String],
     isSpreadOnPurpose: Boolean,
     keepsPartitions: Boolean,
-    reply: Option[ReplySpec]
+    reply: Option[ReplySpec],
+    hasOwnAccumulators: Boolean = false
 )
 
 /**

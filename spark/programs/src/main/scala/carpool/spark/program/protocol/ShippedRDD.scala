@@ -167,8 +167,12 @@ private final class ShippedRDD(
       override lazy val memo: Option[Array[Byte]] = {
         val metrics = meter.finish(count, TaskNotes.cpuNanos - startCpuNanos)
         val mark = ShippedStage.dateMark(datedRun.filter(_ => hasReadTheDate()))
-        Some(metrics.encoded ++ mark ++ unpack.updates.getOrElse(Array.emptyByteArray))
+        val header = metrics.encoded ++ mark ++ ShippedStage.hookMark(hooksMayHoldRows)
+        Some(header ++ unpack.updates.getOrElse(Array.emptyByteArray))
       }
+
+      private lazy val hooksMayHoldRows =
+        cargo.place == Cargo.Alone && mayHaveSideEffects && ShutdownHooks.mayHoldData
 
       private var hasEnded = false
 
@@ -178,8 +182,7 @@ private final class ShippedRDD(
         cargo.current.verify()
         cargo.current.nodeJars.locate() // One may have been replaced while the task ran.
         memo.foreach(bytes => reported.add(input.index -> bytes))
-        if (cargo.place == Cargo.Alone && mayHaveSideEffects && ShutdownHooks.mayHoldData)
-          cargo.executorsWithHooks.add(SparkEnv.get.executorId)
+        if (hooksMayHoldRows) cargo.executorsWithHooks.add(SparkEnv.get.executorId)
         // A Python worker's time can't be asked for, but this thread waited that long.
         if (unpack.usesPython) TaskNotes.spentOutside(ShippedRDD.idleNanos - startNanos)
         hasEnded = true

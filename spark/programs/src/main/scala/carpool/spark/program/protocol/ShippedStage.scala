@@ -59,6 +59,9 @@ final class ShippedStage(
 
   override def isDeterministic: Boolean = spec.isDeterministic
 
+  /** Whether another run on the same inputs could give other rows. */
+  def mayDiffer: Boolean = !spec.isDeterministic || spec.holdsFunctions || spec.mayReadTheDate
+
   /** An unfinished input would add too little to the program's accumulators. */
   override def mayBeSampled: Boolean = false
 
@@ -72,7 +75,12 @@ final class ShippedStage(
 
   override def mayRunAnew: Boolean = spec.reruns == Reruns.FREELY
 
-  override def isReusable: Boolean = !spec.isAction
+  /**
+   * A file that an earlier driver had written has no memo with its updates. It may also be from an
+   * earlier write of the same query, for which a function gave other rows.
+   */
+  override def isReusable: Boolean =
+    !spec.isAction && !(spec.partitions == 0 && (spec.hasOwnAccumulators || spec.holdsFunctions))
 
   override def saltIfOutdated(memos: => Seq[Array[Byte]]): Option[Long] = datedRun.filter { own =>
     val current = Seq(None, Some(own)).map(ShippedStage.dateMark)
@@ -148,6 +156,9 @@ final class ShippedStage(
     Option.unless(isCounted) {
       val kept = memos.zipWithIndex.collect { case (memo, input) if memo.nonEmpty => input -> memo }
       val all = (kept ++ reported.value.asScala).distinctBy(_._1).sortBy(_._1)
+      val ranHere = reported.value.asScala.map(_._1).toSet
+      if (kept.exists { case (input, memo) => !ranHere(input) && ShippedStage.hasHookMark(memo) })
+        cargo.executorsWithHooks.add(ShippedStage.EarlierExecutors)
       isCounted = true
       val updates = all.map(_._2.drop(ShippedStage.MemoHeaderBytes)).filter(_.nonEmpty)
       StageNews(
@@ -161,8 +172,18 @@ final class ShippedStage(
 
 object ShippedStage {
 
-  /** A memo has its input's metrics, a [[dateMark]], and then any updates to accumulators. */
-  val MemoHeaderBytes: Int = InputMetrics.Bytes + java.lang.Long.BYTES
+  /** A memo has its input's metrics, a [[dateMark]], a [[hookMark]] and any updates to accumulators. */
+  val MemoHeaderBytes: Int = InputMetrics.Bytes + java.lang.Long.BYTES + 1
+
+  /** Stands for the executors of earlier drivers, among those with shutdown hooks. */
+  private[protocol] val EarlierExecutors = "(an earlier driver's)"
+
+  /** @param mayHoldRows whether a shutdown hook in the task's executor may have yet to send its rows */
+  private[protocol] def hookMark(mayHoldRows: Boolean): Array[Byte] = Array(
+    (if (mayHoldRows) 1 else 0).toByte
+  )
+
+  private def hasHookMark(memo: Array[Byte]) = memo(MemoHeaderBytes - 1) != 0
 
   /** @param run the one whose date the rows may hold, if any */
   private[protocol] def dateMark(run: Option[Long]): Array[Byte] =

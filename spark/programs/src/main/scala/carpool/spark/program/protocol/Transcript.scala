@@ -66,6 +66,14 @@ final class Transcript(
     keepEnd(unlogged, text)
   }
 
+  /** For what an earlier driver has logged and shown. */
+  def recallOutput(bytes: Array[Byte]): Unit = synchronized {
+    printed(bytes)
+    unlogged.clear()
+  }
+
+  def recallErrors(text: String): Unit = synchronized(keepEnd(errors, text))
+
   def flushLog(): Unit = {
     val lines = synchronized {
       try unlogged.result()

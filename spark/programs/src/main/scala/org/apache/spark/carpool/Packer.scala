@@ -44,6 +44,7 @@ final class Packer(standIn: RDD[_] => Option[RDD[_]] = _ => None, pythonZone: St
   private val hadoopSettings = mutable.Map.empty[Long, Digest]
   private val keys = mutable.Map.empty[Long, String]
   private val hasher = Digest.hasher()
+  private var metOwnAccumulator = false
   private val places = mutable.LinkedHashMap.empty[Long, Long]
 
   private lazy val codec = new ValueCodec
@@ -68,6 +69,9 @@ final class Packer(standIn: RDD[_] => Option[RDD[_]] = _ => None, pythonZone: St
    * packed has each one's place here for its id.
    */
   def accumulators: IndexedSeq[Long] = places.keys.toVector
+
+  /** Whether any of them is more than one of Spark's SQL metrics. */
+  def hasOwnAccumulators: Boolean = metOwnAccumulator
 
   /** Of all that was packed, but for what differs between two runs and changes no row. */
   def digest: Digest = {
@@ -108,8 +112,8 @@ final class Packer(standIn: RDD[_] => Option[RDD[_]] = _ => None, pythonZone: St
       // They are cached weakly, so the garbage collector decides whether two are one object.
       case tag: ClassTag[_] => tag.runtimeClass
       // It holds the port on which the script listens for updates.
-      case python: PythonAccumulatorV2 => Long.box(placeOf(python.id))
-      case accumulator: AccumulatorMetadata => Long.box(placeOf(accumulator.id))
+      case python: PythonAccumulatorV2 => Long.box(placeOfOwn(python.id))
+      case accumulator: AccumulatorMetadata => Long.box(placeOfOwn(accumulator.id))
       case metric: SQLMetric => Long.box(placeOf(metric.id))
       case _: QueryContext | _: StorageLevel => null
       case slice: ParallelCollectionPartition[_] if PackedSlice.isNeeded =>
@@ -129,6 +133,11 @@ final class Packer(standIn: RDD[_] => Option[RDD[_]] = _ => None, pythonZone: St
         environment.putIfAbsent("TZ", pythonZone)
         function.copy(envVars = environment)
     }
+  }
+
+  private def placeOfOwn(id: Long): Long = {
+    metOwnAccumulator = true
+    placeOf(id)
   }
 
   private def placeOf(id: Long): Long = places.getOrElseUpdate(id, places.size.toLong)
