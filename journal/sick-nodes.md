@@ -28,6 +28,9 @@ Each test compares the suspect with a healthy node at the same moment, so a cong
 excluded as slow, and a slow node that has the last copy of an input is used all the same. The test for readmission is four times as large as the one for
 exclusion, because a token bucket lets an idle node send a burst at full speed.
 
+A driver's own node is not judged in that driver's first 30 s. On eight nodes and 10 Mbit/s a new driver had excluded its node as slow, and the night then sent 30 MB of output copies in place of 0.2.
+We take the cause to be the code that it was sending to all executors, which no daemon counts. The rule is tested in the simulation, and that night was not measured again. A driver on a node that is really slow hands over up to 30 s later.
+
 **A stuck executor.** After a partition TCP waits about as long again before it resends. Daemons reconnect, but Spark's executor cannot, so the node looked
 well while its tasks never arrived. The driver now pings each executor on the connection that carries its tasks. After 4 s of silence the node's work goes
 elsewhere, but its tasks are not killed: it may be collecting garbage. If it stays silent when its node is back from an outage, its daemon replaces it.

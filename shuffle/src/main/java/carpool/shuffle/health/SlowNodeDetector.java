@@ -36,6 +36,12 @@ final class SlowNodeDetector {
   /** A test takes a suspect, a node to compare it with, and one that measures both. */
   private static final int MIN_NODES = 3;
 
+  /**
+   * For so long a new driver sends every executor its code and its first broadcasts. No daemon
+   * counts that traffic, and tests of the driver's node wait behind it.
+   */
+  private static final long DRIVER_START_MILLIS = 30_000;
+
   private static final int SCREENING_BYTES = Messages.FULL_SIZE_BYTES;
   private static final int SCREENING_MILLIS = 400;
   private static final long MIN_SUSPECT_MILLIS = 40;
@@ -93,6 +99,7 @@ final class SlowNodeDetector {
   private final Map<Integer, Long> retestDelaysMillis = new HashMap<>();
 
   private final RecentRate traffic = new RecentRate();
+  private long firstTickMillis = Long.MAX_VALUE;
   private boolean isTesting;
   private long screenAtMillis = Long.MIN_VALUE;
   private long lastMedianMillis;
@@ -123,6 +130,7 @@ final class SlowNodeDetector {
 
   void tick() {
     long now = pod.loop().nowMillis();
+    firstTickMillis = Math.min(firstTickMillis, now);
     traffic.record(now, pod.transferLimiter().trafficBytes());
     exclusions.keySet().removeIf(node -> !pod.membership().isMember(node));
     if (isTesting) {
@@ -155,6 +163,10 @@ final class SlowNodeDetector {
   private boolean sendsItsShareOfTheLink(int node) {
     return pod.network().sentBytesPerSecond(node)
         >= pod.transferLimiter().linkBytesPerSecond() / pod.members().size();
+  }
+
+  private boolean isStartingItsDriver(int node) {
+    return pod.isHome(node) && pod.loop().nowMillis() - firstTickMillis < DRIVER_START_MILLIS;
   }
 
   private CompletableFuture<Void> screen() {
@@ -197,7 +209,7 @@ final class SlowNodeDetector {
           screenings.get(screenings.size() / 2).medianMillis());
     }
     return screenings.stream()
-        .filter(Screening::hasSuspect)
+        .filter(team -> team.hasSuspect() && !isStartingItsDriver(team.slowest().getPeer()))
         .max(Comparator.comparing(team -> team.slowest().getMillis()))
         .map(
             team ->

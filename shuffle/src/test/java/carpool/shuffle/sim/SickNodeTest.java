@@ -75,6 +75,24 @@ class SickNodeTest {
   }
 
   @Test
+  void aNewDriversOwnNodeIsJudgedOnlyOnceThatHasStarted() {
+    forEachSeed(
+        world -> {},
+        world -> {
+          NodeTracker pod = world.driver().pod;
+          int home = victim(world);
+          pod.setHome(home);
+          world.network.throttle(home, SLOW_BYTES_PER_SECOND);
+          pod.await(List.of(home), new CompletableFuture<>());
+          world.runFor(15_000);
+          assertThat(pod.network().isSlow(home)).isFalse();
+
+          world.runFor(45_000);
+          assertThat(pod.network().isSlow(home)).isTrue();
+        });
+  }
+
+  @Test
   void aNodeThatIsCutOffFromSomeOfItsPeersIsNotWaitedFor() {
     forEachSeed(
         world -> {
