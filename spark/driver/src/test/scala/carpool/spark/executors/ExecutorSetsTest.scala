@@ -30,7 +30,12 @@ class ExecutorSetsTest {
   private var calls = 0
 
   private val roster = new ExecutorRoster {
-    override def enrol(executorId: String, set: String): Unit = setOf(executorId) = set
+    // An id is random, and may have been that of an executor which the daemon has long forgotten.
+    override def enrol(executorId: String, set: String): Unit = {
+      processes -= executorId
+      dismissed -= executorId
+      setOf(executorId) = set
+    }
     override def connected: Map[String, Boolean] = running.transform((id, _) => !dismissed(id))
     override def dismiss(executorId: String): Unit = dismissed += executorId
     override def forget(executorId: String): Unit = ()
@@ -239,7 +244,8 @@ class ExecutorSetsTest {
 
   /** No program ever ends, so only the idle ones can make room. Two are jars, which keep theirs. */
   @Test def everyDemandIsMetAndNoNodeEverHasTooManyExecutors(): Unit = for (jars <- Seq(0, 2)) {
-    val random = new Random(1)
+    val (random, victims) = (new Random(1), new Random(2))
+    val struckAtMillis = mutable.Map.empty[Int, Long]
     room = 2
     var open = Map.empty[Int, Tasks]
     for (step <- 0 until 6000) {
@@ -251,9 +257,21 @@ class ExecutorSetsTest {
         open(run).close()
         open -= run
       }
-      if (random.nextInt(50) == 0) running.values.headOption.foreach(_.state = State.LOST)
+      if (random.nextInt(50) == 0)
+        for (
+          it <- victims.shuffle(processes.values.toList.filter(_.state == State.RUNNING)).take(1)
+        ) {
+          it.state = State.LOST
+          struckAtMillis(it.node) = nowMillis
+        }
       pass(random.nextInt(3000).millis)
       assertTrue(running.values.groupBy(_.node).values.forall(_.size <= room + jars))
+      // Tasks fail if their executor is lost before it has registered, and their stage sends them again.
+      for ((run, tasks) <- open if tasks.failures.nonEmpty) {
+        assertTrue(tasks.failures.forall(node => nowMillis - struckAtMillis(node) < 5000))
+        tasks.close()
+        open += run -> new Tasks(tasks.need, tasks.nodes.toSeq: _*)
+      }
     }
     assertEquals(Map.empty, open)
   }
