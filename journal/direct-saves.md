@@ -49,3 +49,23 @@ The promise is that `get` and the reference give the same bytes, and that is kep
 
 `output_copy_bytes` now has a line for saves. A file counts once on an object store or a mounted folder, not at all on a local disk, and on HDFS once for each replica that is not on the task's machine.
 A save to one of the pool's tables counts the parts that the program downloaded and the chunks that it sent.
+What the tasks of an RDD's save, of Iceberg or of Delta Lake write is not counted. Spark's metrics have its size, but not where it went, so the figure would be a guess.
+
+## Measured
+
+Jobs 23 and 25 as PySpark programs that save to a durable folder, over 3M rows on four nodes at 294 Mbit/s. Each saved file also crossed the link once, as the lake's second copy would. These are single runs on a busy host.
+
+| | First night, MB | Next night, MB | Saved on the next, MB |
+|---|--:|--:|--:|
+| Before | 400 | 374 | 125 |
+| Tasks write the lake, and programs keep their runs | 177 | 138 | 128 |
+
+The next night sends 1.08 times what it saves. Kept runs save about 40 MB of the difference, which is the first night's shuffles, and the direct save the rest.
+
+`tools/hdfs-link-check` gives three machines a node and a real data node each. A save of 210.3 MB in two replicas put 213.8 MB on the link, so the first replica stayed off it. The report said 210.3.
+
+## What it costs
+
+- A driver that is lost during a direct save repeats the save's whole last stage. Published parts have receipts, by which the next driver adopts them, and a task's files in a staging folder have none.
+- A save to a folder that is not durable still encodes its rows twice, and has one more stage.
+- A save to one of the pool's tables still passes through the program's process. `ExecutorUploads` could encode its chunks, but the load first samples the rows and lists their partitions, from files that it expects to open by their paths.

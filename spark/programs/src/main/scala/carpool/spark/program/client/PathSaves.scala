@@ -44,9 +44,14 @@ private final class PathSaves(application: Application, outputs: Outputs) {
 
   def run(session: SparkSession, write: Write): Unit =
     Internals.withSpareIds(session.sparkContext) {
-      if (isForTheOutputAlone(write)) published(session, write)(_ => ())
-      else if (launch.isReference) replay(session, write)
-      else save(session, write)
+      val context = session.sparkContext
+      val earlierTitle = context.getLocalProperty(TitleProperty)
+      context.setLocalProperty(TitleProperty, s"save to ${write.outputPath.getName}")
+      try
+        if (isForTheOutputAlone(write)) published(session, write)(_ => ())
+        else if (launch.isReference) replay(session, write)
+        else save(session, write)
+      finally context.setLocalProperty(TitleProperty, earlierTitle)
     }
 
   /** Call it when the program has ended. It may have used a path only for a later step, or moved its files. */
@@ -158,6 +163,9 @@ private final class PathSaves(application: Application, outputs: Outputs) {
 
 private object PathSaves {
   private type Write = InsertIntoHadoopFsRelationCommand
+
+  /** What the report and Spark's listeners call an action. */
+  private val TitleProperty = "callSite.short"
 
   private val DeliverOption = "carpool.deliver"
   private val ForNewPaths = Set(SaveMode.ErrorIfExists, SaveMode.Ignore)
