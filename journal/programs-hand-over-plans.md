@@ -43,7 +43,7 @@ A marked read gets its rows sorted or the stage fails, and any other read gets t
 
 Scripts used to find each other through a forecast: each planned the others' queries in a preview. A PySpark script cannot be previewed, and jobs that are submitted one by one have nobody to foresee.
 Now each query asks [the register](indexes.md) once, before it is cut. That deleted `ScriptGroup`, `Peers`, `ScanForecast`, `ScriptPreview` and three requests.
-The price is on a first night: the first query by a key shuffles its own rows, before the second founds the index.
+The price is on a first night: the first query by a key shuffles its own rows, before the second founds the index. That holds even for scripts that start together, which the forecast let share at once.
 
 - **A reader is a query, and not a job,** so that one notebook or dbt project can found an index. Its name covers its operators and not its constants, so tomorrow's date makes no second reader.
 - **Programs read only indexes by a hash, with their own number of partitions.** Those change no byte, so the reference needs no record of them, and reads none.

@@ -17,6 +17,7 @@ CPU seconds of each process for that script, less what an idle pool takes. The h
 | All | 26.5 | 10.4 |
 
 The last column is the third of three runs in a JVM that was handed on, and the first two took 12.6 and 11.5 in all. A third of `carpool run` was its compiler. Higher thresholds have since brought it from 4.2 to 3.5 s, in two runs each.
+With those, one more run took about 10.2 in all, at a load of 64 on 32 cores. The aim was under 10.
 
 So half of it was a cold JVM, which the spare process hides from the clock but not from the processors. A quieter run took 9.5 s for it: 6.7 on the main thread, 1.0 in the compiler, and 0.8 in the JVM's own thread.
 
@@ -47,4 +48,4 @@ The eight jobs' next night fell from 222 CPU seconds to 116, of which indexes ac
 ## A library's jar
 
 `ShippedFileCache` had a folder for the driver's programs, one for the resident executor and one for the others, so a node could fetch a jar three times. It also passed over files of under 4 MB, and Delta Lake comes in several.
-Now a node has one folder, for files from 256 kB.
+Now a node has one folder, for files from 256 kB. Four jobs that each shipped Iceberg's jar of 48 MB sent 269 MB on their first night, of which about 120 were the table's copy and shuffles, and 10 MB on the next.
