@@ -14,6 +14,7 @@ And a shuffle that was too large for the disks failed only once it had filled th
 | The disks' free bytes | Each shuffle of a table r times as map outputs, and twice on each receiver, as an inbox and as runs |
 | A quarter of the daemons' heaps | The lists of those shuffles' pieces |
 | The driver's heap | 80 MB |
+| Half of the driver's heap | [1.5 kB](driver-at-scale.md#the-drivers-heap) for each chunk that each of its stages reads |
 
 The 80 MB is not a measurement. It gives the smallest driver the twelve jobs that it is known to manage, and a driver of 4 GiB 51. Executors' memory is not counted: Spark divides it among the tasks, of which a core runs one.
 

@@ -67,6 +67,9 @@ public final class Jvm {
   /** A full collection of so much takes seconds, in which a driver is deaf to faults. */
   private static final long LARGE_DRIVER_HEAP_BYTES = 4L << 30;
 
+  /** The boxes of the numbers up to this are shared. They take 10 MB. */
+  private static final int SHARED_INTEGERS = 1 << 19;
+
   private final Path home;
   private final Map<String, String> environment;
   private final List<String> moreClasses;
@@ -194,6 +197,8 @@ public final class Jvm {
     if (heapBytes >= LARGE_DRIVER_HEAP_BYTES) {
       // The JVM then chooses G1, unless the operator's options name another collector.
       flags.remove(PARALLEL_COLLECTOR);
+      // Such a driver may run millions of inputs, and lists each one's number and nodes many times.
+      flags.add("-Djava.lang.Integer.IntegerCache.high=" + SHARED_INTEGERS);
     }
     flags.add("-XX:+ExitOnOutOfMemoryError");
     flags.add("-XX:ParallelGCThreads=4");

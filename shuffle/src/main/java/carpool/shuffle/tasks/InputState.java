@@ -8,8 +8,12 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
-/** How far a {@link TaskScheduler} has come with one input, and where it should be tried next. */
+/**
+ * How far a {@link TaskScheduler} has come with one input, and where it should be tried next. A
+ * driver may have millions, so the lists that are nearly always empty take no room until then.
+ */
 final class InputState<R> {
   final List<Task<R>> running = new ArrayList<>(0);
   boolean hasResult;
@@ -39,13 +43,13 @@ final class InputState<R> {
   boolean runsAlone;
 
   /** A node is here once for each time that it failed the input or lost its result. */
-  private final List<Integer> disappointments = new ArrayList<>(0);
+  private List<Integer> disappointments = List.of();
 
   /** The nodes that had no room for its result. */
-  final List<Integer> fullNodes = new ArrayList<>(0);
+  List<Integer> fullNodes = List.of();
 
   /** The nodes whose queues it has left because other tasks held their cores. */
-  final List<Integer> heldNodes = new ArrayList<>(0);
+  List<Integer> heldNodes = List.of();
 
   int preemptions;
 
@@ -68,8 +72,20 @@ final class InputState<R> {
   }
 
   void disappointedBy(int node, long nowMillis) {
-    disappointments.add(node);
+    disappointments = with(disappointments, node);
     disappointedAtMillis = nowMillis;
+  }
+
+  void recordFullNode(int node) {
+    fullNodes = with(fullNodes, node);
+  }
+
+  void recordLeavingQueue(int node) {
+    heldNodes = with(heldNodes, node);
+  }
+
+  private static List<Integer> with(List<Integer> nodes, int node) {
+    return Stream.concat(nodes.stream(), Stream.of(node)).toList();
   }
 
   /**

@@ -110,7 +110,7 @@ final class QueuedTaskMover<R> {
     }
     if (task.preventStart()) {
       tasks.withdraw(task);
-      task.inputs().forEach(input -> tasks.input(input).heldNodes.add(task.node()));
+      task.inputs().forEach(input -> tasks.input(input).recordLeavingQueue(task.node()));
       tasks.launch(inputsByNode);
     }
     return true;

@@ -100,7 +100,7 @@ final class TaskFailures<R> {
   private void recordCause(int index, Task<R> task, StageFailure failure) {
     InputState<R> input = tasks.input(index);
     if (failure.blame() == FailureKind.DISK) {
-      input.fullNodes.add(task.node());
+      input.recordFullNode(task.node());
     } else if (failure.blame() == FailureKind.JOB) {
       input.recordJobFailure(task);
       input.jobError = failure.getMessage();

@@ -183,7 +183,7 @@ final class TaskStealer<R> {
       budgetBytes = Math.max(0, budgetBytes() - move.fetchedBytes);
       fetchedAtMillis = Math.max(fetchedAtMillis, arrivalMillis);
       tasks.withdraw(task);
-      task.inputs().forEach(input -> tasks.input(input).heldNodes.add(task.node()));
+      task.inputs().forEach(input -> tasks.input(input).recordLeavingQueue(task.node()));
       tasks.launch(Map.of(move.node, task.inputs()));
     }
   }

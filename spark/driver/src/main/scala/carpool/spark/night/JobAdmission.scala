@@ -20,10 +20,16 @@ private[spark] final class JobAdmission(podContext: NightContext, runs: StageRun
   private val demands =
     mutable.Map.empty[Submission, Map[Stage, Demand]].withDefaultValue(Map.empty)
 
+  /** By job, how many chunks each of its stages reads. */
+  private val inputs =
+    mutable.Map.empty[Submission, Map[Digest, Double]].withDefaultValue(Map.empty)
+
   private val exempted = mutable.Set.empty[Submission]
 
   /** @param coding the r that the user forced, or 0 */
-  def add(job: Submission, last: Stage, coding: Int): Unit =
+  def add(job: Submission, last: Stage, coding: Int): Unit = {
+    inputs(job) =
+      last.lineage.map(it => it.id -> it.scans.map(_.snapshot.chunks.size.toDouble).sum).toMap
     demands(job) = last.lineage.init
       .filter(_.scans.nonEmpty)
       .map { stage =>
@@ -38,12 +44,14 @@ private[spark] final class JobAdmission(podContext: NightContext, runs: StageRun
         )
       }
       .toMap
+  }
 
   /** For a job that will be refused as soon as it starts. Its user should not wait for that. */
   def exempt(job: Submission): Unit = exempted += job
 
   def remove(job: Submission): Unit = {
     demands -= job
+    inputs -= job
     exempted -= job
   }
 
@@ -56,8 +64,9 @@ private[spark] final class JobAdmission(podContext: NightContext, runs: StageRun
 
   def admits(job: Submission, running: Seq[Submission]): Boolean = exempted(job) || {
     val daemonHeapBytes = podContext.nodes.map(it => Limits.daemonHeapBytes(it.memoryBytes)).sum
-    new MemoryAdmission(Runtime.getRuntime.maxMemory, daemonHeapBytes)
-      .admits(heapBytes(job), running.map(heapBytes)) &&
+    val memory = new MemoryAdmission(Runtime.getRuntime.maxMemory, daemonHeapBytes)
+    memory.fitsTheDriver(inputs(job), running.map(inputs)) &&
+    memory.fitsTheDaemons(heapBytes(job), running.map(heapBytes)) &&
     disks.admits(diskBytes(job), running.map(diskBytes), runs.isReady(_: Digest))
   }
 

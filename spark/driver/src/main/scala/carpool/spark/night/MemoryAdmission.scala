@@ -14,16 +14,25 @@ import carpool.spark.plan.Stage
 private[spark] final class MemoryAdmission(driverHeapBytes: Long, daemonHeapBytes: Long) {
 
   /** Each map has the [[MemoryAdmission.pieceBytes]] of a job's stages. */
-  def admits[S](job: Map[S, Double], running: Seq[Map[S, Double]]): Boolean = {
+  def fitsTheDaemons[S](job: Map[S, Double], running: Seq[Map[S, Double]]): Boolean =
+    fits(job, running, daemonHeapBytes / 4)
+
+  /** Each map has the number of chunks that each of a job's stages reads. */
+  def fitsTheDriver[S](job: Map[S, Double], running: Seq[Map[S, Double]]): Boolean =
+    running.size < Limits.jobsAtOnce(driverHeapBytes) &&
+      fits(job, running, driverHeapBytes / 2 / MemoryAdmission.DriverBytesAnInput)
+
+  private def fits[S](job: Map[S, Double], running: Seq[Map[S, Double]], room: Long): Boolean = {
     val claimed = running.flatten.toMap
     val added = (job -- claimed.keys).values.sum
-    def fitsTheDaemons =
-      added == 0 || claimed.isEmpty || claimed.values.sum + added <= daemonHeapBytes / 4
-    running.size < Limits.jobsAtOnce(driverHeapBytes) && fitsTheDaemons
+    added == 0 || claimed.isEmpty || claimed.values.sum + added <= room
   }
 }
 
 private[spark] object MemoryAdmission {
+
+  /** With its maps' tasks and its accepted output. See journal/driver-at-scale.md. */
+  private val DriverBytesAnInput = 1500L
 
   /** What the daemons need to know where the stage's pieces are, if it is mapped r times. */
   def pieceBytes(stage: Stage, r: Int, nodes: Int): Double = {

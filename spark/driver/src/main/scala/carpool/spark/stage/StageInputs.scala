@@ -36,11 +36,16 @@ private[spark] final class StageInputs(
   /** By the file that the plan has. */
   private val planned = (for {
     scan <- stage.scans
+    table = scan.snapshot.toString
     (before, now) <- segmentsThenAndNow(scan.snapshot.table)
+    layout = now.layouts.asScala.headOption
     (file, moved) <- before.chunks.asScala.zip(now.chunks.asScala)
-    layout = now.layouts.asScala.headOption.orElse(partCopies.layoutOf(moved))
-  } yield file -> Chunk(scan.snapshot.toString, moved, layout)).toMap
-  private val chunks = planned.values.map(chunk => chunk.file -> chunk).toMap
+  } yield file -> Chunk(table, moved, layout.orElse(partCopies.layoutOf(moved)))).toMap
+
+  /** By the file as it is now. */
+  private val chunks =
+    if (planned.forall { case (file, chunk) => chunk.file eq file }) planned
+    else planned.values.map(chunk => chunk.file -> chunk).toMap
 
   private val chunkDigests = chunks.keySet.map(_.digest)
 
@@ -245,10 +250,12 @@ private[spark] final class StageInputs(
 
   def bytes(input: Int): Long = bytesByInput(input)
 
-  /** The pod's holders of each input's largest chunk, if it reads any chunk. */
-  private val holdersByInput = reads.indices.map { input =>
-    chunksOf(input).maxByOption(_.file.bytes).map(chunk => holdersHere(chunk.file))
-  }
+  /** Null for an input that reads no chunk. */
+  private val largestChunks =
+    Array.tabulate(count)(chunksOf(_).map(_.file).maxByOption(_.bytes).orNull)
+
+  /** The pod's holders of the input's largest chunk, if it reads any. */
+  private def holdersByInput(input: Int) = Option(largestChunks(input)).map(holdersHere)
 
   val chunkRows: Long = reads.indices.iterator.flatMap(chunksOf).map(_.file.rows).sum
 
@@ -276,7 +283,7 @@ private[spark] final class StageInputs(
   /** A chunk is read where it is stored. A partition is best read where it was sent. */
   def candidates(input: Int): Seq[Int] = {
     val best = preferred(input)
-    if (holdersByInput(input).nonEmpty) best
+    if (largestChunks(input) != null) best
     else best ++ podContext.nodes.iterator.map(_.id).filterNot(best.contains)
   }
 
@@ -312,7 +319,7 @@ private[spark] final class StageInputs(
   private def latestHoldersHere(input: Int): Seq[Int] = {
     moved.look()
     moved.holders
-      .getOrElse(chunksOf(input).maxBy(_.file.bytes).file.digest, Nil)
+      .getOrElse(largestChunks(input).digest, Nil)
       .filter(node => podContext.nodes.exists(_.id == node))
   }
 

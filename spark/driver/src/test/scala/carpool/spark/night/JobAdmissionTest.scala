@@ -16,18 +16,26 @@ import org.junit.jupiter.api.io.TempDir
 class JobAdmissionTest {
   @Test def aLargerDriverRunsMoreJobs(): Unit = {
     val none = Map.empty[String, Double]
-    assertTrue(new MemoryAdmission(1L << 30, 0).admits(none, Seq.fill(11)(none)))
-    assertFalse(new MemoryAdmission(1L << 30, 0).admits(none, Seq.fill(12)(none)))
-    assertTrue(new MemoryAdmission(4L << 30, 0).admits(none, Seq.fill(40)(none)))
+    assertTrue(new MemoryAdmission(1L << 30, 0).fitsTheDriver(none, Seq.fill(11)(none)))
+    assertFalse(new MemoryAdmission(1L << 30, 0).fitsTheDriver(none, Seq.fill(12)(none)))
+    assertTrue(new MemoryAdmission(4L << 30, 0).fitsTheDriver(none, Seq.fill(40)(none)))
+  }
+
+  @Test def jobsOnLargeTablesWaitForTheDriversHeap(): Unit = {
+    val admission = new MemoryAdmission(4L << 30, 0)
+    val jobs = (1 to 8).map(stage => Map(stage -> 180000.0))
+    assertTrue(admission.fitsTheDriver(jobs(6), jobs.take(6)))
+    assertFalse(admission.fitsTheDriver(jobs(7), jobs.take(7)))
+    assertTrue(admission.fitsTheDriver(jobs(0), jobs.take(7)))
   }
 
   @Test def onlyANewShuffleWaitsForTheDaemonsHeaps(): Unit = {
     val admission = new MemoryAdmission(1L << 30, daemonHeapBytes = 400)
     val (scans, pings, huge) = (Map("scans" -> 70.0), Map("pings" -> 40.0), Map("huge" -> 900.0))
-    assertFalse(admission.admits(pings, Seq(scans)))
-    assertTrue(admission.admits(Map("hubs" -> 30.0), Seq(scans, scans)))
-    assertTrue(admission.admits(huge, Seq(huge)))
-    assertTrue(admission.admits(huge, Nil))
+    assertFalse(admission.fitsTheDaemons(pings, Seq(scans)))
+    assertTrue(admission.fitsTheDaemons(Map("hubs" -> 30.0), Seq(scans, scans)))
+    assertTrue(admission.fitsTheDaemons(huge, Seq(huge)))
+    assertTrue(admission.fitsTheDaemons(huge, Nil))
   }
 
   @Test def aShuffleThatCannotFitIsRefusedBeforeItMapsAndASmallOneRuns(@TempDir root: Path): Unit =

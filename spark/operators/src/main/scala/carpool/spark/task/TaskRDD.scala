@@ -59,16 +59,13 @@ final class TaskRDD[R](
     latestHolders: Map[Digest, Seq[Int]],
     passwords: Redactor,
     sharesRuns: Boolean,
-    @transient private val assigned: Seq[(Int, Seq[(Int, Int)])]
+    assigned: Seq[(Int, Seq[(Int, Int)])]
 ) extends RDD[Outcome[R]](sc, Nil) {
   private val inputs = rows.getNumPartitions
 
-  override protected def getPartitions: Array[Partition] =
-    assigned.zipWithIndex.map { case ((node, mine), index) =>
-      val (splits, failures) = mine.toArray.unzip
-      val firstId = TaskRDD.attemptIds.getAndAdd(mine.size.toLong)
-      TaskRDD.Inputs(index, node, splits.map(rows.partitions), firstId, failures)
-    }.toArray
+  @transient private val tasks = TaskRDD.tasksOf(rows, assigned)
+
+  override protected def getPartitions: Array[Partition] = tasks
 
   override def compute(split: Partition, task: TaskContext): Iterator[Outcome[R]] = {
     RedactedConsole.hide(passwords)
@@ -131,6 +128,13 @@ object TaskRDD extends Logging {
    * their tasks' attempt ids, so each of 32 drivers in a row begins at another part of that range.
    */
   def numberAttemptsFor(epoch: Long): Unit = attemptIds.set((1L << 30) + (epoch % 32 << 25))
+
+  private def tasksOf(rows: RDD[_], assigned: Seq[(Int, Seq[(Int, Int)])]): Array[Partition] =
+    assigned.zipWithIndex.map { case ((node, mine), index) =>
+      val (splits, failures) = mine.toArray.unzip
+      val firstId = attemptIds.getAndAdd(mine.size.toLong)
+      Inputs(index, node, splits.map(rows.partitions), firstId, failures)
+    }.toArray
 
   /** The class of SQLSTATE. */
   private val DataException = "22"
