@@ -33,3 +33,8 @@ Moved tasks may fetch 3% of a stage's rows. That cap was lifted for the whole po
 It is now lifted only for a task that stands in for the failed node: one on its partner, or one whose rows were meant for it (`TaskCutter.absentees`). Only such nodes' queues are cut finely, too.
 
 In `SpreadingTest`, a busy pair in a pod with an unrelated dead node made others fetch 34 of its partitions. They now stay within the cap of 12. The tests in which a lost node may cost a night a tenth pass as before.
+
+## The question for many machines
+
+One host cannot give the driver a 150th of a full link, nor 150 executors. **With these changes, does the night on the same 150 machines finish, and how far is it from its limit of 323 s?**
+The prediction, written before the machines started: it finishes in about 500 s, and fewer than 20 nodes are ever set aside.
