@@ -3,6 +3,7 @@ package org.apache.spark.scheduler.carpool
 import scala.collection.mutable
 import scala.jdk.CollectionConverters._
 
+import org.apache.commons.lang3.reflect.FieldUtils
 import org.apache.spark.SparkContext
 import org.apache.spark.scheduler._
 
@@ -60,10 +61,20 @@ private class PinnedScheduler(context: SparkContext) extends TaskSchedulerImpl(c
     }
     if (contended.nonEmpty) backend.reviveOffers()
     def nodeOf(offer: WorkerOffer) = PinnedCluster.nodeOf(offer.executorId)
-    offered = withTasksToStart(free.map(nodeOf).toSet)
+    offered = if (isBehind) Set.empty else withTasksToStart(free.map(nodeOf).toSet)
     val useful = free.filter(it => offered(nodeOf(it)) || !isExecutorAlive(it.executorId))
     super.resourceOffers(useful, isAllFreeResources)
   }
+
+  /**
+   * Spark gives a core its next task before one thread has read the last one's result, and queues
+   * the results without limit. It repeats its offers every second.
+   */
+  private def isBehind: Boolean = unreadEvents.size > PinnedScheduler.MaxUnreadEvents
+
+  private lazy val unreadEvents = FieldUtils
+    .readField(dagScheduler.eventProcessLoop, "eventQueue", true)
+    .asInstanceOf[java.util.Queue[_]]
 
   private def withTasksToStart(nodes: Set[Option[Int]]): Set[Option[Int]] =
     nodes -- rootPool.schedulableQueue.asScala.foldLeft(nodes) {
@@ -111,6 +122,12 @@ private class PinnedScheduler(context: SparkContext) extends TaskSchedulerImpl(c
     task = tasks.taskInfos(id)
     if task.executorId == executorId && tasks.runningTasksSet(id) && !killed.contains(id)
   } yield tasks.pins -> task
+}
+
+private object PinnedScheduler {
+
+  /** A wide pod's task reports about 50 kB. */
+  val MaxUnreadEvents = 2000
 }
 
 /** A task that was killed and is still running. Its methods may wait for the scheduler's lock. */

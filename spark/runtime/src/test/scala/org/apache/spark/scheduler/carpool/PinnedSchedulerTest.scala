@@ -1,6 +1,7 @@
 package org.apache.spark.scheduler.carpool
 
 import java.util.Properties
+import java.util.concurrent.CountDownLatch
 
 import scala.collection.mutable
 import scala.concurrent.Future
@@ -60,6 +61,26 @@ class PinnedSchedulerTest {
     assertTrue(offersToJobs <= 16, s"$offersToJobs offers for two tasks")
   }
 
+  @Test def noTaskStartsWhileManyResultsAreUnread(): Unit = {
+    scheduler.setDAGScheduler(sc.dagScheduler)
+    scheduler.initialize(sc.schedulerBackend)
+    scheduler.submitTasks(oneTask(0))
+    readyJobs += 0
+    val offers = Vector(WorkerOffer(PinnedCluster.executorId(Some(0)), "h0", cores = 1))
+    def launched() = scheduler.resourceOffers(offers, true).flatten.size
+    val (reading, mayGoOn) = (new CountDownLatch(1), new CountDownLatch(1))
+    val onResult = (_: Int, _: Int) => { reading.countDown(); mayGoOn.await() }
+    sc.submitJob(sc.parallelize(Seq(1), 1), new CountRows, Seq(0), onResult, ())
+    reading.await()
+    try {
+      (0 to PinnedScheduler.MaxUnreadEvents).foreach(_ => sc.dagScheduler.executorAdded("1", "h"))
+      assertEquals(0, launched())
+    } finally mayGoOn.countDown()
+
+    sc.parallelize(Seq(1), 1).count()
+    assertEquals(1, launched())
+  }
+
   @Test def noExecutorIsToldOfTheEndOfAJobWhoseCodeWentWithItsTasks(): Unit = {
     val removals = mutable.Buffer.empty[Long]
     BlockRequests.answerHere(sc.env) { case RemoveBroadcast(id, _) =>
@@ -111,6 +132,10 @@ class PinnedSchedulerTest {
       None
     )
   }
+}
+
+private final class CountRows extends (Iterator[Int] => Int) with Serializable {
+  override def apply(rows: Iterator[Int]): Int = rows.size
 }
 
 private object OnlyPartition extends Partition {
