@@ -20,6 +20,9 @@ public final class NetworkHealth {
   /** A little longer than it takes a driver that is cut off to give up. */
   private static final long MAX_DOUBT_MILLIS = 8_000;
 
+  /** Of a wide pod's nodes, over one in so many are many. */
+  private static final int PARTS_OF_A_WIDE_POD = 20;
+
   private static final long OVERDUE_MILLIS = 1_500;
 
   /** Work that is stranded says so again at every tick of its stage. */
@@ -63,7 +66,7 @@ public final class NetworkHealth {
     excludedMembers = pod.members().stream().map(Member::node).filter(this::isExcluded).toList();
     transfers.abandon(this::isExcluded, pod::name);
     slowNodes.tick();
-    if (2 * reachableMembers().size() >= pod.members().size()) {
+    if (2 * reachableMembers().size() >= pod.members().size() && !haveManyJustFallenSilent()) {
       mostSilentSinceMillis = null;
     } else if (mostSilentSinceMillis == null) {
       mostSilentSinceMillis = pod.loop().nowMillis();
@@ -71,9 +74,22 @@ public final class NetworkHealth {
   }
 
   /**
-   * Have most nodes just fallen silent? The fault is then likely the driver's own, and stages
-   * pause. Going on with the few that are left would accept outputs that have too few replicas to
-   * be coded.
+   * That happens when the driver's own share of a full link overflows. Their queues would be dealt
+   * out again, which sends yet more. A pod that is not wide has few tasks to lose by that.
+   */
+  private boolean haveManyJustFallenSilent() {
+    Stream<Reachability> members = pod.members().stream().map(it -> nodes.get(it.node()));
+    return pod.isWide()
+        && members
+                .filter(it -> it != null && it.isSilent() && it.silentMillis() < MAX_DOUBT_MILLIS)
+                .count()
+            > pod.members().size() / PARTS_OF_A_WIDE_POD;
+  }
+
+  /**
+   * Have most nodes, or many of a wide pod, just fallen silent? The fault is then likely the
+   * driver's own, and stages pause. Going on with the few that are left would accept outputs that
+   * have too few replicas to be coded.
    */
   public boolean isInDoubt() {
     return mostSilentSinceMillis != null

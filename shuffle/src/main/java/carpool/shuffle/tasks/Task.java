@@ -119,10 +119,17 @@ public final class Task<R> {
     return wasPreempted;
   }
 
+  /** Its node has answered. The time that the driver takes to read that is not the node's fault. */
+  public synchronized void answered() {
+    if (finishedAtMillis == Long.MAX_VALUE) {
+      finishedAtMillis = pod.clock().nowMillis();
+      elapsedMillis = pod.loop().nowMillis() - startedByLoopMillis;
+    }
+  }
+
   /** With a result for each input, in order. */
   public void finished(List<R> results) {
-    finishedAtMillis = pod.clock().nowMillis();
-    elapsedMillis = pod.loop().nowMillis() - startedByLoopMillis;
+    answered();
     outcome.complete(results);
   }
 

@@ -283,7 +283,10 @@ public final class TaskScheduler<R> {
     }
     if (!ticking && tasks.hasWorkLeft()) {
       ticking = true;
-      pod.loop().schedule(tickMillis, () -> ownTurn().thenRun(() -> orFail(this::tick)));
+      pod.loop()
+          .schedule(
+              tickMillis,
+              () -> ownTurn().thenRun(() -> orFail(() -> tasks.launchTogether(this::tick))));
     }
   }
 

@@ -57,6 +57,9 @@ final class TaskSet<R> {
 
   private boolean stopped;
 
+  /** Null except during {@link #launchTogether}. */
+  private List<Task<R>> gathered;
+
   /**
    * @param onAdded is given each task before it runs, to follow its outcome
    */
@@ -202,9 +205,28 @@ final class TaskSet<R> {
   }
 
   void run(List<Task<R>> tasks) {
-    if (!stopped && !tasks.isEmpty()) {
+    if (gathered != null) {
+      gathered.addAll(tasks);
+      tasks.forEach(task -> task.inputs().forEach(it -> work.reserveDelivery(it, task.node())));
+    } else if (!stopped && !tasks.isEmpty()) {
       work.run(tasks);
     }
+  }
+
+  /**
+   * Gives the engine all the tasks that these steps launch at once. Each launch costs the driver
+   * milliseconds, on the thread that also reads results.
+   */
+  void launchTogether(Runnable steps) {
+    List<Task<R>> all = new ArrayList<>();
+    gathered = all;
+    try {
+      steps.run();
+    } finally {
+      gathered = null;
+    }
+    all.removeIf(task -> task.attempt == null);
+    run(all);
   }
 
   /** The task's node is to blame for its work being lost, if it had begun any and is awaited. */

@@ -3,8 +3,10 @@ package carpool.shuffle.sim;
 import carpool.coding.Member;
 import carpool.link.Calls;
 import carpool.shuffle.health.NodeTracker;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -22,6 +24,7 @@ final class PairedPod {
 
   private final Runnable step;
   private final IntConsumer crash;
+  private Map<Integer, CompletableFuture<byte[]>> delayedAnswers = Map.of();
 
   private PairedPod(
       Events events, NodeTracker tracker, int home, Runnable step, IntConsumer crash) {
@@ -40,15 +43,18 @@ final class PairedPod {
   static PairedPod withoutWorkers(int nodes) {
     Events events = new Events(1);
     Set<Integer> down = new HashSet<>();
+    Map<Integer, CompletableFuture<byte[]>> delayed = new HashMap<>();
     Calls calls =
         (node, request, meter) ->
             down.contains(node)
                 ? new CompletableFuture<>()
-                : CompletableFuture.completedFuture(new byte[0]);
+                : delayed.getOrDefault(node, CompletableFuture.completedFuture(new byte[0]));
     NodeTracker tracker =
         new NodeTracker(oneCoreEach(nodes), 1, new Program(events, 0), calls, events.random);
     IntStream.range(0, nodes).forEach(node -> tracker.executors().setPresent(node, true));
-    return new PairedPod(events, tracker, 0, events::runNext, down::add);
+    PairedPod pod = new PairedPod(events, tracker, 0, events::runNext, down::add);
+    pod.delayedAnswers = delayed;
+    return pod;
   }
 
   static void inWorld(int nodes, Consumer<PairedPod> test) {
@@ -89,6 +95,13 @@ final class PairedPod {
     for (long endMillis = events.nowMillis() + millis; events.nowMillis() < endMillis; ) {
       step.run();
     }
+  }
+
+  /** For a pod {@link #withoutWorkers}. */
+  void delayAnswers(List<Integer> some, long millis) {
+    CompletableFuture<byte[]> answer = new CompletableFuture<>();
+    some.forEach(node -> delayedAnswers.put(node, answer));
+    events.after(millis, () -> answer.complete(new byte[0]));
   }
 
   void loseVictim() {

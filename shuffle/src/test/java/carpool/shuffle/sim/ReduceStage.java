@@ -23,6 +23,7 @@ class ReduceStage implements Work<Integer>, TaskScheduler.Listener<Integer> {
   final Map<Integer, Integer> ranOn = new HashMap<>();
   final List<Setback> setbacks = new ArrayList<>();
   int pairs;
+  int launches;
   long fetchedBytes;
   long startMillis;
 
@@ -110,6 +111,7 @@ class ReduceStage implements Work<Integer>, TaskScheduler.Listener<Integer> {
 
   @Override
   public void run(List<Task<Integer>> tasks) {
+    launches++;
     for (Task<Integer> task : tasks) {
       fetchedBytes += bytesToDeliver(task.inputs(), task.node());
       long millis = task.inputs().size() * INPUT_MILLIS * slownessOf(task);

@@ -269,6 +269,7 @@ private[spark] final class SparkWork[W, R](
     override def cores(node: Int): Int = podContext.spec.node(node).cores
     override def isReady(node: Int): Boolean = isSupplied(node)
     override def mayLaunch(task: Int): Boolean = tasks(task).started()
+    override def answered(task: Int): Unit = tasks(task).answered()
     override def isPreemptible(task: Int): Boolean =
       tasks(task).isPreemptible || tasks(task).outcome.isDone
     override def preempted(task: Int): Unit = tasks(task).preempted()

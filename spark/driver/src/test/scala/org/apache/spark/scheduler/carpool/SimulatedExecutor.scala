@@ -8,7 +8,7 @@ import org.apache.commons.lang3.reflect.FieldUtils
 import org.apache.spark.{Partition, SparkContext, TaskState}
 import org.apache.spark.broadcast.Broadcast
 import org.apache.spark.resource.ResourceProfile
-import org.apache.spark.rpc.{RpcCallContext, RpcEndpoint, RpcEnv}
+import org.apache.spark.rpc.{RpcCallContext, RpcEnv, ThreadSafeRpcEndpoint}
 import org.apache.spark.scheduler.{DirectTaskResult, ResultTask, TaskDescription}
 import org.apache.spark.scheduler.cluster.CoarseGrainedClusterMessages._
 import org.apache.spark.serializer.SerializerInstance
@@ -34,12 +34,14 @@ final class SimulatedExecutor(
 
   @volatile private var isDead = false
 
-  private val endpoint = new RpcEndpoint {
+  private val endpoint = new ThreadSafeRpcEndpoint {
+    private val arrivals = new TaskStream.Reader
+
     override val rpcEnv: RpcEnv = sc.env.rpcEnv
 
     override def receive: PartialFunction[Any, Unit] = {
-      case LaunchTask(data) =>
-        val task = TaskDescription.decode(data.value)
+      case launch: LaunchTask =>
+        val task = TaskDescription.decode(arrivals.unpack(launch).data.value)
         timer.schedule((() => finish(task)): Runnable, millis(), TimeUnit.MILLISECONDS)
       case _ =>
     }

@@ -23,7 +23,7 @@ private class PinnedBackend(scheduler: TaskSchedulerImpl, env: RpcEnv)
     extends CoarseGrainedSchedulerBackend(scheduler, env) {
 
   // Lazy, because the superclass starts the driver's endpoint before this class is initialised.
-  private lazy val endpoints = TrieMap.empty[String, RpcEndpointRef]
+  private lazy val endpoints = TrieMap.empty[String, TaskStream]
 
   private lazy val isReviveQueued = new AtomicBoolean
 
@@ -66,17 +66,23 @@ private class PinnedBackend(scheduler: TaskSchedulerImpl, env: RpcEnv)
           scheduler.asInstanceOf[PinnedScheduler].recordFullHeap(executorId)
           context.reply(true)
       }
-      val usual = exits.orElse(super.receiveAndReply(context))
-      usual.compose[Any] { case message =>
-        message match {
-          case executor: RegisterExecutor =>
-            endpoints.filterInPlace((id, _) => isExecutorActive(id))
-            endpoints(executor.executorId) = executor.executorRef
-          case _ =>
-        }
-        message
+      val usual = super.receiveAndReply(context)
+      val registrations: PartialFunction[Any, Unit] = { case executor: RegisterExecutor =>
+        usual(executor.copy(executorRef = streamTo(executor)))
       }
+      exits.orElse(registrations).orElse(usual)
     }
+  }
+
+  private def streamTo(executor: RegisterExecutor): TaskStream = {
+    val registered = getExecutorIds().toSet
+    for ((id, stream) <- endpoints if !registered(id)) {
+      endpoints -= id
+      stream.close()
+    }
+    val stream = new TaskStream(executor.executorRef, scheduler.sc.conf)
+    endpoints.putIfAbsent(executor.executorId, stream)
+    stream
   }
 
   private def javaOf(executor: RegisterExecutor) =

@@ -41,6 +41,9 @@ trait Pins {
   /** The task will not be launched, because its executors have ended for good. */
   def hasNoExecutor(task: Int, reason: String): Unit = ()
 
+  /** Its result has reached the driver, where it may wait behind other jobs' submissions. */
+  def answered(task: Int): Unit = ()
+
   /** The task could not be launched, or will give no result. Spark does not try it again. */
   def lost(task: Int, reason: String): Unit
 

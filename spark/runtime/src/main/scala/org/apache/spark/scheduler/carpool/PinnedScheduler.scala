@@ -73,7 +73,7 @@ private class PinnedScheduler(context: SparkContext) extends TaskSchedulerImpl(c
   private def isBehind: Boolean = unreadEvents.size > PinnedScheduler.MaxUnreadEvents
 
   private lazy val unreadEvents = FieldUtils
-    .readField(dagScheduler.eventProcessLoop, "eventQueue", true)
+    .readField(dagScheduler.eventProcessLoop, "org$apache$spark$util$EventLoop$$eventQueue", true)
     .asInstanceOf[java.util.Queue[_]]
 
   private def withTasksToStart(nodes: Set[Option[Int]]): Set[Option[Int]] =

@@ -19,8 +19,7 @@ private class PinnedTasks(scheduler: PinnedScheduler, all: TaskSet, val pins: Pi
   private val queues =
     tasks.indices.groupBy(pins.node).view.mapValues(_.to(mutable.Queue)).to(mutable.Map)
 
-  private val binary = InlineBinary.of(tasks.head)
-  private val executorsWithBinary = mutable.Set.empty[String]
+  InlineBinary.putIn(tasks.toSeq)
 
   override def isSchedulable: Boolean = readyAmong(scheduler.offered).hasNext
 
@@ -44,10 +43,7 @@ private class PinnedTasks(scheduler: PinnedScheduler, all: TaskSet, val pins: Pi
     val now = System.currentTimeMillis()
     val launch = next.map { index =>
       val here = TaskLocality.PROCESS_LOCAL
-      CompressedTask.in(
-        prepareLaunchingTask(executorId, host, index, here, false, cpus, resources, now),
-        if (executorsWithBinary.add(executorId)) binary else binary.map(_.withoutPiece)
-      )
+      prepareLaunchingTask(executorId, host, index, here, false, cpus, resources, now)
     }
     (launch, false, next.getOrElse(-1))
   }
@@ -115,6 +111,11 @@ private class PinnedTasks(scheduler: PinnedScheduler, all: TaskSet, val pins: Pi
     val before = runningTasks
     change
     running(pins.node(taskInfos(id).index)) += runningTasks - before
+  }
+
+  override def handleSuccessfulTask(id: Long, result: DirectTaskResult[_]): Unit = {
+    pins.answered(taskInfos(id).index)
+    super.handleSuccessfulTask(id, result)
   }
 
   override def handleFailedTask(id: Long, state: TaskState, reason: TaskFailedReason): Unit = {

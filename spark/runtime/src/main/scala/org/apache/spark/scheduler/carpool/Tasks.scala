@@ -9,6 +9,7 @@ import org.apache.spark.{SparkEnv, TaskContext, TaskState}
 import org.apache.spark.executor.CoarseGrainedExecutorBackend
 import org.apache.spark.memory.MemoryMode
 import org.apache.spark.rpc.RpcCallContext
+import org.apache.spark.scheduler.cluster.CoarseGrainedClusterMessages.LaunchTask
 
 /** What an executor needs of Spark's internals. */
 object Tasks {
@@ -62,6 +63,16 @@ object Tasks {
           override def statusUpdate(task: Long, state: TaskState, data: ByteBuffer): Unit = {
             if (TaskState.isFinished(state)) running.remove(task) else running.add(task)
             super.statusUpdate(task, state, data)
+          }
+
+          private val arrivals = new TaskStream.Reader
+
+          override def receive: PartialFunction[Any, Unit] = {
+            val usual = super.receive
+            val tasks: PartialFunction[Any, Unit] = { case task: LaunchTask =>
+              usual(arrivals.unpack(task))
+            }
+            tasks.orElse(usual)
           }
 
           override def receiveAndReply(call: RpcCallContext): PartialFunction[Any, Unit] =

@@ -88,7 +88,7 @@ class PinnedSchedulerTest {
       Future.successful(Nil)
     }
     InlineBinary.removeQuietly(sc.env)
-    assertTrue(InlineBinary.of(oneTask(0).tasks.head).nonEmpty)
+    InlineBinary.putIn(oneTask(0).tasks.toSeq)
     val other = sc.broadcast("rows")
 
     Seq(binary, other).foreach(_.destroy())
