@@ -81,7 +81,9 @@ public final class NetworkHealth {
     Stream<Reachability> members = pod.members().stream().map(it -> nodes.get(it.node()));
     return pod.isWide()
         && members
-                .filter(it -> it != null && it.isSilent() && it.silentMillis() < MAX_DOUBT_MILLIS)
+                .filter(
+                    it ->
+                        it != null && it.isFallingSilent() && it.silentMillis() < MAX_DOUBT_MILLIS)
                 .count()
             > pod.members().size() / PARTS_OF_A_WIDE_POD;
   }

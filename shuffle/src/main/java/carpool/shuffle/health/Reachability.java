@@ -145,6 +145,11 @@ final class Reachability {
     return beatsWithoutAnswer >= SUSPECT_AFTER_BEATS;
   }
 
+  /** From a beat before it counts as unreachable. */
+  boolean isFallingSilent() {
+    return beatsWithoutAnswer >= SUSPECT_AFTER_BEATS - 1;
+  }
+
   boolean hasEverAnswered() {
     return hasEverAnswered;
   }
