@@ -284,7 +284,13 @@ private[spark] final class StageInputs(
   def candidates(input: Int): Seq[Int] = {
     val best = preferred(input)
     if (largestChunks(input) != null) best
-    else best ++ podContext.nodes.iterator.map(_.id).filterNot(best.contains)
+    else {
+      // Or a wide pod's first node would get every input whose own nodes cannot take it. Those of one
+      // owner still go together, since their rows travel together.
+      val first = if (podContext.pod.isWide) best.headOption.getOrElse(0) else 0
+      val (before, after) = podContext.nodes.splitAt(first % podContext.nodes.size)
+      best ++ (after.iterator ++ before).map(_.id).filterNot(best.contains)
+    }
   }
 
   def firstCandidate(input: Int): Int =
