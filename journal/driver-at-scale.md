@@ -48,7 +48,9 @@ In `SpreadingTest`, a busy pair in a pod with an unrelated dead node made others
 
 `benchmarks/bin/larkspur-stage all-jobs` has 1.8 million inputs under way at once. The driver had held 8 to 9 GB for them, part of it requests for moved tasks.
 A histogram at a quarter of the size showed 23 boxed numbers for each input, its table's name as a string of its own, two copies of each map of chunks, three empty lists, and a list of pairs for each of its four maps.
-The boxes of numbers up to 524,288 are now shared, by a flag of the JVM, and the others are gone. One histogram at the full size then showed 2.87 GB alive, with the simulated executors' tasks. That is 1.6 kB an input.
+The boxes of numbers up to 524,288 are now shared, by a flag of the JVM, and the others are gone. Two histograms at the full size then showed 2.87 and 2.66 GB alive, with the simulated executors' tasks. That is 1.5 kB an input.
+**That run was not taken to its end.** On a host with a load of 80, it had completed 3 jobs when it was stopped after 22 minutes. By then the loop had been deaf for over a second 54 times, and for up to 6.8 s by its own work.
+The longest were in `ReplicaWriters`, `QueuedTaskMover` and the dealing of heirs in `StageInputs`, each of which lists all nodes for every input.
 
 A job is admitted only while its stages' inputs and those of the running jobs, at 1.5 kB each, fit in half of the heap.
 Arrays in place of the objects for each input would save perhaps another half. They would rewrite every class that schedules a task, and were not needed for 3 GB. A fetch still lists its inputs one by one.
@@ -57,3 +59,28 @@ Arrays in place of the objects for each input would save perhaps another half. T
 
 One host cannot give the driver a 150th of a full link, nor 150 executors. **With these changes, does the night on the same 150 machines finish, and how far is it from its limit of 323 s?**
 The prediction, written before the machines started: it finishes in about 500 s, and fewer than 20 nodes are ever set aside.
+
+**The prediction was wrong again, but the storms are gone.** The machines, the billion rows and the limits were as [before](where-the-time-goes.md#the-machines), with an ample page cache. Each figure is from one run.
+
+| | Try 5, before | Try 6 | Try 7 |
+|---|--:|--:|--:|
+| What it had | A silence of 60 s | Codebooks by name, shared lag, the cap | Also the stream, launches together, doubt, and the first indexes |
+| Jobs complete | 4 after 602 s | 12 after 551 s | 14 after 589 s, and 36 after 871 s |
+| Launches | | 10,253 in 9 minutes | 1,154 in 6 minutes |
+| Tasks withdrawn | 1,000 a minute | 14,700 in 160 s | 4,700 in 6 minutes |
+| Times that a daemon did not answer | | 44 in 130 s | None in 6 minutes |
+| A typical task's time, after two to three minutes | | 7.6 s | 0.5 s |
+| GB sent by all machines | 167 | 148 | 229 |
+
+Try 7's changes were not tried one by one, since each try costs about 100 core-hours. These two took 290.
+
+**Four jobs of try 7 had not ended when we stopped it, after 1,340 s.** They were moving, but only on one machine. A node that was set aside as slow had cost 307 map outputs. Their inputs' own nodes could not take them all,
+and the list of other candidates began with the pod's first node for every one. That machine received 11 GB where others got 3, and had 11,400 pulls queued behind its disk. The list now begins at the input's owner. **That change has not been run on the machines.**
+
+**The outputs of try 7 are not verified.** The checksums of 129 of their 130 parts were collected. The driver's machine had the last, and the log of tasks for the timeline, and we released it before noticing that its files had not arrived.
+
+What remains between 871 s and the limit:
+
+- **Nodes are still set aside,** about 60 times in the first six minutes for late tasks, and a few times for a slow network. On machines of one core, the tunnels and the daemon leave little for the executor, so some of that is true. But setting a node aside for its network loses its unreplicated map outputs, which costs far more than waiting would.
+- **The night sent 229 GB, where we had reckoned 126.** When 17 jobs had ended, their shuffles had sent 37 GB for a computed 26, and their outputs' second copies another 37. Without multicast nobody overhears a shuffle, so every replica writer is sent its rows again.
+- **The keepers share their disks with tasks.** Three of the five logged a broken connection to their leader, and one a mismatch of its tree's digest after that. That was not looked into.

@@ -84,6 +84,8 @@ In simulation the copy was launched 728 times in 150 s, and now once (`ExcludedH
 
 ## What stands in the way
 
+[The next two tries](driver-at-scale.md) tested these guesses, and corrected the first.
+
 1. **Executors count as silent when the driver is the slow one.** A ping shares its connection with the tasks' code, of which the driver sent 270 MB in two minutes. Its four RPC threads were mostly in the cipher, and it runs without the optimizing compiler.
    After 4 s of silence a node's whole queue is withdrawn and cut into finer tasks, which are more jobs with more code. Try 5 shows that this is the largest loop, but 60 s is no fix, since a paused executor would then hold its tasks that long.
    Judge an executor against the pod's other pings, as `StragglerDetector` does with tasks. Send a stage's code once, by multicast. Keep one Spark job for a stage, because the end of each is also a message to every executor.
