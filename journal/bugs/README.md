@@ -645,3 +645,4 @@ One page for each bug. [The known issues](../../known-bugs/README.md) say how to
 - [A flipped bit in a window's overflow file gave wrong rows](window-spill-is-not-verified.md)
 - [`insertInto`, `writeTo` and `REPLACE WHERE` did not find a Delta Lake table by its path](writers-do-not-find-a-delta-path.md)
 - [`get` failed although one holder was always within reach](get-fails-between-two-faults.md)
+- [A job failed when its copy of a lake's table was evicted at once](evicted-copy-is-collected-under-its-reader.md)
