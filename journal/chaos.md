@@ -217,7 +217,7 @@ Jars, RDDs, notebooks, a keeper that moves and crews had never met a fault, and 
 | P1, the reference's bytes | Yes | Yes | Yes; the RDDs fold their records in order | Has no files |
 | P2, two intact copies after each grave fault | Yes | Yes | Yes, and the appended table | |
 | P3, every row once | The audit, and row counts | The same | The same; accumulators; one append a run | The audit, and its sums |
-| P4, it completes, even while a fault lasts | Yes | Yes, and the job that needs it | Yes | A session is lost only with its driver; a new one answers |
+| P4, it completes, even while a fault lasts | Yes | Yes, and the job that needs it | Yes | A session is lost only with its node; a new one answers |
 | P5, no map after a blackout | Yes | Held in its reducer | Held at its last line | |
 | P6, without faults | Yes | Yes | Yes | |
 

@@ -64,7 +64,7 @@ The guides of 0.4.0 were shortened, and lost these statements of 0.3.0. All are 
 | Two shards that have the same file are refused | `ShardedLoadsTest.shardsThatShareAFileAreNotCommitted` |
 | A job that takes 10 minutes to plan fails* | `PlanningTimeTest`, which gives the timer a shorter limit and runs no night |
 | What a streaming script leaves running is killed | `StreamTest.aDaemonThatAScriptLeavesBehindIsEndedAndHoldsUpNothing` |
-| So is what a program leaves when it ends well* | `ProgramWritesTest.aRerunJoinsARunningProgramAndItsWholeProcessTreeDiesWithItsDriver` |
+| So is what a program leaves when it ends well* | `ProgramWritesTest.aRerunJoinsARunningProgramAndItsWholeProcessTreeDiesWithItsDaemon` |
 | A streaming job never takes the map outputs of one with another name* | `StreamTest.aJobNeverTakesTheMapOutputsOfOneWithAnotherName` |
 | Another pool's folder is never emptied | `WrongCatalogTest.aNodeRefusesTheFolderOfAnotherPoolOrNode` |
 | A pool file must name racks for all nodes or for none | `RacksTest.racksThatCannotBeTrueAreRefused`, on the reader that `init` and `up` share |

@@ -62,9 +62,17 @@ After that mark, the next driver waits until the old tasks cannot be running, an
 
 It also fails one whose tasks had all finished, if the program had not read their results yet. Reading would run any task whose result is missing. That window is two requests long.
 
+## What it gains
+
+On three nodes of a busy host, a program went on 5 to 7 s after its driver was killed, by the drivers' logs of five kills in `LostDriverProgramsTest`. Its executors then start cold.
+A paused driver costs the 20 s in which its daemon finds it hung as well. One whose node was cut off cost about 25 s, seen once. Nights on 40 nodes were not measured.
+
+`HandoverTest` loses the driver after each call of one program to its daemon in turn, and compares what the program saw and what would be committed with a calm run.
+
 ## What it costs
 
-Each request takes four calls to the daemon in place of two writes to a pipe, and one more for each record. They go through a Unix socket if the daemon is the driver's own. A crew's driver uses TCP.
+Each request takes four calls to the daemon in place of two writes to a pipe, and one more for each record. They go through a Unix socket if the daemon is the driver's own. A crew's driver uses TCP. That cost was not measured.
+A program that has lost its node now fails, or starts again, only once that node has been silent for 22 s.
 
 ## What is not done
 

@@ -114,7 +114,7 @@ A job that kills drivers fails at the third, and the night goes on. A driver tha
 ([journal/deadly-jobs.md](deadly-jobs.md)).
 
 **The pool does not start a program's code a second time**, unless it is `--restartable`. Nor does `run` repeat one that has written and failed, or one that
-completed in the night that is being retried, unless its user says so. A program that loses its node or its driver fails instead, and lists its writes as confirmed or only begun. Each Spark or Hadoop write is entered in the job's record
+completed in the night that is being retried, unless its user says so. A program [outlives its driver](programs-outlive-their-driver.md). One that loses its node fails instead, and lists its writes as confirmed or only begun. Each Spark or Hadoop write is entered in the job's record
 before it starts, by a transaction that succeeds only for the current try. The decision to start another try is a transaction on the same
 record. Carpool cannot see other writes, such as Python's `open()` ([python.md](../docs/python.md#which-writes-carpool-can-see)).
 

@@ -1,5 +1,7 @@
 # Starting a program again after it has written
 
+Since then, programs [outlive their driver](programs-outlive-their-driver.md). What this page says of a lost driver now holds only for a lost node.
+
 ## The problem
 
 A program that loses its node starts again from its first line, and so repeats its writes. We first tried to make that harmless. Each write

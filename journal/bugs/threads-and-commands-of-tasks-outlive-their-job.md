@@ -23,6 +23,6 @@ One that restores its flag, as is often advised, no longer slept and wrote witho
 **Fix.** A job with JVM code has [executors of its own](../program-executors.md), which replaced all of the above. The daemon sends them SIGTERM, gives their commands 10 s, and kills all that has their `ProcessTag`.
 In a shared executor, `ProgramEnd` kills the commands that a Python worker or `pipe` has detached.
 
-**Tests.** `OneExecutorTest.theThreadsTimersAndCommandsOfTasksEndWithTheirJob`, and `ProgramExecutorsTest.noProcessOfAProgramOutlivesItsDriverOrItsDaemon`.
+**Tests.** `OneExecutorTest.theThreadsTimersAndCommandsOfTasksEndWithTheirJob`, and `ProgramExecutorsTest.noProcessOfATaskOutlivesItsDriverOrItsDaemon`.
 
 **Cost.** A program that leaves a command running ends 10 s later. As in Spark, rows that only a later tick of a timer would have sent are not sent: flush them in the task or in a hook.

@@ -73,7 +73,7 @@ class ProgramExecutorsTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"DriverMain", "Daemon"})
-  void noProcessOfAProgramOutlivesItsDriverOrItsDaemon(String victim) throws IOException {
+  void noProcessOfATaskOutlivesItsDriverOrItsDaemon(String victim) throws IOException {
     Path folder = Files.createDirectory(path(victim));
     Path jar = Files.copy(jar("Leftovers"), path("left_by_" + victim + ".jar"));
     var run = inBackground("run", jar, "--", folder, "wait");
