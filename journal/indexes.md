@@ -34,12 +34,15 @@ Stripes for every growing key were not taken: they code less well (5.5 against a
 Two different jobs must have asked within eight days, and the rows that they are sure to shuffle must add up to a third of the index. The same test, among the jobs that lack a column, widens it.
 
 - **A filter counts as selective** unless it only tests for nulls, rejects some values or chooses folders. The catalog knows nothing of a column's values, and four selective jobs must not shuffle a whole table.
-- **One guess is made,** for a job that comes alone: a list of values of a string column lets through their number over 2^bits of the rows, where the bits are those that the load measured for a row.
+- **One guess is made,** for a job that comes alone: a list of values of a string column lets through their number over 2^(bits - 1) of the rows, where the bits are those that the load measured for a row.
   Without it the benchmark's first jobs, which want two of a few kinds of scan, paid for nothing, and the index came only with the sixth job by its key, after 53 MB of separate shuffles.
+  With 2^bits it came with the third job: the kind of scan takes over three bits, but two kinds have most of the rows.
   A whole night makes no such guess, since its jobs can share an exact filter.
 - **Measuring what filtered jobs really sent was rejected.** The index would be founded after their first night, and their second night would then shuffle the whole table in place of reading their own kept runs.
 - **Spare columns.** An index takes all the table's columns if they are at most three times those demanded, so that a new query finds its own. A whole night has shown what it needs, and gets only 1.5 times.
 - **Widening needs no limit in time.** Each step is paid for, and a table has only so many columns.
+
+An index that does not fit on the disks fails no job: `JobRun` falls back to the job's own shuffle, as it did for a shared one.
 
 ## Jobs that may never come back
 
@@ -72,3 +75,8 @@ The eight jobs pay 3.6 MB once, for the rows and columns that none of them wants
 One by one, the second night sends more only for the small tables, which are not kept and so are shuffled by each job. Its first night sends 100 MB of the log by a hash of shipments, before the sort brings in stripes.
 
 **A wrong guess.** The 40 jobs' first night once sent 307 MB before the change, and 401 after it. That was no regression: whether large outputs are copied or written twice follows the tasks' timing, and the old build sent 400 on its next run.
+
+## Not done
+
+- Hot keys: a routing has room for cuts, but none has any, so a job whose key is split reads no index.
+- A task that fails through the job's own error is retried on other nodes, which first copy its runs. One bad cast in a filter above an index sent 127 MB for an index of 60.

@@ -229,13 +229,13 @@ object Indexes {
   }
 
   /**
-   * A column of strings that takes b bits a row has about 2^b common values. That does not hold for one
-   * that takes under a bit, whose values come in runs, nor for numbers, which may be stored as steps. A
-   * test for a single value is often for a rare one.
+   * A column of strings that takes b bits a row has about 2^(b - 1) common values, since its codes are
+   * rounded up. That does not hold for one that takes under a bit, whose values come in runs, nor for
+   * numbers, which may be stored as steps. A test for a single value is often for a rare one.
    */
   private def partInList(table: Snapshot, column: BoundReference, values: Int): Double =
     table.measuredWidths
       .map(_(column.ordinal) * java.lang.Byte.SIZE)
       .filter(bits => bits >= 1 && values > 1 && column.dataType == StringType)
-      .fold(0.0)(bits => (values / math.pow(2, bits)).min(MaxPartInAList))
+      .fold(0.0)(bits => (values / math.pow(2, bits - 1)).min(MaxPartInAList))
 }
