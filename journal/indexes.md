@@ -70,6 +70,7 @@ One run each over 3 million scans, on four nodes at 294 Mbit/s, where every stag
 | Shuffled on the next night | | 38.9 |
 | Jobs 01 to 04, 07, 08, 19 and 20 as one night: all that crossed the link | 65.1 | 68.7 |
 | The same on the next night | 8.4 | 8.1 |
+| The same jobs one by one, on their first and their next night | | 65.5, 9.8 |
 
 The eight jobs pay 3.6 MB once, for the rows and columns that none of them wants. That is the price of an index that serves the next query too.
 One by one, the second night sends more only for the small tables, which are not kept and so are shuffled by each job. Its first night sends 100 MB of the log by a hash of shipments, before the sort brings in stripes.
