@@ -28,6 +28,20 @@ and out of the gap between a scheduler's append and its `run`.
 
 It releases its stage before any job can claim one, and leaves the finished maps as a cancelled job does.
 
+## Measured
+
+The benchmark's 40 jobs over 4M scans, on three nodes of two cores with a link of 60 Mbit/s and `CARPOOL_WARM_UP=0`. It is one run each on a busy host, so the seconds are rough. The 40 outputs after `load --for` equalled DuckDB's.
+
+| | Load: s, CPU s, MB | Night: s, CPU s, MB | Both: s, CPU s, MB |
+|---|--:|--:|--:|
+| a22d72f1 | 42, 82, 122 | 74, 317, 108 | 116, 399, 230 |
+| `load --for` | 86, 233, 205 | 58, 237, 37 | 144, 470, 243 |
+
+The night takes 0.78 of the time and 0.35 of the bytes. **But the load and the night together take 1.24 times as long, where the goal was no longer.** We have not profiled why.
+The likely reasons are that all 40 jobs are planned and probed twice, and that the link's work no longer overlaps any reducer's. The first does not grow with the rows.
+
+A job that was submitted in the middle of an upkeep stopped it, reused all 20 of its maps, and sent 7 kB.
+
 ## Not done
 
 - It covers the whole table, even if jobs read only the last days.

@@ -32,7 +32,7 @@ In a cold night both partners have the rows in their inboxes, and both write the
 | The second writer gets the runs | Because |
 |---|---|
 | If two nights' outputs of all the jobs that read the stage would pay for it | The runs are sent once and serve every later night. A job by itself, at night, counts only its own output of that night |
-| If most of the older runs are on two nodes already | Otherwise the new slice would be copied at night, uncoded |
+| If most of the older runs are on two nodes already, and the rest are no larger than the new slice | Otherwise the new slice would be copied at night, uncoded. Without the second condition, an append of 1.4 MB took 23 s on a link of 8 Mbit/s, seemingly to copy older runs |
 
 Making second runs always was the other option. It doubles the sorting and the disk for stages that feed only small aggregates, and on a pool without pairs it doubles the bytes.
 
@@ -43,4 +43,4 @@ A second fault hid behind the first. The expected output of a job was looked up 
 | Jobs 01, 02, 03, 19, 20, 25 and 26 over 4M scans, on three mirrored pairs at 40 Mbit/s | 18.1 | 0.6 | 123 |
 | One window over 0.8M rows, on the same pairs without multicast | 34.2, of which 17.1 for second writers | under 0.1 | 11.4 |
 
-The second row shows the price. Without multicast the second copy costs more than one night's output, and is repaid on the second night. With no earlier output to go by, the output had been guessed as large as the stage.
+The second row shows the price. At a22d72f1 that `prepare` sent 17.1 MB, and the night 11.5. Without multicast the second copy costs more than one night's output, and is repaid on the second night. With no earlier output to go by, the output had been guessed as large as the stage.

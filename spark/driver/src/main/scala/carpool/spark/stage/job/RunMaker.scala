@@ -76,7 +76,9 @@ private[spark] final class RunMaker(
     val outputBytes =
       RunMaker.NightsServed * options.outputs.map(_.bytes(from.totalBytes.toDouble)).sum
     // New rows go to both nodes that keep the old ones, or the second's runs would be of no use.
-    val hasTwoKeepers = from.keptBytesToSendAgain < from.keptBytes / 2
+    // Copies of old runs cannot be called off, so what those lack must be little beside the new rows.
+    val hasTwoKeepers = from.keptBytesToSendAgain < from.keptBytes / 2 &&
+      from.keptBytesToSendAgain <= from.totalBytes - from.keptBytes
     def pays(isSent: Boolean) = hasTwoKeepers ||
       rows.pays(outputBytes.toLong, Audiences.millisToWrite(outputBytes), isSent)
     def count(bytes: Long): Unit = from.exchange.tally.copyBytes += bytes
