@@ -41,6 +41,9 @@ A script's own code runs in its Python process, which is always new. It reaches 
 Anything unknown ends the JVM, as before. A list of forbidden calls was the other way, and would fail silently for the first one that nobody thought of.
 Only jobs of one `ProcessKind` take turns. Those with Iceberg's or Delta Lake's jars share the loader of those, as they do in executors. A job with any other jar, or in a temporary working folder, gets a JVM of its own.
 
+**A restartable program takes no used JVM.** In `UnusedStagesTest`, a try in a used JVM and its restart in a cold one gave different names to a stage that read a JSON file in place, so it was mapped again.
+The cause was not found. The Hadoop settings and the RDD ids were equal in both, and a restart in a spare process reused the stage. So the rerun of a program that is not restartable may map such a stage again, which costs only time.
+
 While processes come back, no spare is started. Once one has not, the next spare is again prepared during the job.
 
 The eight jobs' next night fell from 222 CPU seconds to 116, of which indexes account for an unknown part. The first job of each kind still pays for a cold JVM, and so does every twentieth.
