@@ -52,3 +52,9 @@ The eight jobs' next night fell from 222 CPU seconds to 116, of which indexes ac
 
 `ShippedFileCache` had a folder for the driver's programs, one for the resident executor and one for the others, so a node could fetch a jar three times. It also passed over files of under 4 MB, and Delta Lake comes in several.
 Now a node has one folder, for files from 256 kB. Four jobs that each shipped Iceberg's jar of 48 MB sent 269 MB on their first night, of which about 120 were the table's copy and shuffles, and 10 MB on the next.
+
+## Why it is off by default
+
+`ChaosWithProgramsTest` found a broken P5. A script's first try began its first stage 2 s after its start, so in a JVM that had been handed on, and its rerun had a new JVM. The stage with its Python function had another name in the two, and its 6 maps ran again.
+Between two new JVMs the name was the same. We have not found what part of the stage's code depends on the JVM's history: `Packer` already renumbers expressions' ids.
+Until that is known, only jobs with `--conf spark.carpool.python.reuseJvm=true` hand on their JVM, and only to each other. The figures above are with that setting.

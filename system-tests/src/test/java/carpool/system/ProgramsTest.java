@@ -127,13 +127,14 @@ class ProgramsTest {
         exec(sys.argv[1])
         """;
     Path script = pool.folder().write("turns.py", text);
+    String reuses = "spark.carpool.python.reuseJvm=true";
     String setsAProperty = "spark._jvm.System.setProperty('mine', 'set')";
     String leavesAProcess = "subprocess.Popen(['sleep', '600'], stdout=subprocess.DEVNULL)";
 
     // With a setting of its own, it takes no process that another test has left.
     List<String> printed =
         Stream.of("pass", setsAProperty, leavesAProcess, "pass")
-            .map(last -> pool.carpool("run", "--conf", "spark.turns=1", script, "--", last))
+            .map(last -> pool.carpool("run", "--conf", reuses, script, "--", last))
             .map(run -> run.succeeds().out())
             .toList();
 
