@@ -13,6 +13,7 @@ import org.apache.spark.sql.SparkSession
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.plans.physical.Partitioning
 import org.apache.spark.sql.execution.SparkPlan
+import org.apache.spark.sql.execution.datasources.v2.MergeRowsExec
 import org.apache.spark.sql.internal.SQLConf
 
 /**
@@ -152,6 +153,8 @@ object PortableStage {
       .isInstanceOf[IndexStage]) && stage.partitioning.nonEmpty && stage.mayBeSampled &&
     !stage.mayReadTheDate && !UserFunctions.areIn(stage) &&
     stage.plan.collectLeaves().forall(_.isInstanceOf[Placeholder]) &&
+    // A MERGE counts its rows in metrics that its commit reads in the program.
+    !stage.plan.exists(_.isInstanceOf[MergeRowsExec]) &&
     !has(needsTheProgram) && !(hasOwnJvmZone && has(mayAskForTheJvmZone))
   }
 
