@@ -1,0 +1,58 @@
+package carpool.system.lake;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import carpool.system.harness.Host;
+import carpool.system.harness.Outcome;
+import carpool.system.harness.TestPool;
+import java.nio.file.Path;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+
+/**
+ * After each step of a random history, a cached table has the rows that its format's own reader
+ * finds. {@code -Dhistory.seed} and {@code -Dhistory.rounds} draw other histories.
+ */
+class TableFormatCacheTest {
+  private static final Path PROGRAM =
+      Host.ROOT.resolve("system-tests/src/test/resources/programs/lake/table_history.py");
+
+  private final TestPool pool = new TestPool("table-format-cache");
+
+  @BeforeAll
+  void start() {
+    pool.up("--nodes", "0,2,0");
+  }
+
+  @AfterAll
+  void stop() {
+    pool.close();
+  }
+
+  @Test
+  void iceberg() {
+    Outcome run = history("iceberg", Iceberg.options("hadoop"), "ice.db.*");
+
+    assertThat(run.out()).contains("delete_by_value", "change_partitions", "expire");
+    assertThat(run.err())
+        .contains("ice.db.t was read in place, and not from the cache: the query samples");
+  }
+
+  @Test
+  void delta() {
+    Outcome run = history("delta", Delta.options(), pool.folder().root().resolve("delta/db/t"));
+
+    assertThat(run.out()).contains("merge", "swap_names", "expire");
+  }
+
+  private Outcome history(String format, Object[] options, Object listed) {
+    Object[] arguments = {
+      format,
+      pool.folder().root().resolve(format),
+      Integer.getInteger("history.seed", 1),
+      Integer.getInteger("history.rounds", 1)
+    };
+    return pool.carpool("run", options, "--cache", listed, PROGRAM, "--", arguments).succeeds();
+  }
+}
