@@ -26,6 +26,7 @@ private class PinnedScheduler(context: SparkContext) extends TaskSchedulerImpl(c
   private val programExecutors = mutable.Map.empty[Option[Int], Int]
 
   def enrol(executorId: String, set: String): Unit = {
+    closed -= executorId // Ids are drawn at random, so an earlier executor may have had this one.
     sets(executorId) = set
     programExecutors.updateWith(PinnedCluster.nodeOf(executorId))(it => Some(it.fold(1)(_ + 1)))
   }

@@ -13,7 +13,7 @@ import org.apache.spark.scheduler._
 import org.apache.spark.storage.BlockManagerMessages.RemoveBroadcast
 import org.apache.spark.storage.BroadcastBlockId
 import org.junit.jupiter.api.{AfterEach, Test}
-import org.junit.jupiter.api.Assertions.{assertEquals, assertTrue}
+import org.junit.jupiter.api.Assertions.{assertEquals, assertFalse, assertTrue}
 
 /** A wide pod whose executors are idle, while each of many jobs waits for one node's rows. */
 class PinnedSchedulerTest {
@@ -59,6 +59,15 @@ class PinnedSchedulerTest {
     readyJobs ++= Seq(7, nodes + 9)
     assertEquals(Set(offers(7).executorId, offers(9).executorId), launchedOn())
     assertTrue(offersToJobs <= 16, s"$offersToJobs offers for two tasks")
+  }
+
+  @Test def anExecutorThatDrawsADismissedOnesIdGetsTasks(): Unit = {
+    val id = PinnedCluster.executorId(Some(0), isResident = false)
+    scheduler.closed += id
+
+    scheduler.enrol(id, "a later set")
+
+    assertFalse(scheduler.closed(id))
   }
 
   @Test def noTaskStartsWhileManyResultsAreUnread(): Unit = {
