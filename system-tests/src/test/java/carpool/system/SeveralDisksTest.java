@@ -233,9 +233,9 @@ class SeveralDisksTest {
   @Test
   @Order(7)
   void aDiskThatFailsWhileItsKeptRunsAreReadIsDropped() {
-    // Runs are kept of tables from 16 MB, once a second job reads them.
+    // Runs are kept of tables from 16 MB. The second job by a key founds an index.
     load(Parcels.table(pool.oracle(), "large", 2_400_000, 0));
-    pool.carpool("run", pool.job("counting", "SELECT count(*) AS n FROM large")).succeeds();
+    runJob("asking", "large");
     runJob("keeping", "large");
     String disk =
         Stream.of("d2/big1", "d3/big1", "d1/big1")
