@@ -150,6 +150,9 @@ class LostDriverProgramsTest {
     awaitAt("mailer", mailing);
     awaitAt("doomed", cancelled);
     long pid = Long.parseLong(Files.readString(gate("doomed").resolve("pid")));
+    // A handle knows when its process began, so a later one with that id does not pass for it.
+    ProcessHandle process = ProcessHandle.of(pid).orElseThrow();
+    assertThat(process.info().commandLine()).isPresent();
 
     signalDriver("KILL");
     pool.carpool("cancel", "doomed").succeeds();
@@ -159,7 +162,7 @@ class LostDriverProgramsTest {
     assertThat(gate("mailer").resolve("sent")).hasContent("7");
     assertThat(notebook.join().succeeds().out()).isEqualTo("[101, 101, 100]\n");
     assertThat(cancelled.join().status()).isNotZero();
-    assertThat(ProcessHandle.of(pid).flatMap(it -> it.info().commandLine())).isEmpty();
+    assertThat(process.info().commandLine()).isEmpty();
     assertThat(pool.tables()).doesNotContain("doomed");
   }
 

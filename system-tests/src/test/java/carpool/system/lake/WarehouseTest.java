@@ -55,8 +55,9 @@ class WarehouseTest {
               .filter(block -> !block.contains("export PATH=") && !block.contains("--archives"))
               .toList();
       commands.forEach(command -> type(pool, team, command));
-      assertThat(pool.report().job("silences").json().findValues("shared_by"))
-          .anyMatch(sharers -> sharers.asInt() == 2);
+      // These tables are too small for an index, so the scripts share the cache and no shuffle.
+      assertThat(pool.report().job("silences").json().findValuesAsText("description"))
+          .anyMatch(stage -> stage.startsWith("_files_lake_"));
       String first = stock(pool, metastore, "db=grid show upstream-2.hql").join().succeeds().out();
       type(pool, team, commands.get(commands.size() - 1).replace("2027-01-03", "2027-01-04"));
       String second = stock(pool, metastore, "db=grid show").join().succeeds().out();
