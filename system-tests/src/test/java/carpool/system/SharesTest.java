@@ -135,7 +135,8 @@ class SharesTest {
         from pyspark.sql import SparkSession, functions as F
         spark = SparkSession.builder.getOrCreate()
         spark.conf.set("spark.sql.shuffle.partitions", 200)
-        latest = spark.table("parcels").groupBy("id").agg(F.max("seal").alias("seal"))
+        # An aggregate's shuffle is taken to be too small for shares, and would need no regrouping.
+        latest = spark.table("parcels").select("id", "seal").repartition("id")
         checksum = F.sum(F.xxhash64("id", "seal") % 1000)
         expected = latest.agg(checksum).first()
         fewer = latest.coalesce(5)
