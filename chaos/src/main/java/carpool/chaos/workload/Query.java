@@ -93,12 +93,15 @@ public record Query(String name, String text, long rows) {
         "sorted", "SELECT id, parcel, seal FROM %s ORDER BY parcel, id".formatted(table), rows);
   }
 
-  /** Its window does not read the seals, which are most of the bytes, so it gets a reply. */
+  /**
+   * Its window does not read the seals, which are most of the bytes, so it gets a reply. Its key is
+   * an expression, or it would read the table's index by parcel instead.
+   */
   static Query numbered(String table, long rows) {
     String text =
         """
         SELECT id, parcel, seal,
-          CASE WHEN row_number() OVER (PARTITION BY parcel ORDER BY id) = id %% %d + 1 THEN 0
+          CASE WHEN row_number() OVER (PARTITION BY -parcel ORDER BY id) = id %% %d + 1 THEN 0
             ELSE raise_error('%s') END AS misplaced
         FROM %s""";
     return new Query("numbered", text.formatted(Ledger.ROWS_A_PARCEL, ALARM, table), rows);
