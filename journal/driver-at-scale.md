@@ -84,3 +84,11 @@ What remains between 871 s and the limit:
 - **Nodes are still set aside,** about 60 times in the first six minutes for late tasks, and a few times for a slow network. On machines of one core, the tunnels and the daemon leave little for the executor, so some of that is true. But setting a node aside for its network loses its unreplicated map outputs, which costs far more than waiting would.
 - **The night sent 229 GB, where we had reckoned 126.** When 17 jobs had ended, their shuffles had sent 37 GB for a computed 26, and their outputs' second copies another 37. Without multicast nobody overhears a shuffle, so every replica writer is sent its rows again.
 - **The keepers share their disks with tasks.** Three of the five logged a broken connection to their leader, and one a mismatch of its tree's digest after that. That was not looked into.
+
+## 150 nodes on one host
+
+One run of the 40 jobs at `--coding 4`, over 30 million rows, on one pod of 20, 100 and 30 nodes that share an executor, 32 cores and a link of 294 Mbit/s. All 40 outputs had DuckDB's rows.
+It took 277 s and 7,600 processor seconds, which is over four times what 15 nodes need. So the cores were 86% busy, and the link a quarter full.
+
+The shuffles sent 2,301 MB for a computed 1,924, which is 1.2 times and not the 1.1 that we want. Uncoded they would have sent 2,680, so coding saved a seventh. Frames' headers were 203 MB of the excess, and pulls 49.
+That points to too few rows for the batches of so wide a pod. Neither a run with more rows nor one at `--coding 1` has been made.

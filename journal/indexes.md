@@ -81,3 +81,16 @@ One by one, the second night sends more only for the small tables, which are not
 
 - Hot keys: a routing has room for cuts, but none has any, so a job whose key is split reads no index.
 - A task that fails through the job's own error is retried on other nodes, which first copy its runs. One bad cast in a filter above an index sent 127 MB for an index of 60.
+
+## The benchmark, against 0.5.0
+
+Three runs of each build in turn, over 30 million rows on 15 nodes at 294 Mbit/s, on a host that did nothing else. The builds were `a22d72f1` and `aa34e78d`. Every output that was checked had DuckDB's rows.
+
+| Medians, with the range of the seconds | 0.5.0 | With indexes | After `load --for` |
+|---|--:|--:|--:|
+| The load | 39.1 s (39.0 to 47.6), 928 MB | 39.7 s (39.1 to 39.8), 928 MB | 87.0 s (78.9 to 93.8), 1,901 MB |
+| The first night | 71.6 s (68.0 to 84.9), 1,080 MB | 75.8 s (74.1 to 77.4), 1,071 MB | 40.0 s (34.9 to 40.9), 244 MB |
+| The next night | 35.5 s (35.0 to 42.4), 326 MB | 34.9 s (33.7 to 34.9), 311 MB | |
+
+`load --for` moves more work into the load than it takes out of the night: together they take 128 s against 111. Its tables had 3% more rows, since no day was held back. One of its nights sent 487 MB, for a cause that we do not know.
+The cold night without keys may be 6% slower, although it takes 4% less processor time.
