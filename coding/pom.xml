@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.carpool</groupId>
     <artifactId>carpool</artifactId>
-    <version>0.6.0</version>
+    <version>0.7.0</version>
   </parent>
   <artifactId>carpool-coding</artifactId>
   <description>Weights, codes, ownership, the split and XOR. No sockets, files, clocks or threads.</description>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.carpool</groupId>
     <artifactId>carpool</artifactId>
-    <version>0.6.0</version>
+    <version>0.7.0</version>
   </parent>
   <artifactId>carpool-local-s3</artifactId>
   <description>For tests only: an S3 server on this machine, and Hadoop's client for it.</description>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.carpool</groupId>
     <artifactId>carpool</artifactId>
-    <version>0.6.0</version>
+    <version>0.7.0</version>
   </parent>
   <artifactId>carpool-shuffle</artifactId>
   <description>Both sides of the shuffle: a stage's coordinator, and each node's map outputs and inbox.</description>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.carpool</groupId>
     <artifactId>carpool</artifactId>
-    <version>0.6.0</version>
+    <version>0.7.0</version>
   </parent>
   <artifactId>carpool-transport</artifactId>
   <description>Frames, multicast, congestion control and calls. Knows nothing of what they carry.</description>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.carpool</groupId>
     <artifactId>carpool-spark</artifactId>
-    <version>0.6.0</version>
+    <version>0.7.0</version>
   </parent>
   <artifactId>carpool-spark-driver</artifactId>
   <description>The pod's driver, and the main classes of all Spark processes.</description>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.carpool</groupId>
     <artifactId>carpool-spark</artifactId>
-    <version>0.6.0</version>
+    <version>0.7.0</version>
   </parent>
   <artifactId>carpool-spark-load</artifactId>
   <description>Reading source files into the pool's tables.</description>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.carpool</groupId>
     <artifactId>carpool-spark</artifactId>
-    <version>0.6.0</version>
+    <version>0.7.0</version>
   </parent>
   <artifactId>carpool-spark-programs</artifactId>
   <description>PySpark scripts, jars, notebooks and SQL scripts on a lake.</description>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.carpool</groupId>
     <artifactId>carpool-spark</artifactId>
-    <version>0.6.0</version>
+    <version>0.7.0</version>
   </parent>
   <artifactId>carpool-spark-runtime</artifactId>
   <description>What every Spark process of a pool needs: settings, security, Hadoop's file systems and the task scheduler.</description>
