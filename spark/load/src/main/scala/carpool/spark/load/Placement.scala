@@ -86,6 +86,20 @@ object Placement {
       new Storage(members, pairs.asJava, hosts, tableBytes)
     }
 
+    /**
+     * Of every node that a layout can name. A partner that is down or silent has the same chunks as
+     * the one that is up, and is taken to have as much room.
+     */
+    private lazy val freeBytes: java.util.Map[Integer, java.lang.Long] = {
+      val known = rooms.map(room => Int.box(room.node.id) -> Long.box(room.freeBytes)).toMap
+      val ofPartners = for {
+        partners <- pairs.map(_.nodes.asScala)
+        free <- partners.flatMap(known.get)
+        node <- partners
+      } yield node -> free
+      (ofPartners.toMap ++ known).asJava
+    }
+
     /** A layout whose holders all have room, or the reason why there is none. */
     def fit(copies: Option[Int], code: CodeRequest): Either[String, Layout] =
       layoutFor(copies, code).flatMap { layout =>
@@ -102,9 +116,8 @@ object Placement {
       }
 
     private def layoutFor(copies: Option[Int], code: CodeRequest): Either[String, Layout] = {
-      val free = rooms.map(room => Int.box(room.node.id) -> Long.box(room.freeBytes)).toMap.asJava
       def best =
-        try Some(copies.fold(storage.unplanned(free))(storage.withCopies))
+        try Some(copies.fold(storage.unplanned(freeBytes))(storage.withCopies))
         catch { case _: IllegalArgumentException => None } // The pod is too wide for any code.
       def nodes = Units.counted(rooms.size, "node")
       code.family match {

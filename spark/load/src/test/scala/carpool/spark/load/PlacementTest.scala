@@ -59,6 +59,23 @@ class PlacementTest {
     assertEquals(2 to 7, holders(all.updated(0, rooms(1, 0).head)))
   }
 
+  @Test def aWidePodChoosesTheMirroredCodeWhicheverNodesAreDown(): Unit = {
+    val all = rooms(52, 1000 * MB)
+    val codes = Seq(CodeRequest(), CodeRequest(isPlanned = true), Mirrored)
+    for (code <- codes; down <- Seq(Set(0), Set(51), Set(3, 8, 20))) {
+      val up = all.filterNot(room => down(room.node.id))
+      val layout = Placement.choose(None, 100 * MB, up, code, pairsOf(all))
+
+      assertEquals(Family.MIRRORED, layout.family)
+      assertEquals(0 until 52, layout.members.asScala.map(_.node).toSeq.sorted)
+    }
+  }
+
+  @Test def aWidePodWithANodeDownTakesFewerCopiesIfItsDisksAreNearlyFull(): Unit = {
+    val all = rooms(52, 10 * MB)
+    assertEquals(2, Placement.choose(None, 100 * MB, all.drop(1), pairs = pairsOf(all)).r)
+  }
+
   @Test def aFullNodeIsLeftOut(): Unit = {
     val oneFull = rooms(6, 1000 * MB).updated(0, rooms(1, 0).head)
     val layout = Placement.choose(None, 100 * MB, oneFull)
