@@ -88,8 +88,28 @@ BUGS = [
         test="KeptRunsTest", method="aJobOnAnUnchangedTableMapsNoChunk"),
     PlantedBug(
         "kept-slice-is-not-read", "other rows than DuckDB's", "KeptPartitions",
-        "KeptSlices(family, stage, slices)", "KeptSlices(family, stage, slices.diff(slices.find(_._2.isEmpty).toSeq))",
+        "stage, slices)", "stage, slices.diff(slices.find(_._2.isEmpty).toSeq))",
         test="KeptRunsTest", method="aJobOnAnUnchangedTableMapsNoChunk"),
+    PlantedBug(
+        "slice-gets-the-inputs-of-another", "a shuffle has other chunks than the slices", "KeptStage",
+        "reused.isEmpty && places.size == whole.count", "reused.isEmpty",
+        test="WrongRunsTest", method="aFilteredJobThatJoinsAllSlicesLosesNoDay"),
+    PlantedBug(
+        "run-lacks-rows", "the runs of a share have", "RunCutter",
+        "else buffers.head.add(batch)", "else buffers.head.add(batch, Array.range(1, batch.numRows), batch.numRows - 1)",
+        test="WrongRunsTest", method="againReusesNoSliceThatItsFilterCutsThrough"),
+    PlantedBug(
+        "rows-of-an-index-are-not-counted", "other rows than DuckDB's", "RunTable",
+        "listed == rows ||", "listed <= rows ||",
+        test="WrongRunsTest", method="anIndexThatLacksRowsIsGivenUpBeforeItIsRead"),
+    PlantedBug(
+        "again-reuses-a-slice", "expected: <0> but was: <2>", "RunSearch",
+        "if (options.mayReuse) reusing", "if (options.mayReuse || wholeTable.nonEmpty) reusing",
+        test="WrongRunsTest", method="againReusesNoSliceThatItsFilterCutsThrough"),
+    PlantedBug(
+        "runs-that-were-given-up-keep-their-name", "other rows than DuckDB's", "FamilyNames",
+        "generation == Generations.FIRST", "generation != null",
+        test="WrongRunsTest", method="againGivesUpAWrongRunOfANodeThatMissedIt"),
     PlantedBug(
         "reply-is-attached-to-the-wrong-row", "a reply does not match", "AttachExec",
         "number == rowsRead - 1", "(number - 1).max(0) == rowsRead - 1",

@@ -21,6 +21,7 @@ import carpool.metadata.common.UnavailableException;
 import carpool.metadata.common.UserError;
 import carpool.metadata.common.ZnodePaths;
 import carpool.metadata.index.IndexRegister;
+import carpool.metadata.index.RunGenerations;
 import carpool.metadata.jobs.JobStore;
 import carpool.metadata.journal.Journal;
 import carpool.metadata.membership.Membership;
@@ -79,6 +80,7 @@ public final class Pool implements Closeable {
   private final PoolSpecStore specStore;
   private final StandIns standIns;
   private final IndexRegister indexes;
+  private final RunGenerations runGenerations;
 
   Pool(KnownSpec spec, PoolSecret secret, Session session) {
     this.spec = spec;
@@ -103,6 +105,7 @@ public final class Pool implements Closeable {
     specStore = new PoolSpecStore(session, documents, watches, spec);
     standIns = new StandIns(documents);
     indexes = new IndexRegister(session, documents);
+    runGenerations = new RunGenerations(session, documents);
     holdings = new BlobReferences(session, documents, store, tables, snapshots);
   }
 
@@ -179,6 +182,10 @@ public final class Pool implements Closeable {
 
   public IndexRegister indexes() {
     return indexes;
+  }
+
+  public RunGenerations runGenerations() {
+    return runGenerations;
   }
 
   public QueueStore queues() {

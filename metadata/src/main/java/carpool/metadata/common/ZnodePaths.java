@@ -27,6 +27,9 @@ public final class ZnodePaths {
   /** By table: its indexes, and the demands of the last days. */
   public static final String INDEXES = "/indexes";
 
+  /** By family: see {@link carpool.metadata.index.RunGenerations}. */
+  public static final String RUN_GENERATIONS = "/run-generations";
+
   /** By a random id: a {@link TableSnapshot}. */
   public static final String SNAPSHOTS = "/snapshots";
 
@@ -208,6 +211,7 @@ public final class ZnodePaths {
           SHARDED_LOADS,
           SHARDS,
           INDEXES,
+          RUN_GENERATIONS,
           STAMPS);
 
   private ZnodePaths() {}

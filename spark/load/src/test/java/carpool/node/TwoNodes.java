@@ -1,5 +1,7 @@
 package carpool.node;
 
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
+
 import carpool.link.PoolSecret;
 import carpool.metadata.Pool;
 import carpool.metadata.spec.NodeSpec;
@@ -21,6 +23,7 @@ import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.TimeUnit;
 import org.apache.curator.framework.CuratorFramework;
+import org.junit.jupiter.api.function.Executable;
 
 /** Two real nodes in this JVM, without children, and a client whose session can be expired. */
 public final class TwoNodes implements AutoCloseable {
@@ -59,8 +62,13 @@ public final class TwoNodes implements AutoCloseable {
 
   /** Stops a node that is no keeper. Returns once it has joined again, with an empty disk. */
   public void replaceNode(int id) throws Exception {
+    restartNode(id, () -> Folders.delete(Path.of(specOf(id).dir())));
+  }
+
+  /** Stops a node that is no keeper, and changes its disk. Returns once it has joined again. */
+  public void restartNode(int id, Executable whileStopped) throws Exception {
     running.remove(id).close();
-    Folders.delete(Path.of(specOf(id).dir()));
+    assertDoesNotThrow(whileStopped);
     serve(id).join();
   }
 

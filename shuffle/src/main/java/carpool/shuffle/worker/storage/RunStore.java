@@ -48,7 +48,8 @@ public final class RunStore implements DiskCache {
   public static final String FOLDER = "runs";
 
   private static final Logger LOG = LoggerFactory.getLogger(RunStore.class);
-  private static final Pattern FILE_NAME = Pattern.compile("(\\d{1,9}-){2}(\\p{XDigit}{32}-?){5}");
+  private static final Pattern FILE_NAME =
+      Pattern.compile("(\\d{1,9}-){2}\\d{1,18}-(\\p{XDigit}{32}-?){5}");
 
   private static final class Entry {
     final KeptRun run;
@@ -101,12 +102,13 @@ public final class RunStore implements DiskCache {
 
   /** Of the run's file, within the folder of the stages on its disk. */
   public static String pathOf(Digest family, KeptRun run) {
-    return "%s/%s/%d-%d-%s-%s-%s-%s-%s"
+    return "%s/%s/%d-%d-%d-%s-%s-%s-%s-%s"
         .formatted(
             FOLDER,
             family.hex(),
             Messages.unsigned(run.getKey().getPartition()),
             Messages.unsigned(run.getChunks()),
+            Messages.length(run.getRows()),
             Messages.digest(run.getKey().getSlice()).hex(),
             Messages.digest(run.getFirstChunk()).hex(),
             Messages.digest(run.getStage()).hex(),
@@ -117,18 +119,19 @@ public final class RunStore implements DiskCache {
   private static KeptRun runOf(Path file) throws IOException {
     String name = file.getFileName().toString();
     String[] fields = name.split("-");
-    if (!FILE_NAME.matcher(name).matches() || fields.length != 7) {
+    if (!FILE_NAME.matcher(name).matches() || fields.length != 8) {
       throw new MalformedException("it is not named as a run is");
     }
     if (Files.size(file) == 0) {
       throw new MalformedException("it is empty, as after a power cut");
     }
     List<ByteString> digests =
-        Stream.of(fields).skip(2).map(Digest::parse).map(Messages::bytes).toList();
+        Stream.of(fields).skip(3).map(Digest::parse).map(Messages::bytes).toList();
     return KeptRun.newBuilder()
         .setKey(
             RunKey.newBuilder().setPartition(Integer.parseInt(fields[0])).setSlice(digests.get(0)))
         .setChunks(Integer.parseInt(fields[1]))
+        .setRows(Long.parseLong(fields[2]))
         .setFirstChunk(digests.get(1))
         .setStage(digests.get(2))
         .setShuffle(digests.get(3))

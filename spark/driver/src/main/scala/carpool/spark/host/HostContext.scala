@@ -7,7 +7,7 @@ import java.nio.file.Path
 
 import carpool.metadata.Pool
 import carpool.metadata.catalog.Table
-import carpool.metadata.index.TableIndex
+import carpool.metadata.index.{RunGenerations, TableIndex}
 import carpool.metadata.journal.Attempt
 import carpool.metadata.spec.PoolSpec
 import carpool.node.process.ExecutorOrders.Status
@@ -40,6 +40,8 @@ trait HostContext extends StageContext {
   final override def spec: PoolSpec = pool.spec
 
   final override def latestTable(name: String): Option[Table] = pool.catalog.table(name).toScala
+
+  final override def runGenerations: RunGenerations = pool.runGenerations
 
   final override def noteIndexSize(index: TableIndex, bytes: Long): Unit =
     pool.indexes.noteSize(index, bytes)

@@ -48,10 +48,11 @@ private[night] final class NightIndexes(pool: Pool) extends Logging {
       }
   }
 
-  def tidy(): Unit = pool.indexes.tidy(
-    () => pool.catalog.tables.asScala.map(_.name).toSet.asJava,
-    System.currentTimeMillis
-  )
+  def tidy(): Unit = {
+    val nowMillis = System.currentTimeMillis
+    pool.indexes.tidy(() => pool.catalog.tables.asScala.map(_.name).toSet.asJava, nowMillis)
+    pool.runGenerations.tidy(nowMillis)
+  }
 
   private def asked(night: Night)(ask: => java.util.List[TableIndex]): Seq[TableIndex] =
     try if (night.share && KeptStage.isOn) ask.asScala.toSeq else Nil

@@ -373,6 +373,7 @@ private[spark] object NightRunner {
   /** A job that is started afresh, by `--again` or after its rows were found to differ, has a new salt. */
   private def keepingOf(night: Night, job: String, decisions: Decisions) = KeptStage.Options(
     scope = if (night.share) "" else job,
-    mayReuse = !night.again && !decisions.salt.startsWith(night.id)
+    mayReuse = !night.again && !decisions.salt.startsWith(night.id),
+    salt = decisions.salt
   )
 }

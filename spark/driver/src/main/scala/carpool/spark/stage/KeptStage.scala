@@ -6,13 +6,10 @@ import scala.jdk.CollectionConverters._
 import scala.jdk.OptionConverters._
 
 import carpool.link.{Digest, Meter}
-import carpool.metadata.catalog.Table
 import carpool.metadata.common.Variable
 import carpool.metadata.index.IndexPolicy
-import carpool.shuffle.protocol.{KeptRun, Messages}
 import carpool.spark.kept._
 import carpool.spark.plan.{ByList, ByStripes, ChunkScan, IndexStage, RunOrder, Stage}
-import carpool.spark.runs.Slice
 import carpool.spark.stage.context.StageContext
 import carpool.spark.task.RowsBroadcast
 import org.apache.spark.sql.catalyst.expressions.InSet
@@ -28,18 +25,18 @@ import org.apache.spark.sql.execution.FilterExec
  *
  * @param name of the data of a shuffle of the whole stage
  * @param whole the stage, bound to all its chunks
- * @param places in the table, of the chunks that `parts` cover
+ * @param family its name in any generation
  */
 private[stage] final class KeptStage private (
     podContext: StageContext,
     name: Digest,
     whole: StageInputs,
-    places: IndexedSeq[Int],
     val family: Digest,
     val sortedBy: Seq[Int],
-    val parts: IndexedSeq[SliceCover.Part],
-    val directory: RunDirectory
+    val cover: RunSearch.Cover
 ) {
+  import cover.{directory, parts, places}
+
   private val stage = whole.stage
   private val reused = parts.filter(_.isKept).map(_.slice)
   private val runsOf = directory.runsOf(reused)
@@ -81,7 +78,7 @@ private[stage] final class KeptStage private (
 
   /** The name and the inputs of tonight's shuffle, which has the slices that are not kept. */
   def fresh: Future[(Digest, StageInputs)] =
-    if (reused.isEmpty) Future.successful(name -> whole)
+    if (reused.isEmpty && places.size == whole.count) Future.successful(name -> whole)
     else only(parts.indices.filterNot(parts(_).isKept).to(BitSet), 0 until stage.partitions)
 
   /** The same for a shuffle of these slices, by their positions, for at least these partitions. */
@@ -102,7 +99,6 @@ private[stage] final class KeptStage private (
         stage.withPlan(id.fold(rows)(it => FilterExec(InSet(it, partitions.toSet[Any]), rows)))
       }
       val inputs = whole.rebound(part, destinations)
-      require(inputs.count == wanted.size.max(1), s"'$stage' has not one input for each chunk")
       val own = partitions.foldLeft(Digest.hasher.putDigest(name).putDigest(part.id))(_.putLong(_))
       inputs.shares.qualify(own.finish) -> inputs
     }
@@ -114,19 +110,18 @@ private[spark] object KeptStage {
    * How a job's stages may use kept runs.
    *
    * @param scope stages with different ones share no runs
-   * @param mayReuse if false, the stage deletes the runs that it would have used, and makes new ones
+   * @param mayReuse if false, the stage gives up the runs of its chunks, and makes new ones
+   * @param salt stages with the same one give up a run only once between them
    * @param oneOff present if its job may not be worth any new runs
    * @param isSorted whether a program, whose later stages are not known yet, has asked for sorted runs
    */
   final case class Options(
       scope: String,
       mayReuse: Boolean,
+      salt: String = "",
       oneOff: Option[OneOff] = None,
       isSorted: Boolean = false
   )
-
-  /** Slices are joined until their runs have about so many rows. */
-  private val MinRunRows = 256
 
   def isOn: Boolean = !Variable.CARPOOL_KEEP_RUNS.value.toScala.contains("0")
 
@@ -164,52 +159,21 @@ private[spark] object KeptStage {
     if (!isCandidate(stage) || !hasAnInputForEachChunk || whyNot(stage, options).nonEmpty)
       Future.successful(None)
     else {
-      val Options(scope, mayReuse, _, isSorted) =
-        options.keeping.getOrElse(Options("", mayReuse = true))
+      val keeping = options.keeping.getOrElse(Options("", mayReuse = true))
       val sortedBy =
-        if (isSorted) new RunOrder(stage).columns else KeptStage.sortedBy(stage, options.readers)
+        if (keeping.isSorted) new RunOrder(stage).columns
+        else KeptStage.sortedBy(stage, options.readers)
       for {
         family <- podContext.background(
-          Family.of(stage, whole.bound.router, whole.fetched, sortedBy, scope)
+          Family.of(stage, whole.bound.router, whole.fetched, sortedBy, keeping.scope)
         )
         _ = freezeRouting(podContext, whole)
-        unfinished <- podContext.background(podContext.stageJournal.stages())
-        directory = new RunDirectory(podContext.pod, family.id, control)
-        isIgnored = (run: KeptRun) =>
-          run.getKey.getPartition >= stage.partitions || isOfAnEarlierTry(stage, unfinished)(run)
-        _ <- directory.load(run => mayReuse && isIgnored(run))
-        listed = directory.slices
-        unwanted <- podContext.background {
-          listed.filter(hasLeftTheTable(podContext, stage)) ++
-            (if (mayReuse) Nil else SliceCover.usable(family.chunks, listed))
-        }
-        _ <- directory.drop(unwanted)
-        // The other partitions of such a slice are shuffled again when they are first asked for.
-        common = directory.slices.filter(2 * directory.partitionsWith(_) >= stage.partitions)
-        (places, chunks) <- podContext.background(chunksToCover(stage, family, common))
-        parts <- podContext.background(
-          SliceCover.of(chunks, common, MinRunRows.toLong * stage.partitions)
-        )
+        found <- new RunSearch(podContext, stage, family, control).cover(keeping)
         // It reads the whole directory, which nothing else uses yet.
         kept <- podContext.background(
-          new KeptStage(podContext, name, whole, places, family.id, sortedBy, parts, directory)
+          new KeptStage(podContext, name, whole, family.id, sortedBy, found)
         )
       } yield Some(kept)
-    }
-  }
-
-  /**
-   * The stage's chunks, with their places in the table. A job that reads only some folders of an index
-   * also takes the rest of any kept slice that it needs a part of, and drops those rows by its filter.
-   */
-  private def chunksToCover(stage: Stage, family: Family, kept: Seq[Slice]) = {
-    val own = stage.scans.head.snapshot.places
-    stage match {
-      case index: IndexStage if index.mayHaveOtherChunks && kept.nonEmpty =>
-        val all = Family.allChunksOf(index)
-        val places = SliceCover.withWholeSlices(all, own, kept).toIndexedSeq
-        places -> places.map(all)
-      case _ => own.toIndexedSeq -> family.chunks
     }
   }
 
@@ -224,24 +188,4 @@ private[spark] object KeptStage {
         podContext.background(podContext.freezeCuts(stage.index))
       case _ =>
     }
-
-  /**
-   * An earlier try of this very stage has left its map outputs, and the runs of only some partitions.
-   * Without those runs this try arrives at the same shuffle, and maps nothing again.
-   */
-  private def isOfAnEarlierTry(stage: Stage, unfinished: Set[Digest])(run: KeptRun) =
-    Messages.digest(run.getStage) == stage.id && unfinished(Messages.digest(run.getShuffle))
-
-  /**
-   * Jobs with other filters on partition columns share the family, so a slice that this stage cannot use
-   * may serve one of them. It stays until it expires, unless its first chunk has left the table. A chunk
-   * that the stage's snapshot lacks may instead have been appended since. The test may block.
-   */
-  private def hasLeftTheTable(podContext: StageContext, stage: Stage): Slice => Boolean = {
-    def chunksOf(table: Table) = table.chunks.asScala.map(_.digest).toSet
-    val asRead = stage.scans.head.snapshot.table
-    val inSnapshot = chunksOf(asRead)
-    lazy val inLatest = podContext.latestTable(asRead.name).map(chunksOf)
-    slice => !inSnapshot(slice.firstChunk) && !inLatest.exists(_(slice.firstChunk))
-  }
 }

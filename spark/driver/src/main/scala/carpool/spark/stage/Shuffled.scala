@@ -21,6 +21,7 @@ import carpool.spark.task.PartitionSource
  * partition, while the exchange knows only shares.
  *
  * @param exchange tonight's shuffle. It lacks the rows that `kept` has from earlier nights.
+ * @param chunksByInput the digests of the chunks that each input of `exchange` has mapped
  * @param jobs how many read it
  * @param sortedFor gives the columns by which a reader gets its partitions sorted
  * @param hasSharesByPartner false if partners have shares in common
@@ -30,6 +31,7 @@ import carpool.spark.task.PartitionSource
  */
 private[spark] final case class Shuffled(
     exchange: Shuffle,
+    chunksByInput: IndexedSeq[Seq[Digest]],
     shares: Shares,
     codebook: Option[Codebook],
     jobs: Int,
@@ -85,7 +87,7 @@ private[spark] final case class Shuffled(
 
   /** With the stage's id, these determine its rows, however many of them were kept. */
   def contents: Seq[Digest] =
-    kept.fold(exchange.acceptedChecksums.asScala.toSeq)(it => Seq(it.family))
+    kept.fold(exchange.acceptedChecksums.asScala.toSeq)(it => Seq(it.name))
 
   def contentsDigest: Digest = contents.foldLeft(Digest.hasher())(_.putDigest(_)).finish()
 
@@ -226,6 +228,7 @@ private[spark] final case class Shuffled(
 
   /** Its exchange, as a source of the slices that have no kept runs. */
   def ofSlices: KeptPartitions.Shuffle = new KeptPartitions.Shuffle {
+    override def chunksByInput: IndexedSeq[Seq[Digest]] = Shuffled.this.chunksByInput
     override def spec(partition: Int): PartitionSpec = Shuffled.this.spec(partition)
     override def deliver(node: Int, partitions: Seq[Int]): Future[Unit] =
       deliverShares(node, partitions).asScala.map(_ => ())(ExecutionContext.parasitic)

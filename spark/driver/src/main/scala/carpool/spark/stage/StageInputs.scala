@@ -93,7 +93,8 @@ private[spark] final class StageInputs(
     stage.joined.distinctBy(_.id).map(earlier).filter(_.isOnEveryNode)
 
   private val results = keeping.filter(_ => KeptStage.isOn).map { options =>
-    options -> new Results(stage, fetched, sourcesByStage(_)(_), options.scope)
+    val named = FamilyNames.ofResults(podContext, options) _
+    options -> new Results(stage, fetched, sourcesByStage(_)(_), options.scope, named)
   }
 
   val bound: Stage.Bound = stage.bind(new Binder {
@@ -262,6 +263,8 @@ private[spark] final class StageInputs(
   }
 
   private def chunksOf(input: Int) = reads(input).collect { case ChunkSource(f) => chunks(f) }
+
+  val chunksByInput: IndexedSeq[Seq[Digest]] = reads.indices.map(chunksOf(_).map(_.file.digest))
 
   /** The batch of each chunk that it reads, as the pod's holders of the chunk. */
   def batchesOf(input: Int): Seq[Seq[Int]] =

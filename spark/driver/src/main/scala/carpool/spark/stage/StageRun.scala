@@ -118,11 +118,12 @@ private[spark] final class StageRun(
     }
     val partitions = new KeptPartitions(
       podContext.pod,
-      found.directory,
+      found.cover.directory,
       found.family,
       stage.id,
       found.sortedBy,
-      found.parts,
+      found.cover.chunks,
+      found.cover.parts,
       stage.partitions,
       done.ofSlices,
       (slices, lacking) => {
@@ -258,6 +259,7 @@ private[spark] final class StageRun(
       val written = stageOptions.outputs.collect { case ExpectedOutput.AsLastTime(it) => it }.sum
       Shuffled(
         started,
+        inputs.chunksByInput,
         shares,
         codebook,
         stageOptions.jobs.size,
@@ -315,7 +317,7 @@ private[spark] final class StageRun(
   def storedAs: Seq[Digest] = shuffle.map(_.id).toSeq ++ remakes.flatMap(_.storedAs)
 
   /** What the nodes must not evict while it has users. */
-  def inUse: Seq[Digest] = storedAs ++ kept.map(_.family)
+  def inUse: Seq[Digest] = storedAs ++ kept.map(_.cover.directory.family)
 
   def printout: Option[Printout] = prepared.value.flatMap(_.toOption).map(_._2.printout)
 

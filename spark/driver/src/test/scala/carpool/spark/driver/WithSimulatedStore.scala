@@ -17,6 +17,7 @@ private final class WithSimulatedStore(real: PodContext) extends StageContext {
   override def background[T](body: => T) = real.background(body)
   override def every(millis: Long)(body: => Unit): Unit = real.every(millis)(body)
   override def latestTable(name: String): Option[Table] = real.latestTable(name)
+  override def runGenerations = real.runGenerations
   override def podId = real.podId
   override def spec = real.spec
   override def nodes = real.nodes

@@ -20,7 +20,7 @@ import org.apache.spark.scheduler.carpool.Tasks
  * @param folder does not exist yet
  * @param names of the files, one for each of the cutter's outputs
  * @param openBlocks gives the stream and its length
- * @param onFinished is told the path and the digest of each file, by output, before any task reads it
+ * @param onFinished is told each file's output, path, digest and rows, before any task reads it
  */
 private final class Division(
     folder: Path,
@@ -28,7 +28,7 @@ private final class Division(
     fields: Int,
     cutter: RunCutter,
     openBlocks: () => (InputStream, Long),
-    onFinished: (Int, Path, Digest) => Unit = (_, _, _) => (),
+    onFinished: (Int, Path, Digest, Long) => Unit = (_, _, _, _) => (),
     maxRunBytes: Long = Division.MaxRunBytes
 ) {
   import Division._
@@ -46,6 +46,7 @@ private final class Division(
   private val files = names.indices.map(it => new RunFileWriter(pathOf(it), names(it)))
   private var rangesTaken = 0
   private var rangesWritten = 0
+  private var rowsDecoded = 0L
   private var isFinished = false
   @volatile private var discarded = false
 
@@ -90,12 +91,13 @@ private final class Division(
   private def divideNextRange(memoryBytes: Long): Unit =
     for ((number, blocks) <- takeRange((memoryBytes / expansion).min(MaxRangeBytes).toInt.max(1))) {
       var runs = 0
-      val usedBytes = cutter.cut(blocks, memoryBytes) { (output, run) =>
+      val decoded = cutter.cut(blocks, memoryBytes) { (output, run) =>
         files(output).append(number -> runs, run)
         runs += 1
       }
-      if (blocks.nonEmpty) expansion = Slack * (RangeCopies + usedBytes.toDouble / blocks.length)
-      if (isLastToEnd()) finish()
+      if (blocks.nonEmpty)
+        expansion = Slack * (RangeCopies + decoded.bytes.toDouble / blocks.length)
+      if (isLastToEnd(decoded.rows)) finish()
     }
 
   private def open(): Unit = whileReading {
@@ -126,14 +128,18 @@ private final class Division(
     }
   }
 
-  private def isLastToEnd(): Boolean = synchronized {
+  private def isLastToEnd(rows: Long): Boolean = synchronized {
+    rowsDecoded += rows
     rangesWritten += 1
     isAllTaken && rangesWritten == rangesTaken
   }
 
   private def finish(): Unit = {
+    val (sent, written) = (synchronized(rowsDecoded), files.map(_.rows).sum)
+    if (written != sent && !discarded)
+      throw new IllegalStateException(s"the runs of a share have $written of its $sent rows")
     for ((file, output) <- files.zipWithIndex if !discarded)
-      onFinished(output, file.path, file.finish())
+      onFinished(output, file.path, file.finish(), file.rows)
     synchronized {
       isFinished = true
       notifyAll()

@@ -88,11 +88,14 @@ private final class Divisions(node: RunHost) extends Logging {
       val in = node.exchange.open(spec.share, inputs.start, inputs.end)
       in -> in.totalBytes
     }
-    def keep(output: Int, file: Path, digest: Digest): Unit = for ((slices, slice) <- kept) {
+    def keep(output: Int, file: Path, digest: Digest, rows: Long): Unit = for (
+      (slices, slice) <- kept
+    ) {
       val run = KeptRun.newBuilder
         .setKey(slice.keyIn(partitions(output)))
         .setFirstChunk(Messages.bytes(slice.firstChunk))
         .setChunks(slice.chunks)
+        .setRows(rows)
         .setStage(Messages.bytes(slices.stage))
         .setShuffle(Messages.bytes(spec.share.stage))
         .setDigest(Messages.bytes(digest))

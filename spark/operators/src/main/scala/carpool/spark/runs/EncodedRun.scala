@@ -20,6 +20,7 @@ import org.apache.spark.sql.types.StructType
  */
 private final class EncodedRun(
     val seed: Long,
+    val rows: Long,
     val parts: Seq[Seq[Array[Byte]]],
     val stripe: Option[StripeRun]
 )
@@ -75,7 +76,7 @@ private object EncodedRun {
             CheckedRecords.frame(place(seed, part, parts(part).size), bytes, 0, bytes.length)
       }
       val rows = Using.resource(new PartitionedEncoder(schema, 1, sink))(encode(_, stripe))
-      new EncodedRun(seed, parts.map(_.toSeq), stripe.map(StripeRun(_, rows, hasher.finish)))
+      new EncodedRun(seed, rows, parts.map(_.toSeq), stripe.map(StripeRun(_, rows, hasher.finish)))
     }
 
     /** Takes the rows up to the stripe's end, and returns how many they were. */

@@ -35,11 +35,12 @@ private final class RunCutter(
    * have several stripes.
    *
    * @param emit is given an output, and its runs in order
-   * @return how much memory all the rows took
    */
-  def cut(blocks: Array[Byte], memoryBytes: Long)(emit: (Int, EncodedRun) => Unit): Long = {
+  def cut(blocks: Array[Byte], memoryBytes: Long)(
+      emit: (Int, EncodedRun) => Unit
+  ): RunCutter.Decoded = {
     val buffers = IndexedSeq.fill(outputs)(new PageBuffer(schema))
-    var totalBytes = 0L
+    var totalBytes, totalRows = 0L
     def flush(): Unit = for ((buffer, output) <- buffers.zipWithIndex if buffer.size > 0) {
       val rowBytes = buffer.bytes / buffer.size
       totalBytes += buffer.bytes
@@ -49,13 +50,14 @@ private final class RunCutter(
     }
     Using.resource(new BlockDecoder(schema, schema.indices.toArray)) { decoder =>
       for (batch <- decoder.batches(new ByteArrayInputStream(blocks), slot)) {
+        totalRows += batch.numRows
         if (slot == BlockDecoder.ALL_SLOTS) scatter(batch, decoder, buffers)
         else buffers.head.add(batch)
         if (buffers.exists(_.isFull) || buffers.map(_.bytes).sum > memoryBytes) flush()
       }
     }
     flush()
-    totalBytes
+    RunCutter.Decoded(totalRows, totalBytes)
   }
 
   private def scatter(batch: ColumnarBatch, from: BlockDecoder, buffers: Seq[PageBuffer]): Unit = {
@@ -75,6 +77,10 @@ private final class RunCutter(
 }
 
 private object RunCutter {
+
+  /** How many rows the blocks had for the outputs, and how much memory those took. */
+  final case class Decoded(rows: Long, bytes: Long)
+
   def order(schema: StructType, columns: Seq[Int]): ColumnOrder =
     new ColumnOrder(schema, columns.map(new SortKey(_, true, true)).asJava)
 }

@@ -17,11 +17,15 @@ private final class RunFileWriter(val path: Path, name: Digest) {
   private val runs = mutable.TreeMap.empty[(Int, Int), RunFile.Run]
   private val hasher = Digest.hasher
   private var size = 0L
+  private var rowCount = 0L
+
+  def rows: Long = synchronized(rowCount)
 
   /** @param rank of the run among the file's. Runs may be appended in any order. */
   def append(rank: (Int, Int), run: EncodedRun): Unit = synchronized {
     val ends = run.parts.scanLeft(size)(_ + _.map(_.length.toLong).sum)
     write(run.parts.flatten)
+    rowCount += run.rows
     runs(rank) = RunFile.Run(run.seed, run.parts.head.size, ends.toIndexedSeq, run.stripe)
   }
 

@@ -24,8 +24,9 @@ final class Family(val id: Digest, val chunks: IndexedSeq[NamedChunk])
  * @param name also covers what the stage's [[FolderTests]] give for its rows
  * @param origin is equal for neighbours that an append added together, and that a drop would remove
  *   together
+ * @param folders a hash of its partition folders, and of what the tests give for them
  */
-final case class NamedChunk(digest: Digest, name: Digest, rows: Long, origin: Any)
+final case class NamedChunk(digest: Digest, name: Digest, rows: Long, origin: Any, folders: Int = 0)
 
 object Family {
 
@@ -133,9 +134,10 @@ object Family {
     chunks.iterator.zip(chunks.iterator.scanLeft(0L)(_ + _.rows)).map { case (chunk, firstRow) =>
       () =>
         val own = folders.indices.slice(folderOf(firstRow), folderOf(firstRow + chunk.rows - 1) + 1)
-        val name = Digest.hasher.putDigest(chunk.digest)
-        own.foreach(folder => name.putString(folders(folder).path).putString(values(folder)))
-        NamedChunk(chunk.digest, name.finish, chunk.rows, segment.id -> own)
+        val where = own.flatMap(folder => Seq(folders(folder).path, values(folder)))
+        val place = where.foldLeft(Digest.hasher)(_.putString(_)).finish
+        val name = Digest.hasher.putDigest(chunk.digest).putDigest(place).finish
+        NamedChunk(chunk.digest, name, chunk.rows, segment.id -> own, place.low.toInt)
     }
   }
 }

@@ -5,7 +5,8 @@ import scala.collection.mutable
 import scala.concurrent.{ExecutionContext, Future}
 
 import carpool.link.Digest
-import carpool.shuffle.health.NodeTracker
+import carpool.shuffle.health.{NodeTracker, StageFailure}
+import carpool.shuffle.health.StageFailure.FailureKind
 import carpool.shuffle.protocol.FetchResult
 import carpool.spark.runs.{KeptSlices, PartitionSpec}
 import carpool.spark.task.PartitionSource
@@ -16,7 +17,9 @@ import carpool.spark.task.PartitionSource
  * of the slices that had no runs. When a kept run turns out to be lost, the partition gets another,
  * which also has that slice. For the loop, but for [[source]] and the values.
  *
+ * @param name of the family in any generation
  * @param stage the id of the stage
+ * @param chunks those that `parts` cover
  * @param first tonight's shuffle, of the slices that are not kept
  * @param shuffleAgain shuffles these slices, by their positions, for at least these partitions
  * @param onFetched is told what copying runs between nodes has cost
@@ -24,9 +27,10 @@ import carpool.spark.task.PartitionSource
 final class KeptPartitions(
     pod: NodeTracker,
     directory: RunDirectory,
-    val family: Digest,
+    val name: Digest,
     stage: Digest,
     val sortedBy: Seq[Int],
+    chunks: IndexedSeq[NamedChunk],
     parts: IndexedSeq[SliceCover.Part],
     partitions: Int,
     first: KeptPartitions.Shuffle,
@@ -46,7 +50,7 @@ final class KeptPartitions(
   private val checked = mutable.Map.empty[(Int, Int), Future[Unit]]
 
   private val sources = {
-    val slices = layout(fresh)
+    val slices = layout(fresh, first)
     IndexedSeq.tabulate(partitions)(it => new PartitionSource(specOf(first, slices, it)))
   }
 
@@ -142,7 +146,7 @@ final class KeptPartitions(
       lazy val supply: Supply = Supply(
         slices,
         shuffleAgain(slices, lacking).map { shuffle =>
-          val all = layout(slices)
+          val all = layout(slices, shuffle)
           shuffles += shuffle
           for (partition <- lacking if supplies(partition) eq supply)
             sources(partition).redirect(specOf(shuffle, all, partition).amongOnly(lacking))
@@ -153,14 +157,24 @@ final class KeptPartitions(
     }
   }
 
-  /** @param shuffled the slices whose chunks, end to end, are a shuffle's inputs */
-  private def layout(shuffled: BitSet): KeptSlices = {
+  /**
+   * Every run gets its name here, and later checksums vouch for whatever rows it then has. So this fails
+   * unless the shuffle's inputs are exactly the chunks of these slices, end to end.
+   */
+  private def layout(shuffled: BitSet, shuffle: Shuffle): KeptSlices = {
+    val named = shuffled.iterator.flatMap(parts(_).chunks).map(chunk => Seq(chunks(chunk).digest))
+    // A stage without chunks still has one input.
+    if (!shuffle.chunksByInput.sameElements(if (named.isEmpty) Iterator(Nil) else named))
+      throw new StageFailure(
+        FailureKind.FINAL,
+        "a shuffle has other chunks than the slices that it is to keep. This is a bug in Carpool"
+      )
     val firstInputs = parts.indices.scanLeft(0) { (next, position) =>
       next + (if (shuffled(position)) parts(position).slice.chunks else 0)
     }
     val slices =
       parts.indices.map(it => parts(it).slice -> Option.when(shuffled(it))(firstInputs(it)))
-    KeptSlices(family, stage, slices)
+    KeptSlices(directory.family, stage, slices)
   }
 
   private def specOf(shuffle: Shuffle, slices: KeptSlices, partition: Int) =
@@ -174,6 +188,9 @@ object KeptPartitions {
 
   /** A shuffle of some of the stage's chunks that is ready to be read. */
   trait Shuffle {
+
+    /** The digests of the chunks that each of its inputs is bound to. */
+    def chunksByInput: IndexedSeq[Seq[Digest]]
     def spec(partition: Int): PartitionSpec
     def deliver(node: Int, partitions: Seq[Int]): Future[Unit]
     def distrust(node: Int): Unit

@@ -20,12 +20,14 @@ import org.apache.spark.sql.execution.aggregate._
  * @param fetched the rows of its broadcasts and subqueries
  * @param sourceOf gives a partition of one of its inputs, as the stage reads it
  * @param scope stages with different ones share no results
+ * @param inGeneration gives the name that a family has in its current generation
  */
 final class Results(
     stage: Stage,
     fetched: Stage => Array[Byte],
     sourceOf: (Stage, Int) => PartitionSource,
-    scope: String
+    scope: String,
+    inGeneration: Digest => Digest
 ) {
   private lazy val isRepeatable = Keepable.whyNotRepeatable(stage).isEmpty
 
@@ -51,7 +53,7 @@ final class Results(
       )
 
   private def familyOf(part: SparkPlan, more: Any*): Digest =
-    Family.ofPart(stage, part, fetched, scope +: scansIn(part).map(sortOf) +: more)
+    inGeneration(Family.ofPart(stage, part, fetched, scope +: scansIn(part).map(sortOf) +: more))
 
   /**
    * The stage's plan, with a [[KeptResultsExec]] above as much of it as can be run stripe by stripe.
@@ -105,7 +107,7 @@ final class Results(
         case (_, Seq(table))
             if table.snapshot.chunks.size == inputs && Keepable.makesAFileOfEachChunk(stage) =>
           val family = Family.ofFiles(stage, fetched, Seq(scope, format, cuts))
-          val naming = FileNaming(family.id, scans.map(replyOf), isByStripe = false)
+          val naming = FileNaming(inGeneration(family.id), scans.map(replyOf), isByStripe = false)
           Some(naming -> (input => FileNaming.Input(family.chunks(input).name, sources(input))))
         case _ => None
       }

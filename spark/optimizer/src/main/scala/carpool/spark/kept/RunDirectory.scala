@@ -18,7 +18,7 @@ import carpool.spark.runs.Slice
  *
  * @param control counts its calls
  */
-final class RunDirectory(pod: NodeTracker, family: Digest, control: Meter)(implicit
+final class RunDirectory(pod: NodeTracker, val family: Digest, control: Meter)(implicit
     onLoop: ExecutionContext
 ) {
   import RunDirectory._
@@ -45,6 +45,7 @@ final class RunDirectory(pod: NodeTracker, family: Digest, control: Meter)(impli
     val slice =
       Slice(Messages.digest(run.getKey.getSlice), Messages.digest(run.getFirstChunk), run.getChunks)
     val partition = run.getKey.getPartition
+    table.noteRows(slice, partition, run.getRows)
     table(slice, partition) = Copies(node :: holders(slice, partition), run.getBytes)
   }
 
@@ -52,6 +53,10 @@ final class RunDirectory(pod: NodeTracker, family: Digest, control: Meter)(impli
 
   /** How many partitions have runs of the slice. */
   def partitionsWith(slice: Slice): Int = table.partitionsWith(slice)
+
+  /** See [[RunTable.mayHaveRows]]. */
+  def mayHaveRows(slice: Slice, rows: Long, partitions: Int): Boolean =
+    table.mayHaveRows(slice, rows, partitions)
 
   def holders(slice: Slice, partition: Int): List[Int] =
     table.get(slice, partition).fold(List.empty[Int])(_.nodes)

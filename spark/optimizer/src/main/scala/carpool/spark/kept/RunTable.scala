@@ -5,7 +5,7 @@ import scala.collection.mutable
 import carpool.spark.runs.Slice
 
 /**
- * The holders and the size of each run of a family. A wide pod has a million, so each takes only two
+ * The holders and the size of each run of a family. A wide pod has a million, so each takes only three
  * places in arrays. See journal/driver-loop.md.
  */
 private[kept] final class RunTable {
@@ -28,6 +28,24 @@ private[kept] final class RunTable {
     column.makeRoomFor(partition)
     column.holders(partition) = holderLists.getOrElseUpdate(copies.nodes, copies.nodes)
     column.bytes(partition) = copies.bytes
+  }
+
+  /** Call it before [[update]], for each copy that a node has listed. */
+  def noteRows(slice: Slice, partition: Int, rows: Long): Unit = {
+    val column = columns.getOrElseUpdate(slice, new Column)
+    column.makeRoomFor(partition)
+    column.copiesDiffer ||= column.has(partition) && column.rows(partition) != rows
+    column.rows(partition) = rows
+  }
+
+  /**
+   * Whether the slice's runs can have exactly so many rows between them. If some partitions have none,
+   * only an excess shows.
+   */
+  def mayHaveRows(slice: Slice, rows: Long, partitions: Int): Boolean = {
+    val column = columns(slice)
+    val listed = column.rows.sum
+    !column.copiesDiffer && (listed == rows || listed < rows && partitionsWith(slice) < partitions)
   }
 
   /**
@@ -72,6 +90,8 @@ object RunTable {
   private final class Column {
     var holders = Array.empty[List[Int]]
     var bytes = Array.empty[Long]
+    var rows = Array.empty[Long]
+    var copiesDiffer = false
 
     def has(partition: Int): Boolean = partition < holders.length && holders(partition) != null
 
@@ -82,6 +102,7 @@ object RunTable {
     def makeRoomFor(partition: Int): Unit = if (partition >= holders.length) {
       holders = Array.copyOf(holders, partition + partition / 4 + 1)
       bytes = Array.copyOf(bytes, holders.length)
+      rows = Array.copyOf(rows, holders.length)
     }
   }
 }

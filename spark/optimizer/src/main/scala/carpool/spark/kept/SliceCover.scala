@@ -52,10 +52,14 @@ object SliceCover {
   def withWholeSlices(chunks: IndexedSeq[NamedChunk], wanted: BitSet, kept: Seq[Slice]): BitSet =
     wanted ++ found(chunks, kept).map(_.chunks).filter(_.exists(wanted)).flatten
 
-  /** All the kept slices that a cover of these chunks could have. */
-  def usable(chunks: IndexedSeq[NamedChunk], kept: Seq[Slice]): Seq[Slice] = {
+  /** All the kept slices that a cover of these chunks could have, with one of the wanted ones. */
+  def having(chunks: IndexedSeq[NamedChunk], wanted: BitSet, kept: Seq[Slice]): Seq[Slice] = {
     val positions = chunks.indices.groupBy(chunks(_).digest)
-    kept.filter(it => positions.getOrElse(it.firstChunk, Nil).exists(startsAt(chunks, _, it)))
+    kept.filter { slice =>
+      positions.getOrElse(slice.firstChunk, Nil).exists { first =>
+        startsAt(chunks, first, slice) && (first until first + slice.chunks).exists(wanted)
+      }
+    }
   }
 
   private def startsAt(chunks: IndexedSeq[NamedChunk], first: Int, slice: Slice): Boolean =

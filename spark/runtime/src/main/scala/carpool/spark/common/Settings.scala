@@ -19,7 +19,7 @@ object Settings {
    * index's runs outlive builds, so that includes any change to the format of a run, the order of its
    * rows or the partition of a key.
    */
-  val DataGeneration = 3
+  val DataGeneration = 4
 
   /**
    * It is part of every fingerprint, but leaves recorded plans valid. It names the Java and its time

@@ -1,7 +1,7 @@
 package carpool.spark.stage.context
 
 import carpool.metadata.catalog.Table
-import carpool.metadata.index.TableIndex
+import carpool.metadata.index.{RunGenerations, TableIndex}
 import carpool.metadata.jobs.Redactor
 import carpool.metadata.spec.{NodeSpec, PoolSpec}
 import carpool.shuffle.health.NodeTracker
@@ -40,6 +40,8 @@ trait StageContext extends Timers {
 
   /** Blocks. The table as the catalog has it now, which may be newer than a night's snapshot. */
   def latestTable(name: String): Option[Table]
+
+  def runGenerations: RunGenerations
 
   /** Blocks. Tells the register the width that an index's stripes have been given. */
   def freezeStripes(index: TableIndex, shift: Int): Unit = ()
