@@ -3,7 +3,6 @@
 import os
 import signal
 import sys
-import time
 
 from pyspark import TaskContext
 from pyspark.sql import SparkSession, functions as F
@@ -23,7 +22,8 @@ def seen(key):
     return TaskContext.get().getLocalProperty(key)
 
 
-sc.setJobGroup("billing", f"started at {time.time()}")
+sc.setJobGroup("billing", "the same in each try")
+spark.addTag("nightly")
 depots = spark.table("events").groupBy(F.udf(lambda _: seen("depot"))("id").alias("depot"))
 for depot in ["oslo", "bergen"]:
     sc.setLocalProperty("depot", depot)
@@ -36,5 +36,7 @@ sc.setLocalProperty("depot", None)
 print(numbers.map(lambda _: seen("depot")).first())
 print(spark.range(1).select(F.udf(lambda _: os.environ["REGION"])("id")).first()[0])
 print(spark.sql("SELECT string(timestamp_seconds(0))").first()[0])
+sc.setJobGroup("retried" if os.path.exists(sys.argv[1]) else "first", "another group in each try")
+print(*numbers.map(lambda _: seen("spark.jobGroup.id")).distinct(1).collect())
 if not os.path.exists(sys.argv[1]):
     os.kill(os.getpid(), signal.SIGKILL)  # After a failure of its own, its functions would run again.

@@ -76,6 +76,24 @@ class LaterShufflesTest {
     assertThat(repliedBytes).isLessThan(wholeBytes / 2);
   }
 
+  /** Spark too calls the functions beneath a sort a second time, for its sample. */
+  @Test
+  @Order(1)
+  void aProgramsOwnFunctionsRunNoMoreOftenThanOnSparkUnlessItIsRestartable() {
+    Path script = Host.ROOT.resolve("system-tests/src/test/resources/programs/alerts.py");
+    Path folder = pool.folder().root();
+    Object[] run = {"run", "--conf", "spark.carpool.hotKeys.minRows=0", script};
+    String[] queries = {"grouped", "late", "sorted", "joined", "ranked"};
+
+    assertThat(pool.carpool(run, "--", folder.resolve("once"), queries).succeeds().out())
+        .isEqualTo("grouped 6000 1\nlate 6000 1\nsorted 6000 2\njoined 6000 1\nranked 6000 1\n");
+    String reason = "would repeat the side effects";
+    assertThat(pool.report().job("alerts").json().toString()).contains(reason);
+
+    pool.carpool(run, "--restartable", "--", folder.resolve("often"), "grouped").succeeds();
+    assertThat(pool.report().job("alerts").json().toString()).doesNotContain(reason);
+  }
+
   @Test
   @Order(1)
   void aDataFrameThatIsSavedGetsRepliesToo() {

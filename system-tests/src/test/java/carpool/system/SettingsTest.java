@@ -117,8 +117,8 @@ class SettingsTest {
 
     assertThat(second.out())
         .isEqualTo(
-            "oslo 3000\nbergen 3000\n[('bergen', 6, 'billing')]\nNone\nnorth\n1970-01-01 03:00:00\n");
-    assertThat(pool.report().figure("maps_run")).isZero();
+            "oslo 3000\nbergen 3000\n[('bergen', 6, 'billing')]\nNone\nnorth\n1970-01-01 03:00:00\nretried\n");
+    assertThat(pool.report().figure("maps_run")).as("those under another group").isEqualTo(2);
     assertThat(pool.report().figure("maps_reused")).isPositive();
     assertThat(second.err().lines().filter(line -> line.contains("to no effect")))
         .satisfiesExactly(

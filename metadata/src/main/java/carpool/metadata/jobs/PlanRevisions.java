@@ -12,7 +12,7 @@ public final class PlanRevisions {
   /** Of SQL and streaming jobs. */
   public static final int OF_JOBS = 5;
 
-  public static final int OF_PROGRAMS = 5;
+  public static final int OF_PROGRAMS = 6;
 
   private PlanRevisions() {}
 
@@ -41,6 +41,7 @@ public final class PlanRevisions {
       case 1, 2 -> "a build of Carpool between 0.3.0 and 0.4.0";
       case 3 -> "Carpool 0.4.0";
       case 4 -> "Carpool 0.5.0";
+      case 5 -> "Carpool 0.6.0";
       default -> "a later release of Carpool";
     };
   }

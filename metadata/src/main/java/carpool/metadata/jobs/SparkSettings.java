@@ -22,6 +22,7 @@ public final class SparkSettings {
   public static final String PRINCIPAL = "spark.carpool.principal";
 
   public static final String APP_NAME = "spark.app.name";
+  public static final String SPECULATION = "spark.speculation";
 
   /** Of the variables in which a retry of spark-submit must agree with its first attempt. */
   public static final String VARIABLES_DIGEST = "spark.carpool.variablesDigest";
@@ -94,7 +95,13 @@ public final class SparkSettings {
         "Carpool has its own shuffle, cache and task scheduler",
         "blacklist broadcast buffer cleaner decommission excludeOnFailure executor.heartbeatInterval"
             + " io.compression locality network.timeout rdd.compress reducer rpc scheduler shuffle"
-            + " speculation stage storage task");
+            + " stage storage task");
+    add(Scope.PROGRAMS, "the pool already makes speculative copies of SQL's tasks", "speculation");
+    add(
+        Scope.CLUSTER,
+        "Carpool has its own rules for when a task is late",
+        "speculation.efficiency speculation.interval speculation.minTaskRuntime"
+            + " speculation.multiplier speculation.quantile speculation.task");
     add(
         Scope.CLUSTER,
         "the pool chooses its own addresses and ports",

@@ -113,10 +113,14 @@ final class NextRecords {
         .withProgram(before.forNewRun(all.isRestartable(job), writes, salt));
   }
 
-  /** Users' code may read anything, so only a retry or a rerun after a fault reuses its results. */
+  /**
+   * Users' code may read anything, so only a retry or a rerun after a fault reuses its results.
+   * Once a program has failed by its own doing, someone has probably mended what it reads.
+   */
   private boolean reusesUsersCode(SubmittedJob job) {
     JobRecord earlier = job.earlier();
     if (earlier == null
+        || hasFailedByItself(earlier)
         || !job.isRetry() && (night.runId() != null || !earlier.program().interrupted())) {
       return false;
     }
@@ -126,6 +130,13 @@ final class NextRecords {
             && ApplicationSpec.of(earlier.job())
                 .python()
                 .equals(ApplicationSpec.of(job.job()).python());
+  }
+
+  private static boolean hasFailedByItself(JobRecord record) {
+    return record.job().isProgram()
+        && record.state() == JobRecord.State.FAILED
+        && record.program().begun()
+        && !record.program().interrupted();
   }
 
   /** Fails this job alone, unless that would stop a run that is better left to finish. */

@@ -28,9 +28,11 @@ import java.time.Instant;
 import java.time.ZonedDateTime;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -866,6 +868,27 @@ class RunIdTest extends OneKeeper {
     assertThat(reusesItsWork(null)).as("after a fault").isTrue();
     nights.failThroughAFault(stream);
     assertThat(reusesItsWork("tuesday")).as("under another id").isFalse();
+  }
+
+  @Test
+  void aRetryReusesAProgramsFunctionsUnlessItHasFailedByItself() {
+    Set<String> salts = new HashSet<>();
+    Consumer<Consumer<Job>> endAndRetry =
+        end -> {
+          nights.start(billing);
+          nights.update(billing, now -> now.withProgram(now.program().withBegun(true)));
+          salts.add(nights.record(billing).program().functionSalt());
+          end.accept(billing);
+          nights.run("monday").submit(billing);
+          salts.add(nights.record(billing).program().functionSalt());
+        };
+    nights.run("monday").submit(billing);
+
+    endAndRetry.accept(nights::failThroughAFault);
+    endAndRetry.accept(job -> pool.journal().cancel(List.of(job.name())));
+    assertThat(salts).hasSize(1);
+    endAndRetry.accept(nights::fail);
+    assertThat(salts).hasSize(2);
   }
 
   @Test

@@ -271,7 +271,7 @@ final class Deliveries {
     long now = pod.loop().nowMillis();
     List<Integer> slow =
         outputs.of(input).nodes().stream().filter(pod.network()::isSlowButAnswers).toList();
-    if (outputs.reruns() == Reruns.FREELY) {
+    if (outputs.mayBeDuplicated()) {
       return slow.stream()
           .anyMatch(
               holder ->
@@ -282,10 +282,11 @@ final class Deliveries {
       pod.network().fallBackOn(slow);
       return true;
     }
-    return outputs.of(input).nodes().stream()
-        .filter(holder -> !heard.contains(holder))
-        .map(holder -> silentSinceMillis.computeIfAbsent(holder, key -> now))
-        .anyMatch(since -> now - since < Reruns.LOST_AFTER_MILLIS);
+    return outputs.reruns() != Reruns.FREELY
+        && outputs.of(input).nodes().stream()
+            .filter(holder -> !heard.contains(holder))
+            .map(holder -> silentSinceMillis.computeIfAbsent(holder, key -> now))
+            .anyMatch(since -> now - since < Reruns.LOST_AFTER_MILLIS);
   }
 
   private CompletableFuture<Void> pause() {

@@ -79,6 +79,10 @@ final class MapOutputTracker implements TaskScheduler.Listener<MapReport> {
     return work.reruns();
   }
 
+  boolean mayBeDuplicated() {
+    return work.mayBeDuplicated();
+  }
+
   /** About how long the node took for its maps, on all its cores. */
   long millisSpentBy(int node) {
     return (long) (metrics.taskMillis.getOrDefault(node, 0L) / pod.capacity(node));

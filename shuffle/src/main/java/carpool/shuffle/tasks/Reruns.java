@@ -6,7 +6,7 @@ package carpool.shuffle.tasks;
  * would repeat the others.
  */
 public enum Reruns {
-  /** Its tasks have no side effects that matter, so a late one gets a speculative copy. */
+  /** After any fault, at once. See also {@link Work#mayBeDuplicated}. */
   FREELY,
   /**
    * Only if the task or its result is lost with its node, as in Spark without speculation. Until

@@ -454,7 +454,7 @@ public final class TaskScheduler<R> {
     if (task.hasStarted()) {
       recordRunning(task);
       speculator.chargeLag(task, false);
-      if (work.reruns() == Reruns.FREELY) {
+      if (work.mayBeDuplicated()) {
         speculator.review(task);
       }
     } else if (placement.isBetterElsewhere(task)) {

@@ -70,7 +70,7 @@ final class TaskSet<R> {
     this.cutter = new TaskCutter<>(pod, work, input -> inputs.get(input).runsAlone);
     for (int input = 0; input < work.inputs(); input++) {
       inputs.add(new InputState<>());
-      inputs.get(input).runsAlone = work.reruns() != Reruns.FREELY;
+      inputs.get(input).runsAlone = !work.mayBeDuplicated();
     }
   }
 
@@ -193,7 +193,7 @@ final class TaskSet<R> {
       }
     }
 
-    if (work.reruns() == Reruns.FREELY && allInputsOf(task, RetryPolicy::mayBePreempted)) {
+    if (work.mayBeDuplicated() && allInputsOf(task, RetryPolicy::mayBePreempted)) {
       task.allowPreemption();
     }
     task.attempt = attempt;

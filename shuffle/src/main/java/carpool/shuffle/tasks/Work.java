@@ -66,6 +66,14 @@ public interface Work<R> {
     return Reruns.FREELY;
   }
 
+  /**
+   * Whether an input may be run a second time although nothing has failed: as a speculative copy,
+   * after its task was preempted, or because another input of that task has thrown.
+   */
+  default boolean mayBeDuplicated() {
+    return reruns() == Reruns.FREELY;
+  }
+
   /** Whether its queue's cap keeps tasks from starting, so that idle nodes are not to blame. */
   default boolean isHeldBack() {
     return false;

@@ -113,7 +113,14 @@ class QueuesPoolTest {
     Held(String name, String queue, String kind) {
       this.name = name;
       folder = pool.folder().resolve(name);
-      Object[] job = {PROGRAMS.resolve("held_tasks.py"), "--", folder.root(), kind};
+      // Otherwise no task with a function of the program's is preempted.
+      Object[] job = {
+        "--conf=spark.speculation=true",
+        PROGRAMS.resolve("held_tasks.py"),
+        "--",
+        folder.root(),
+        kind
+      };
       night =
           pool.carpool("run", "--detach", "--name", name, "--queue", queue, job)
               .succeeds()

@@ -105,7 +105,8 @@ private[spark] final class ApplicationRun(
       launch,
       s"${decided.salt} $name",
       planSalt,
-      indexes
+      indexes,
+      mayRepeatFunctions = record.program.restartable || stageOptions.coding > 1
     )
 
   /** Jobs that may share kept runs may share the stages that they hand over as plans too. */

@@ -46,6 +46,7 @@ private[spark] final class CodingRules(nodes: Seq[NodeSpec]) {
     else if (!hasMulticast) uncoded("this network has no multicast")
     else if (!stage.isDeterministic) uncoded("its replicas might differ")
     else if (prices.isTooSmallToCode(tableBytes.toDouble)) uncoded(Small)
+    else if (stage.runsOnce) uncoded(OwnFunctions)
     else None
   }
 
@@ -84,6 +85,9 @@ private[spark] object CodingRules {
 
   private val Reply = "it returns only the new columns, in one multicast to all holders, so that " +
     "the other columns need not travel and the next shuffle can be coded"
+
+  private val OwnFunctions = "coding would repeat the side effects of the program's own " +
+    "functions. If that does no harm, make the job restartable, or force coding"
 
   private val Small = "the link would carry its whole table in a moment"
 

@@ -4,6 +4,7 @@ import scala.collection.mutable
 
 import carpool.metadata.jobs.PlanChoices
 import carpool.spark.plan.{Draft, JobSettings, Stage}
+import carpool.spark.plan.rules.OwnFunctions
 import carpool.spark.plan.rules.{PlanFlaws, PlanRule, RuleRunner}
 import carpool.spark.task.{Choice, RowsBroadcast}
 import org.apache.spark.sql.catalyst.InternalRow
@@ -59,7 +60,10 @@ final class AdaptiveContext private[spark] (
 
   private[spark] def choices: Seq[Choice] = made.toSeq
 
-  /** The rule's plan, or `before` if it is off or fails. Its choices are recorded only with its plan. */
+  /**
+   * The rule's plan, or `before` if it is off, fails or would sample a program's own functions. Its
+   * choices are recorded only with its plan.
+   */
   private[spark] def checked(rule: PlanRule[_], before: SparkPlan)(
       rewrite: AdaptiveContext => Decision[SparkPlan]
   ): Decision[SparkPlan] = {
@@ -85,7 +89,11 @@ final class AdaptiveContext private[spark] (
       decide: => Decision[Plan]
   ): Decision[Option[Plan]] =
     if (!rule.isOn(draft.executed.conf)) Decision.Made(None)
-    else Decision.attempt(decide).map(runner.accepted(rule, before, check))
+    else
+      Decision
+        .attempt(decide)
+        .unlessItRuns(sample => OwnFunctions.areIn(sample.plan))
+        .map(_.flatMap(runner.accepted(rule, before, check)))
 
   /** Runs a plan that gives few rows, and that [[Draft.cut]] has cut at its exchanges. */
   def rowsOf(cut: SparkPlan): Decision[Array[InternalRow]] = rowsOf(draft.gather(cut))

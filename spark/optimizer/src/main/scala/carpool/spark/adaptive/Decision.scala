@@ -19,6 +19,13 @@ sealed trait Decision[+A] {
 
   def map[B](change: A => B): Decision[B] = flatMap(value => Made(change(value)))
 
+  /** None, with nothing more run, as soon as it asks for such a stage. */
+  def unlessItRuns(isBarred: Stage => Boolean): Decision[Option[A]] = this match {
+    case Made(value) => Made(Some(value))
+    case Pending(stages, _) if stages.exists(isBarred) => Made(None)
+    case Pending(stages, resume) => Pending(stages, resume(_).unlessItRuns(isBarred))
+  }
+
   /** @param fetch runs a stage of one partition, and gives its blocks */
   @tailrec final def await(fetch: Stage => Array[Byte]): A = this match {
     case Made(value) => value

@@ -89,6 +89,7 @@ private[spark] object SmallSides extends AdaptiveRule with JoinSelectionHelper {
     val candidates = for {
       side <- Seq(1, 0) if mayBeBuilt(side)
       own <- context.shuffledRows(join.children(side)) if !PlanFacts.isWholeTable(own, own.output)
+      if !context.draft.mayMoveFunctionsOf(own)
       other <- context.shuffledRows(join.children(1 - side))
       if PlanFacts.maxRows(other) >= context.minRows
     } yield (PlanFacts.maxRows(own), side -> other)

@@ -8,6 +8,7 @@ import carpool.spark.aggregate.PartitionedExec
 import carpool.spark.common.Identified
 import carpool.spark.operators.StableSortExec
 import carpool.spark.plan.{ByStripes, ChunkScan, Draft, Stage, StageBroadcast, StageScan}
+import carpool.spark.plan.rules.OwnFunctions
 import carpool.spark.task.{KeySampleExec, RunsExternalCode}
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.optimizer.BuildLeft
@@ -158,8 +159,14 @@ private object ThinnedPlan {
     case _ => plan
   }
 
-  /** Spark may call a deterministic function any number of times, but no other code of a user's. */
-  private def mayRunTwice(plan: SparkPlan): Boolean = !plan.exists {
+  /**
+   * No code of a user's may. An index would have the sample call the functions beneath a table's
+   * shuffle too, and the answer must be the same with and without one.
+   */
+  private def mayRunTwice(plan: SparkPlan): Boolean = !OwnFunctions.areIn(plan) && !plan.exists {
+    case StageScan(stage, columns, _) =>
+      stage.inputs.isEmpty && stage.scans.nonEmpty &&
+      OwnFunctions.areIn(pruned(stage.plan, AttributeSet(columns.map(stage.plan.output))))
     case operator if !operator.expressions.forall(mayRunTwice) => true
     case _: RunsExternalCode => true
     case _: Identified | _: RangeExec | _: LocalTableScanExec | _: OneRowRelationExec => false

@@ -2,7 +2,7 @@ package carpool.spark.plan
 
 import scala.collection.mutable
 
-import carpool.spark.plan.rules.UserFunctions
+import carpool.spark.plan.rules.{OwnFunctions, UserFunctions}
 import carpool.spark.task.Choice
 import org.apache.spark.sql.execution.SparkPlan
 import org.apache.spark.sql.execution.exchange.{Exchange, ShuffleExchangeExec}
@@ -103,6 +103,10 @@ final class Draft private[plan] (
   /** Whether nobody could tell if these rows were never computed. */
   def mayBeSkipped(rows: SparkPlan): Boolean =
     !UserFunctions.areIn(rows) && !StageCutter.holdsAnAccumulator(rows)
+
+  /** Whether an index would have every reader of these rows' shuffle call a program's own functions. */
+  def mayMoveFunctionsOf(rows: SparkPlan): Boolean =
+    OwnFunctions.areIn(rows) && ScanUse.scanUnder(rows).nonEmpty
 
   private def cutter(prepared: SparkPlan) =
     new StageCutter(rules, salt, shortcuts.in(prepared), known)

@@ -1,5 +1,6 @@
 package carpool.spark.plan
 
+import carpool.spark.plan.rules.OwnFunctions
 import carpool.spark.task.{
   AttachExec,
   CountedRowSampleExec,
@@ -31,10 +32,12 @@ private[plan] object RangeSample {
     val keys = ProjectExec(aliases, pruned(rows, AttributeSet(aliases.flatMap(_.references))))
     val weight = AttributeReference("weight", DoubleType, nullable = false)()
     val total = SamplesPerRange * range.numPartitions
+    val bare = pruned(rows, AttributeSet.empty)
     // The partitions of an earlier shuffle are the same for any chunks, so each is sampled alone.
-    if (!rows.exists(_.isInstanceOf[ChunkScan])) KeySampleExec(total, weight, keys)
+    // Spark calls a program's functions for the sample and for the sort, but not for a count as well.
+    if (!rows.exists(_.isInstanceOf[ChunkScan]) || OwnFunctions.areIn(bare))
+      KeySampleExec(total, weight, keys)
     else {
-      val bare = pruned(rows, AttributeSet.empty)
       knownCounts(bare).map(RowSampleExec(total, weight, _, keys)).getOrElse {
         val counts = InputCountExec(bare)
         val broadcast = StageBroadcast(gather(counts), IdentityBroadcastMode, counts.output)

@@ -163,6 +163,15 @@ class Stage(
 
   def reruns: Reruns = Reruns.FREELY
 
+  /**
+   * Whether it calls functions of a program's that nobody has allowed to run more often than on Spark.
+   * It then has no trial, no second mapper and no second writer.
+   */
+  def runsOnce: Boolean = false
+
+  /** See `Work.mayBeDuplicated`. */
+  def mayBeDuplicated: Boolean = reruns == Reruns.FREELY
+
   /** Whether all its tasks may run again, if a result was lost and then came out differently. */
   def mayRunAnew: Boolean = true
 

@@ -202,7 +202,7 @@ private[spark] final class JobRun(
           new ReplicaRows(
             podContext.pod,
             inputs,
-            plan.isRepeatable,
+            plan.isRepeatable && !last.runsOnce,
             stageOptions(last).pricesOn(podContext.pod)
           ),
           podContext.files,

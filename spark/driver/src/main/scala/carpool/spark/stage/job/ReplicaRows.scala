@@ -14,7 +14,7 @@ import carpool.spark.stage.{Shuffled, StageInputs}
 /**
  * Gets the rows of a job's last stage to the nodes that write its files a second time.
  *
- * @param isRepeatable false if a second writer might write other bytes
+ * @param isRepeatable false if a second writer might write other bytes, or repeat side effects
  */
 private[spark] final class ReplicaRows(
     pod: NodeTracker,

@@ -196,6 +196,10 @@ private final class Shipper(host: HostLine, job: Job, standIns: () => RDD[_] => 
         id.putString(key).putString(value)
       session.foreach(id.putString)
     }
+    if (pack.holdsOwnFunctions) {
+      id.putString(bound.rows.context.appName)
+      for ((key, value) <- properties.chosenLabels) id.putString(key).putString(value)
+    }
     // Outside data may have changed, unless its versions say otherwise.
     lineage.outsideRdds.foreach { rdd =>
       val mayBeReused =
@@ -248,7 +252,8 @@ private final class Shipper(host: HostLine, job: Job, standIns: () => RDD[_] => 
         ReplySpec(tables.map(table => jsonOf(table) -> table.places.toList).toList, isLast)
       },
       pack.hasOwnAccumulators,
-      JobLogin.current
+      JobLogin.current,
+      pack.holdsOwnFunctions
     )
     host(Request.Define(shipped.number, spec))
     shipped

@@ -85,7 +85,7 @@ object ProgramSettings {
   val SessionKeys: Seq[String] =
     (Settings.Sql.keySet -- Settings.Free - "spark.sql.runSQLOnFiles").toSeq.sorted
 
-  /** Tasks see these, but they differ in each try, so they are not part of a stage's id. */
+  /** Tasks see these, but neither Spark's code nor a library's makes rows from them. */
   val Labels: Set[String] = Set("spark.app.name", "spark.sql.warehouse.dir")
 
   /** Of a context's settings, those that take effect. For the others its tasks see the pool's. */

@@ -23,7 +23,8 @@ import carpool.metadata.jobs.{
   PlanRevisions,
   ProgramReads,
   Redactor,
-  Save
+  Save,
+  SparkSettings
 }
 import carpool.metadata.spec.StoredFile
 import carpool.spark.common.Failures
@@ -45,6 +46,7 @@ import org.apache.spark.util.CollectionAccumulator
  *
  * @param salt part of the name of every stage that comes as code
  * @param planSalt the same for the stages that come as plans. Programs with the same one share those.
+ * @param mayRepeatFunctions whether the program's own functions may run more often than on Spark
  */
 final class ProgramService(
     session: SparkSession,
@@ -53,7 +55,8 @@ final class ProgramService(
     launch: Launch,
     salt: String,
     planSalt: String = "",
-    indexes: IndexSource = IndexSource.Absent
+    indexes: IndexSource = IndexSource.Absent,
+    mayRepeatFunctions: Boolean = false
 ) {
   private val sc = session.sparkContext
   private val stages = new ConcurrentHashMap[Long, Stage]
@@ -393,7 +396,13 @@ final class ProgramService(
             tableOf(json).only(places.to(BitSet))
           }
           ToHolders.shipped(tables, reply.isLast)
-        }
+        },
+        ShippedStage.Repeats(
+          mayRepeatFunctions,
+          spec.settings.exists { case (key, value) =>
+            key == SparkSettings.SPECULATION && value.trim.equalsIgnoreCase("true")
+          }
+        )
       )
     )
   }

@@ -223,9 +223,10 @@ final case class ReplayInputs(
  * @param settings those of the Spark context that its tasks see
  * @param context names the Spark context, for each numbers its broadcasts from zero, and the session if
  *   that is a notebook's
- * @param labels local properties for its tasks that are not part of its id
+ * @param labels local properties for its tasks. See `LocalProperties.chosenLabels`.
  * @param isSpreadOnPurpose see [[carpool.spark.plan.Stage]]
  * @param keepsPartitions whether each input's rows all go to the partition of the same number
+ * @param callsOwnFunctions like `runsUserCode`, but the known libraries, such as Iceberg, do not count
  * @param hasOwnAccumulators whether any of `accumulators` is more than one of Spark's SQL metrics
  */
 final case class StageSpec(
@@ -256,7 +257,8 @@ final case class StageSpec(
     keepsPartitions: Boolean,
     reply: Option[ReplySpec],
     hasOwnAccumulators: Boolean = false,
-    login: Option[JobLogin] = None
+    login: Option[JobLogin] = None,
+    callsOwnFunctions: Boolean = false
 )
 
 /**

@@ -114,6 +114,7 @@ private final class ShippedRDD(
     cargo: Cargo,
     reported: CollectionAccumulator[(Int, Array[Byte])],
     mayHaveSideEffects: Boolean,
+    mayBeDuplicated: Boolean,
     datedRun: Option[Long],
     @transient private val inputs: Seq[ShippedInput]
 ) extends RDD[InternalRow](sc, Nil) {
@@ -160,7 +161,7 @@ private final class ShippedRDD(
       // No sink's JVM code runs in a resident executor, whose working folder is not a job's.
       val ofJobs = if (cargo.place == Cargo.Resident) Set(cargo.current.folder) else folders
       opened.leftFiles.foreach(_.watchIn(own.context, ofJobs, cargo.current.isUnwatched))
-      if (mayHaveSideEffects) IdleTasks.watch(own.context)
+      if (!mayBeDuplicated) IdleTasks.watch(own.context)
       val mine = unpack[SplitWithFiles](input.split.get)
       opened.files.requireReachable(mine.files)
       opened.rows.iterator(mine.partition, own.context)

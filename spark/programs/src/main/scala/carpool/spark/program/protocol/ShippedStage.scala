@@ -40,7 +40,8 @@ final class ShippedStage(
     broadcasts: Seq[BroadcastCost],
     salt: String,
     datedRun: Option[Long],
-    reply: Option[ToHolders]
+    reply: Option[ToHolders],
+    allowed: ShippedStage.Repeats
 ) extends Stage(
       ShippedStage.outline(spec, tables, spec.earlier.map(earlier)),
       reply.orElse(Option.when(spec.partitions > 0)(UnknownPartitioning(spec.partitions))),
@@ -77,6 +78,11 @@ final class ShippedStage(
   override def reruns: Reruns =
     if (spec.reruns == Reruns.FREELY && spec.isAction && spec.runsUserCode) Reruns.IF_LOST
     else spec.reruns
+
+  override def runsOnce: Boolean = spec.callsOwnFunctions && !allowed.all
+
+  override def mayBeDuplicated: Boolean =
+    reruns == Reruns.FREELY && (!runsOnce || allowed.speculation)
 
   override def mayRunAnew: Boolean = spec.reruns == Reruns.FREELY
 
@@ -142,6 +148,7 @@ final class ShippedStage(
         cargo,
         reported,
         reruns != Reruns.FREELY,
+        mayBeDuplicated,
         datedRun,
         inputs
       ),
@@ -206,6 +213,14 @@ object ShippedStage {
   /** @param run the one whose date the rows may hold, if any */
   private[protocol] def dateMark(run: Option[Long]): Array[Byte] =
     ByteBuffer.allocate(java.lang.Long.BYTES).putLong(run.getOrElse(0L)).array
+
+  /**
+   * How far the user lets the program's own functions be repeated when nothing has failed.
+   *
+   * @param all whether the job is restartable, or its coding is forced
+   * @param speculation whether it has turned Spark's speculation on
+   */
+  final case class Repeats(all: Boolean, speculation: Boolean)
 
   /** The parts of a stage's spec that may hold local data, which the spec then no longer has. */
   final case class Packed(code: HeldBytes, router: HeldBytes, splits: IndexedSeq[HeldBytes])

@@ -24,10 +24,10 @@ import org.apache.hadoop.conf.Configuration
 import org.apache.spark.{QueryContext, SparkEnv}
 import org.apache.spark.api.python._
 import org.apache.spark.broadcast.TorrentBroadcast
-import org.apache.spark.rdd.{ParallelCollectionPartition, RDD}
+import org.apache.spark.rdd.{ParallelCollectionPartition, PipedRDD, RDD}
 import org.apache.spark.sql.catalyst.expressions.{ExprId, Literal}
 import org.apache.spark.sql.catalyst.expressions.codegen.CodeAndComment
-import org.apache.spark.sql.execution.{SparkPlan, SQLExecutionRDD}
+import org.apache.spark.sql.execution.{BaseScriptTransformationExec, SparkPlan, SQLExecutionRDD}
 import org.apache.spark.sql.execution.metric.SQLMetric
 import org.apache.spark.sql.types.Metadata
 import org.apache.spark.storage.StorageLevel
@@ -53,9 +53,13 @@ final class Packer(standIn: RDD[_] => Option[RDD[_]] = _ => None, pythonZone: St
   private val jvmStateFinder = new JvmState.Finder(Packer.OwnClassLoaders)
   private var hasMetUserCode = false
   private var hasMetForeach = false
+  private var hasMetAProcess = false
 
   /** Whether it has packed a Python function, or an object or a lambda from a user's classes. */
   def holdsUserCode: Boolean = hasMetUserCode
+
+  /** Whether it has packed code that is neither Spark's nor a known library's. */
+  def holdsOwnFunctions: Boolean = hasMetAProcess || jvmState.mayBeAnything
 
   /** Whether it has packed the function of a `foreach` or a `foreachPartition`. */
   def holdsForeach: Boolean = hasMetForeach
@@ -184,6 +188,7 @@ final class Packer(standIn: RDD[_] => Option[RDD[_]] = _ => None, pythonZone: St
       override def replaceObject(part: AnyRef): AnyRef = {
         hasMetUserCode ||= Packer.isUserCode(part)
         hasMetForeach ||= Packer.isForeach(part)
+        hasMetAProcess ||= Packer.runsInAProcess(part)
         jvmStateFinder.meet(part)
         val other = Some(part).collect { case rdd: RDD[_] => rdd }.flatMap(standIn)
         other.getOrElse(replace.applyOrElse(part, identity[AnyRef]))
@@ -252,6 +257,11 @@ private object Packer {
     case lambda: SerializedLambda =>
       !Seq("org/apache/spark/", "scala/", "carpool/").exists(lambda.getCapturingClass.startsWith)
     case _ => Option(part.getClass.getClassLoader).exists(!OwnClassLoaders(_))
+  }
+
+  private def runsInAProcess(part: AnyRef): Boolean = part match {
+    case _: PythonFunction | _: PipedRDD[_] | _: BaseScriptTransformationExec => true
+    case _ => false
   }
 
   private def isForeach(part: AnyRef): Boolean = part match {

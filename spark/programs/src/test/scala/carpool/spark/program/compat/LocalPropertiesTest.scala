@@ -21,4 +21,18 @@ class LocalPropertiesTest {
         assertEquals((own :+ "spark.task.depot").map(_ -> "7"), LocalProperties.of(sc).own)
       }
     }
+
+  @Test def onlyTheLabelsThatAProgramHasChosenAreTheSameInEachTry(): Unit =
+    Using.resource(new LocalSpark) { spark =>
+      import spark.session.{addTag, range, sparkContext => sc}
+      sc.setJobDescription("monday")
+      sc.addJobTag("billing")
+      addTag("nightly")
+      SQLExecution.withNewExecutionId(range(1).queryExecution) {
+        assertEquals(
+          Seq("monday", "billing", "nightly"),
+          LocalProperties.of(sc).chosenLabels.map(_._2).diff(Seq("true"))
+        )
+      }
+    }
 }
