@@ -9,6 +9,9 @@ import carpool.system.harness.TestPool;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -89,11 +92,11 @@ class RetriesTest {
   }
 
   @Test
-  void aProgramAndTheJobThatNeedsItHaveOneClockInARetry() {
+  void aProgramAndTheJobThatNeedsItHaveTheFirstAttemptsTimeOnRequest() {
     Object[] run = failedIngest("spark", "F.current_timestamp()");
     long retriedAtMillis = System.currentTimeMillis();
 
-    pool.carpool(run).succeeds();
+    pool.carpool(run, "--clock", "run").succeeds();
 
     pool.oracle().assertAnswers(pool.get("mart_spark"), "SELECT 2::BIGINT AS seen");
     String check =
@@ -103,13 +106,83 @@ class RetriesTest {
   }
 
   @Test
-  void aJobFollowsAProgramThatReadsPythonsClockOnlyOnRequest() {
-    Object[] run = failedIngest("python", "F.lit(datetime.datetime.now())");
+  void aProgramAndTheJobThatNeedsItHaveTheRealTimeWhateverItsCodeSays() {
+    Object[] run = failedIngest("python", "F.lit(getattr(datetime.datetime, 'n' + 'ow')())");
 
-    pool.carpool(run).failsSaying("reads the clock", "ingest_python", "--clock real");
-    pool.carpool(run, "--clock", "real").succeeds();
+    pool.carpool(run).succeeds();
 
     pool.oracle().assertAnswers(pool.get("mart_python"), "SELECT 2::BIGINT AS seen");
+  }
+
+  @Test
+  void aStreamStampsItsRowsWithTheClockOfItsRetry() {
+    String program =
+        """
+        import sys
+        from pyspark.sql import SparkSession, functions as F
+        rows = SparkSession.builder.getOrCreate().readStream.schema("id long").json(sys.argv[1])
+        stream = rows.withColumn("at", F.current_timestamp()).writeStream.trigger(availableNow=True)
+        stream = stream.foreachBatch(lambda rows, _: rows.write.mode("append").saveAsTable("streamed"))
+        stream.option("checkpointLocation", sys.argv[1] + ".checkpoint").start().awaitTermination()
+        """;
+    pool.folder().write("stream.py", program);
+    String jobs =
+        """
+        jobs.stream = { file = "stream.py", args = ["%s"], restartable = true }
+        jobs.fresh = { sql = "SELECT count_if(at <= now()) AS seen FROM streamed", needs = ["stream"] }
+        """;
+    Path landing = pool.folder().root().resolve("landing");
+    Path night = pool.folder().write("stream.toml", jobs.formatted(landing));
+    pool.carpool("run", "--run-id", "stream", night).failsSaying("landing");
+    pool.folder().write("landing/0.json", "{\"id\": 1}\n");
+
+    pool.carpool("run", "--run-id", "stream", "--clock", "run", night).succeeds();
+
+    pool.oracle().assertAnswers(pool.get("fresh"), "SELECT 1::BIGINT AS seen");
+  }
+
+  @Test
+  void onALaterDateAQueryComputesWithTheClockOnlyOnceTheUserHasChosenOne() {
+    Path zone = pool.folder().root().resolve("zone");
+    String program =
+        """
+        from pyspark.sql import SparkSession
+        zone = open("%s").read()
+        spark = SparkSession.builder.getOrCreate()
+        spark.conf.set("spark.sql.session.timeZone", zone)
+        spark.sql("SELECT current_" + "date() AS day").write.saveAsTable("days")
+        """;
+    pool.folder().write("days.py", program.formatted(zone));
+    String jobs =
+        """
+        jobs.opening.file = "%s"
+        jobs.day_of_program = { file = "days.py", needs = ["opening"] }
+        jobs.day_of_sql = { file = "day.sql", needs = ["opening"] }
+        jobs.stamp_of_sql = { sql = "SET spark.sql.session.timeZone=%s; SELECT now() AS at", needs = ["opening"] }
+        """;
+    Path opening = pool.folder().write("opening.py", "open('%s')".formatted(zone));
+    Path night = pool.folder().write("days.toml", jobs.formatted(opening, "UTC"));
+    pool.folder().write("day.sql", "SELECT 1 AS n");
+    pool.carpool("run", "--run-id", "days", night).failsSaying("FileNotFoundError");
+    // In this zone a day begins between the first attempt and its retry.
+    long midnight = Instant.now().getEpochSecond() + 2;
+    var offset = ZoneOffset.ofTotalSeconds(Math.floorMod(43_200 - midnight, 86_400) - 43_200);
+    LocalDate day = LocalDate.ofInstant(Instant.ofEpochSecond(midnight - 1), offset);
+    pool.folder().write("zone", offset.getId());
+    pool.folder().write("days.toml", jobs.formatted(opening, offset));
+    String sql = "SET spark.sql.session.timeZone=%s; SELECT current_date() AS day";
+    pool.folder().write("day.sql", sql.formatted(offset));
+    Meanwhile.await("midnight", () -> Instant.now().getEpochSecond() >= midnight);
+
+    pool.carpool("run", "--run-id", "days", night).failsSaying("2 of 4 jobs failed");
+    for (String job : List.of("day_of_program", "day_of_sql")) {
+      pool.carpool("show", job).failsSaying("began on " + day, "--clock run", "--clock real");
+    }
+    pool.carpool("run", "--run-id", "days", "--clock", "run", night).succeeds();
+
+    for (String job : List.of("day_of_program", "day_of_sql")) {
+      pool.oracle().assertAnswers(pool.get(job), "SELECT DATE '%s' AS day".formatted(day));
+    }
   }
 
   /** Gives the command of a night whose program has appended one stamp, and then failed. */

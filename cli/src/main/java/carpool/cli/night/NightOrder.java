@@ -3,6 +3,7 @@ package carpool.cli.night;
 import carpool.metadata.common.Names;
 import carpool.metadata.common.UserError;
 import carpool.metadata.index.IndexKey;
+import carpool.metadata.jobs.ClockChoice;
 import carpool.metadata.jobs.Job;
 import carpool.metadata.jobs.Night;
 import carpool.metadata.jobs.RestartOptions;
@@ -105,12 +106,13 @@ public record NightOrder(
    * With the command line's options. The first two apply to all its jobs.
    *
    * @param verdicts each with the job that it names
+   * @param clock null if none was given
    */
   public NightOrder withRestarts(
       boolean allRestartable,
       boolean forgetWrites,
       List<Map.Entry<String, Verdict>> verdicts,
-      boolean realClock) {
+      ClockChoice clock) {
     Map<String, Verdict> byJob = new HashMap<>();
     for (var entry : verdicts) {
       String job = entry.getKey();
@@ -133,7 +135,7 @@ public record NightOrder(
             ? jobs.stream().map(order -> order.job().name()).collect(Collectors.toSet())
             : restarts.restartable();
     var options =
-        new RestartOptions(restartable, forgetWrites, restarts.parameters(), byJob, realClock);
+        new RestartOptions(restartable, forgetWrites, restarts.parameters(), byJob, clock);
     return new NightOrder(name, jobs, deadlineMillis, priorities, options, indexes, queue);
   }
 }

@@ -85,6 +85,11 @@ public record ApplicationSpec(
     return job.isProgram() && of(job).form() == Form.CONNECT;
   }
 
+  /** Whether it is a PySpark script or a jar, as opposed to SQL or a notebooks' server. */
+  public static boolean isOwnCode(Job job) {
+    return job.isProgram() && List.of(Form.PYTHON, Form.JAR).contains(of(job).form());
+  }
+
   /** Whether an interpreter is one of a job's own files, as {@code ./env/bin/python} is. */
   public static boolean isShipped(String python) {
     return python.startsWith("./");

@@ -36,10 +36,36 @@ public record Decisions(
   public record StripedKey(
       String table, String column, @JsonInclude(JsonInclude.Include.NON_NULL) Integer shift) {}
 
-  /** The time that the job's query sees in every attempt of this night, since the epoch. */
-  public record Clock(String night, long micros) {
+  /**
+   * The time that the job's query sees, since the epoch.
+   *
+   * @param night the run's first attempt
+   * @param runMicros null, unless a retry has given the job the real time in place of this one
+   */
+  public record Clock(
+      String night, long micros, @JsonInclude(JsonInclude.Include.NON_NULL) Long runMicros) {
+    public Clock(String night, long micros) {
+      this(night, micros, null);
+    }
+
+    public static Clock at(String night, Instant time) {
+      return new Clock(night, ChronoUnit.MICROS.between(Instant.EPOCH, time));
+    }
+
     public Instant time() {
       return Instant.EPOCH.plus(micros, ChronoUnit.MICROS);
+    }
+
+    public boolean hasRealTime() {
+      return runMicros != null;
+    }
+
+    public Clock withRealTime(Instant now) {
+      return new Clock(night, at(night, now).micros, withRunsTime().micros);
+    }
+
+    public Clock withRunsTime() {
+      return hasRealTime() ? new Clock(night, runMicros) : this;
     }
   }
 

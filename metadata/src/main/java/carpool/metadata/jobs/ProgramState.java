@@ -92,13 +92,25 @@ public record ProgramState(
    * Which times a job of a retry has seen, for the jobs that need it.
    *
    * @param micros since the epoch. The real clock was read from then on, and the run's until then.
+   * @param unused whether none of its queries has read the real clock yet
    */
-  public record ClockUse(long micros, boolean real) {
-    /** For a job that may read the real clock, and has not started. */
-    public static final ClockUse ALLOWED = new ClockUse(0, true);
+  public record ClockUse(
+      long micros, boolean real, @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean unused) {
+    /** For a job that is to have the real time, and has not started. */
+    public static final ClockUse ALLOWED = new ClockUse(0, true, true);
 
+    /** For a job whose queries have read that clock, or may do so. */
     public static ClockUse at(Instant time, boolean real) {
-      return new ClockUse(ChronoUnit.MICROS.between(Instant.EPOCH, time), real);
+      return new ClockUse(ChronoUnit.MICROS.between(Instant.EPOCH, time), real, false);
+    }
+
+    /** For a try that starts with the real clock, after earlier ones that have left this. */
+    public ClockUse withRealStart(Instant now) {
+      return new ClockUse(at(now, true).micros, true, !mayHaveRealStamps());
+    }
+
+    public boolean mayHaveRealStamps() {
+      return real && micros > 0 && !unused;
     }
 
     public Instant time() {

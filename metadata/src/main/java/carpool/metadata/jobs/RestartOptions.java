@@ -10,14 +10,14 @@ import java.util.Set;
  * @param forgetWrites whether to redo the jobs that were refused, without naming them
  * @param parameters a digest of the night's name and its parameters, or empty without a night file
  * @param verdicts by job
- * @param realClock whether the user has given {@code --clock real}
+ * @param clock null unless the user has chosen one
  */
 public record RestartOptions(
     Set<String> restartable,
     boolean forgetWrites,
     String parameters,
     Map<String, Verdict> verdicts,
-    boolean realClock) {
+    ClockChoice clock) {
   public static final RestartOptions NONE = new RestartOptions(Set.of(), false);
 
   public RestartOptions {
@@ -26,11 +26,15 @@ public record RestartOptions(
   }
 
   public RestartOptions(Set<String> restartable, boolean forgetWrites, String parameters) {
-    this(restartable, forgetWrites, parameters, Map.of(), false);
+    this(restartable, forgetWrites, parameters, Map.of(), null);
   }
 
   public RestartOptions(Set<String> restartable, boolean forgetWrites) {
     this(restartable, forgetWrites, "");
+  }
+
+  public RestartOptions withClock(ClockChoice choice) {
+    return new RestartOptions(restartable, forgetWrites, parameters, verdicts, choice);
   }
 
   /** Whether the user has given up what the job wrote without completing. */

@@ -20,6 +20,7 @@ import java.util.stream.Stream;
  * @param generation {@link #GENERATION} as it was when the run began, or 0 before release 0.5.0
  * @param acceptedOutputs other versions with which {@code --done} let the run stand, or null
  * @param verdicts those that have been used, and so count no more
+ * @param clock the one that the user has chosen for the latest attempt, or null
  */
 public record RunIdentity(
     List<String> runIds,
@@ -29,7 +30,8 @@ public record RunIdentity(
     Map<String, String> neededOutputs,
     int generation,
     @JsonInclude(JsonInclude.Include.NON_NULL) Map<String, String> acceptedOutputs,
-    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Verdict> verdicts) {
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Verdict> verdicts,
+    @JsonInclude(JsonInclude.Include.NON_NULL) ClockChoice clock) {
   /** Raise it in a release whose jobs may give the same rows in other bytes. */
   private static final int GENERATION = 1;
 
@@ -53,17 +55,19 @@ public record RunIdentity(
         Map.of(),
         GENERATION,
         null,
-        List.of());
+        List.of(),
+        null);
   }
 
   /** For a record that has no identity. Its nights had no run ids, so their own ids serve. */
   public static RunIdentity ofNights(String firstNight, String lastNight) {
     List<String> ids = Stream.of(firstNight, lastNight).distinct().toList();
-    return new RunIdentity(ids, ids, "", null, Map.of(), GENERATION, null, List.of());
+    return new RunIdentity(ids, ids, "", null, Map.of(), GENERATION, null, List.of(), null);
   }
 
   RunIdentity ofAnEarlierRelease() {
-    return new RunIdentity(runIds, nights, parameters, submitter, neededOutputs, 0, null, verdicts);
+    return new RunIdentity(
+        runIds, nights, parameters, submitter, neededOutputs, 0, null, verdicts, clock);
   }
 
   /** The id of the night that began the run, if this night is a retry of it, or else its own. */
@@ -81,7 +85,8 @@ public record RunIdentity(
         neededOutputs,
         generation,
         acceptedOutputs,
-        verdicts);
+        verdicts,
+        clock);
   }
 
   public RunIdentity sharedWith(Night night) {
@@ -93,29 +98,59 @@ public record RunIdentity(
         neededOutputs,
         generation,
         acceptedOutputs,
-        verdicts);
+        verdicts,
+        clock);
   }
 
   /** For a new run under the same ids. */
   public RunIdentity withRequest(String parameters, String submitter) {
     return new RunIdentity(
-        runIds, nights, parameters, submitter, neededOutputs, GENERATION, null, verdicts);
+        runIds, nights, parameters, submitter, neededOutputs, GENERATION, null, verdicts, clock);
   }
 
   public RunIdentity withNeededOutputs(Map<String, String> versions) {
     return new RunIdentity(
-        runIds, nights, parameters, submitter, versions, generation, null, verdicts);
+        runIds, nights, parameters, submitter, versions, generation, null, verdicts, clock);
   }
 
   public RunIdentity withAcceptedOutputs(Map<String, String> versions) {
     return new RunIdentity(
-        runIds, nights, parameters, submitter, neededOutputs, generation, versions, verdicts);
+        runIds,
+        nights,
+        parameters,
+        submitter,
+        neededOutputs,
+        generation,
+        versions,
+        verdicts,
+        clock);
   }
 
   public RunIdentity with(Verdict used) {
     List<Verdict> all = Stream.concat(verdicts.stream(), Stream.of(used)).distinct().toList();
     return new RunIdentity(
-        runIds, nights, parameters, submitter, neededOutputs, generation, acceptedOutputs, all);
+        runIds,
+        nights,
+        parameters,
+        submitter,
+        neededOutputs,
+        generation,
+        acceptedOutputs,
+        all,
+        clock);
+  }
+
+  public RunIdentity withClock(ClockChoice choice) {
+    return new RunIdentity(
+        runIds,
+        nights,
+        parameters,
+        submitter,
+        neededOutputs,
+        generation,
+        acceptedOutputs,
+        verdicts,
+        choice);
   }
 
   /** The first verdict of that kind, from that one on, which has not been used. */

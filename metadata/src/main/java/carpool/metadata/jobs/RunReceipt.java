@@ -1,5 +1,6 @@
 package carpool.metadata.jobs;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -12,10 +13,16 @@ import java.util.Map;
  * @param version that by which the jobs that need the run know it: see {@link NeededRun}
  * @param gaveTable whether those jobs could read its output
  * @param decisions they name the tables that it read, but none of their segments. May be null.
+ * @param clock null unless it ran in a retry
  */
-public record RunReceipt(String program, String version, boolean gaveTable, Decisions decisions) {
+public record RunReceipt(
+    String program,
+    String version,
+    boolean gaveTable,
+    Decisions decisions,
+    @JsonInclude(JsonInclude.Include.NON_NULL) ProgramState.ClockUse clock) {
   /** For a run that a release up to 0.5.0 remembered. Only {@code --done} keeps it. */
-  public static final RunReceipt UNKNOWN = new RunReceipt("", "unknown", true, null);
+  public static final RunReceipt UNKNOWN = new RunReceipt("", "unknown", true, null, null);
 
   static RunReceipt of(JobRecord complete) {
     if (complete.program().restoredFrom() != null || complete.output() == null) {
@@ -28,7 +35,8 @@ public record RunReceipt(String program, String version, boolean gaveTable, Deci
         ApplicationSpec.programDigest(complete.job()),
         isKnownByItsRows ? output.idOfParts() : output.fingerprint(),
         gaveTable,
-        complete.decisions() == null ? null : abridged(complete.decisions()));
+        complete.decisions() == null ? null : abridged(complete.decisions()),
+        complete.program().clock());
   }
 
   private static Decisions abridged(Decisions all) {

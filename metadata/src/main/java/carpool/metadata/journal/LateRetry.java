@@ -112,7 +112,7 @@ final class LateRetry {
             .withIdentity(run.identity())
             .withDecisions(receipt.decisions())
             .withOutput(new Output(receipt.version(), List.of()))
-            .withProgram(state.withRestoredFrom(receipt));
+            .withProgram(state.withRestoredFrom(receipt).withClock(receipt.clock()));
     List<EarlierRun> runs = new ArrayList<>(otherRunsOf(job));
     runs.add(run);
     var replaced = mayHaveLost(documents, record, all.night().jobs());

@@ -17,7 +17,6 @@ import carpool.metadata.jobs.JobStore;
 import carpool.metadata.jobs.NeededRun;
 import carpool.metadata.jobs.Night;
 import carpool.metadata.jobs.Preparation;
-import carpool.metadata.jobs.ProgramState.ClockUse;
 import carpool.metadata.jobs.RestartOptions;
 import carpool.metadata.jobs.RunIdentity;
 import carpool.metadata.jobs.WriteLog;
@@ -206,7 +205,7 @@ final class NightSubmitter {
         new LateRetry(documents, new Submitted(night, restarts, jobs, ranLongAgo)).decide();
     Map<String, JobRecord> records = new HashMap<>(outcome.records());
     restoreClocks(night, jobs, records);
-    jobs.forEach(job -> allowRealClock(job, restarts, records));
+    ConnectedClocks.choose(night, restarts.clock(), jobs, records);
     for (int i = 0; i < names.size(); i++) {
       store.put(transaction, entries.get(i), records.get(names.get(i)));
     }
@@ -256,16 +255,6 @@ final class NightSubmitter {
       if (!own.isEmpty()) {
         records.put(name, withClockOf(own, records.get(name), night.runId()));
       }
-    }
-  }
-
-  /** A job that has read the real clock goes on with it, or its stamps would go back. */
-  private static void allowRealClock(
-      SubmittedJob job, RestartOptions restarts, Map<String, JobRecord> records) {
-    JobRecord record = records.get(job.name());
-    boolean hasReadIt = job.isRetry() && job.earlier().program().readsRealClock();
-    if ((restarts.realClock() || hasReadIt) && record.program().clock() == null) {
-      records.put(job.name(), record.withProgram(record.program().withClock(ClockUse.ALLOWED)));
     }
   }
 

@@ -103,6 +103,17 @@ final class RetryMessages {
         + howToRepeat(job, run.identity());
   }
 
+  static UserError hasTheRealTime(JobRecord job) {
+    String name = job.job().name();
+    String remedy =
+        job.job().isProgram() && !job.isRunningProgram()
+            ? "add %s, which repeats its writes".formatted(job.identity().redoOption(name))
+            : "cancel that job first";
+    return new UserError(
+        "nothing was submitted, because an earlier retry has given %s the real time, and with --clock run other jobs would miss the rows that it stamps. Give --clock real, or %s."
+            .formatted(name, remedy));
+  }
+
   static UserError stillNeeded(String job, String dependent) {
     return new UserError(
         "nothing was submitted, because %s would run again while %s, which needs it, is unfinished. Wait for that job, or cancel it."

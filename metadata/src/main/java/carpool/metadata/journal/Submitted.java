@@ -23,6 +23,10 @@ record Submitted(
 
   /** The jobs that need this one, however indirectly. */
   List<SubmittedJob> dependentsOf(SubmittedJob needed) {
+    return dependentsAmong(jobs, needed);
+  }
+
+  static List<SubmittedJob> dependentsAmong(List<SubmittedJob> jobs, SubmittedJob needed) {
     Set<String> names = new HashSet<>(Set.of(needed.name()));
     List<SubmittedJob> dependents = new ArrayList<>();
     for (SubmittedJob job : jobs) {

@@ -7,6 +7,7 @@ import carpool.metadata.Pool;
 import carpool.metadata.Samples;
 import carpool.metadata.catalog.Catalog;
 import carpool.metadata.jobs.ApplicationSpec;
+import carpool.metadata.jobs.ClockChoice;
 import carpool.metadata.jobs.Decisions;
 import carpool.metadata.jobs.Job;
 import carpool.metadata.jobs.JobAssignment;
@@ -66,7 +67,7 @@ public final class SimulatedNights {
     private boolean replace;
     private boolean forgetWrites;
     private boolean detached;
-    private boolean realClock;
+    private ClockChoice clock;
     private String parameters = "";
     private Set<String> restartable = Set.of();
     private final Map<String, Verdict> verdicts = new HashMap<>();
@@ -95,8 +96,8 @@ public final class SimulatedNights {
       return this;
     }
 
-    Command realClock() {
-      realClock = true;
+    Command clock(ClockChoice choice) {
+      clock = choice;
       return this;
     }
 
@@ -135,7 +136,7 @@ public final class SimulatedNights {
       String id = UUID.randomUUID().toString();
       var night =
           new Night(id, List.of(jobs), 0, true, again, 0, "", 0, Map.of(), detached, runId, user);
-      var options = new RestartOptions(restartable, forgetWrites, parameters, verdicts, realClock);
+      var options = new RestartOptions(restartable, forgetWrites, parameters, verdicts, clock);
       return journal.submit(journal.withOriginalFolders(night), null, replace, options)
           ? Stream.of(jobs).map(job -> record(job).state()).toList()
           : List.of();

@@ -52,25 +52,29 @@ class InterruptedWriteTest extends InterruptedWrites {
   }
 
   @Test
-  void aScriptThatFollowsAProgramOfARetryHasTheFirstAttemptsTime() {
+  void aScriptThatFollowsAProgramOfARetryHasTheFirstAttemptsTimeOnlyOnRequest() {
+    assertThat(isBackdated("marts", "--clock", "run")).isTrue();
+    assertThat(isBackdated("later_marts")).isFalse();
+  }
+
+  private boolean isBackdated(String name, Object... options) {
     Path late = pool.folder().write("late", "");
     pool.folder()
         .write("ingest.py", "import os\nassert not os.path.exists('%s')\n".formatted(late));
     String jobs =
         """
-        jobs.ingest.file = "ingest.py"
-        jobs.mart = { sql = "SELECT concat('ends at ', unix_millis(now()))", needs = ["ingest"] }
+        jobs.ingest_%1$s.file = "ingest.py"
+        jobs.%1$s = { sql = "SELECT concat('ends at ', unix_millis(now()))", needs = ["ingest_%1$s"] }
         """;
-    Path night = pool.folder().write("marts.toml", jobs);
+    Path night = pool.folder().write(name + ".toml", jobs.formatted(name));
     run(night).failsSaying("AssertionError");
     pool.folder().resolve("late").delete();
     long retriedAtMillis = System.currentTimeMillis();
 
-    run(night).succeeds();
+    run(night, options).succeeds();
 
-    String printed = pool.carpool("logs", "mart").succeeds().out();
-    assertThat(Long.parseLong(printed.replaceFirst("(?s).*ends at (\\d+).*", "$1")))
-        .isLessThan(retriedAtMillis);
+    String printed = pool.carpool("logs", name).succeeds().out();
+    return Long.parseLong(printed.replaceFirst("(?s).*ends at (\\d+).*", "$1")) < retriedAtMillis;
   }
 
   @Test

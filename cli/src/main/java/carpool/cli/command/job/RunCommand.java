@@ -6,6 +6,7 @@ import carpool.cli.night.NightFile;
 import carpool.cli.night.NightOrder;
 import carpool.cli.night.Programs;
 import carpool.metadata.common.UserError;
+import carpool.metadata.jobs.ClockChoice;
 import carpool.metadata.jobs.Verdict;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -122,23 +123,18 @@ public final class RunCommand extends PoolCommand {
       description = "The earlier spelling of --done JOB:N.")
   private Map<String, String> skip = new HashMap<>();
 
-  enum Clock {
-    RUN,
-    REAL
-  }
-
   /**
-   * {@code real} lets a job find the stamps of a program that calls {@code datetime.now()}. It is
-   * not the default because "the last hour" then ends in the retry. Give it when a job asks for it,
-   * or when a program needs Spark's clock to move. See journal/retry-clock.md.
+   * {@code run} lets a late retry compute the first attempt's day. It is not the default for
+   * programs, because only Spark's clock can be set back, and they may read others. Give it if
+   * Spark is their only source of the time. See journal/retry-clock.md.
    */
   @Option(
       names = "--clock",
       paramLabel = "run|real",
       description =
-          "The time that a retry's programs see, and so the jobs that need them. Default: run,"
-              + " which is that of the first attempt.")
-  private Clock clock = Clock.RUN;
+          "The time that a retry's jobs see: the first attempt's, or the real one. Default: the"
+              + " real time in jobs that `needs` connect to a program which has yet to run.")
+  private ClockChoice clock;
 
   @Option(
       names = "--cache",
@@ -193,7 +189,7 @@ public final class RunCommand extends PoolCommand {
     NightOrder order =
         settings.applyTo(choice.read(paths, programs, settings.metastore(local), today));
     return (name == null ? order : order.named(name, NightFile.isOne(paths.get(0))))
-        .withRestarts(restartable, forgetWrites, verdicts(), clock == Clock.REAL);
+        .withRestarts(restartable, forgetWrites, verdicts(), clock);
   }
 
   private List<Map.Entry<String, Verdict>> verdicts() {

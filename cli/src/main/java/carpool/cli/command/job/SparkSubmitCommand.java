@@ -15,6 +15,7 @@ import carpool.cli.text.Progress;
 import carpool.metadata.Pool;
 import carpool.metadata.common.UnavailableException;
 import carpool.metadata.common.UserError;
+import carpool.metadata.jobs.ClockChoice;
 import carpool.metadata.jobs.Job;
 import carpool.metadata.jobs.JobRecord;
 import carpool.metadata.jobs.Night;
@@ -149,7 +150,7 @@ public final class SparkSubmitCommand extends PoolCommand {
               List.of(new JobOrder(named, program.files())),
               0,
               Map.of(),
-              request.restartsOf(named.name()));
+              request.restartsOf(named.name()).withClock(ClockChoice.REAL));
       try {
         Night night = submitting.submit(pool, request.queued(order), progress);
         unfinished = night.attended() ? night : null;

@@ -16,7 +16,7 @@ import carpool.metadata.jobs._
 import carpool.metadata.journal.CrashMarkers.Phase
 import carpool.metadata.journal.RetryClock
 import carpool.planner.Prices
-import carpool.spark.clock.ClockGap
+import carpool.spark.clock.{ChangedDate, ClockUses}
 import carpool.spark.common.RedactedConsole
 import carpool.spark.plan.Snapshot
 import carpool.spark.plan.jobs.JobPlan
@@ -48,8 +48,11 @@ private[spark] final class JobPlanner(podContext: NightContext) extends Logging 
             val seed = Digest.of(s"$firstAttempt ${record.job.name}".getBytes(UTF_8)).low
             val retry = new RetryClock(journal, night, record)
             val clock = retry.decide()
-            if (record.job.kind == Job.SQL)
-              ClockGap.of(retry).foreach(_.check(clock.time, record.job, Iterator(record.job.text)))
+            def checkDate(sql: JobPlan.Analysed) = for (began <- retry.dateToKeep(clock).toScala)
+              ChangedDate.check(began, clock.time) {
+                sql.hasReadTheClock || sql.assignments.exists(new ClockUses(_).exist) ||
+                new ClockUses(sql.query).areMoreThanStamps
+              }
             def decisions(read: Seq[Snapshot]) =
               decide(night, record, JobPlan.segmentsOf(read), read, clock, indexes)
             JobPlan(
@@ -59,7 +62,8 @@ private[spark] final class JobPlanner(podContext: NightContext) extends Logging 
               decisions,
               Some(seed),
               Some(clock),
-              record.program.functionSalt
+              record.program.functionSalt,
+              checkDate
             )
           }
           .map(_ -> indexes)

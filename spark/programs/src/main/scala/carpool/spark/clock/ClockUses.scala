@@ -10,13 +10,15 @@ import org.apache.spark.sql.classic.SparkSession
 import org.apache.spark.sql.types.{DateType, StringType, TimestampNTZType, TimestampType}
 
 /** Follows the present time through an analysed statement. A stamp is a column that is only that time. */
-final class ClockUses(statement: LogicalPlan, readings: ClockUses.Readings) {
+final class ClockUses(statement: LogicalPlan) {
   import ClockUses._
 
   private val operators = operatorsIn(statement)
   private val stamps = mutable.Set.empty[ExprId]
 
   while (operators.flatMap(stampsMadeBy).map(it => stamps.add(it.exprId)).contains(true)) ()
+
+  def exist: Boolean = operators.exists(_.expressions.exists(_.exists(readsClock)))
 
   def areMoreThanStamps: Boolean = operators.exists {
     // What a later statement or a script does with these values cannot be seen here.
@@ -46,40 +48,32 @@ final class ClockUses(statement: LogicalPlan, readings: ClockUses.Readings) {
     case Cast(child, TimestampType | TimestampNTZType | StringType, _, _) => isStamp(child)
     case named: NamedExpression => named.resolved && stamps(named.exprId)
     case _: CurrentTimestamp | _: Now | _: LocalTimestamp => true
+    case batch: CurrentBatchTimestamp => batch.dataType != DateType
     case _ => false
   }
 
   private def readsClock(expression: Expression): Boolean = expression match {
-    case _: CurrentDate => readings.hasDates
+    case _: CurrentDate | _: CurrentBatchTimestamp => true
     case subquery: SubqueryExpression => subquery.plan.output.exists(isStamp)
     // Spark has made a constant of a column's default.
-    case date @ Literal(_: Int, DateType)
-        if textOf(date).exists(readings.inText.findFirstIn(_).nonEmpty) =>
+    case date @ Literal(_: Int, DateType) if textOf(date).exists(InText.findFirstIn(_).nonEmpty) =>
       true
     // A view's text is parsed again for each use.
-    case literal: Literal => textOf(literal).exists(readings.typedLiteral.matches)
-    case _ => isStamp(expression) || parsesANamedTime(expression, readings)
+    case literal: Literal => textOf(literal).exists(TypedLiteral.matches)
+    case _ => isStamp(expression) || parsesANamedTime(expression)
   }
 }
 
 object ClockUses {
 
-  /** The ways of reading the clock that count, as patterns. */
-  final class Readings private[ClockUses] (val hasDates: Boolean) {
-    private val days = if (hasDates) "|today|yesterday|tomorrow" else ""
-    private val dates = if (hasDates) "current_date|curdate|" else ""
+  private val NamedTime = raw"""\s*(?i:now|today|yesterday|tomorrow)\s*"""
 
-    val namedTime: String = raw"""\s*(?i:now$days)\s*"""
-    val typedLiteral: Regex = raw"""(?i)\b(date|timestamp\w*)\s*['"]$namedTime['"]""".r
+  val TypedLiteral: Regex = raw"""(?i)\b(date|timestamp\w*)\s*['"]$NamedTime['"]""".r
 
-    /** Matches the words with which SQL may read the clock. */
-    val inText: Regex =
-      (raw"""(?i)\b(${dates}current_timestamp|localtimestamp|now\s*\(|unix_timestamp\s*\(\s*\))""" +
-        s"|['\"]$namedTime['\"]").r
-  }
-
-  val DateOrTime = new Readings(hasDates = true)
-  val TimeOfDay = new Readings(hasDates = false)
+  /** Matches the words with which SQL may read the clock. */
+  val InText: Regex =
+    (raw"""(?i)\b(current_date|curdate|current_timestamp|localtimestamp|now\s*\(|unix_timestamp\s*\(\s*\))""" +
+      s"|['\"]$NamedTime['\"]").r
 
   def operatorsIn(plan: LogicalPlan): Seq[LogicalPlan] =
     (plan.children ++ plan.innerChildren)
@@ -98,9 +92,9 @@ object ClockUses {
     stop <- literal.origin.stopIndex
   } yield sql.slice(start, stop + 1)
 
-  private def parsesANamedTime(call: Expression, readings: Readings): Boolean =
+  private def parsesANamedTime(call: Expression): Boolean =
     call.children.exists {
-      case Literal(text, _: StringType) => s"$text".matches(readings.namedTime)
+      case Literal(text, _: StringType) => s"$text".matches(NamedTime)
       case _ => false
     } && Seq(DateType, TimestampType, TimestampNTZType).contains(call.dataType)
 }

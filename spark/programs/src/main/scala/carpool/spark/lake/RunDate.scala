@@ -1,14 +1,13 @@
 package carpool.spark.lake
 
-import java.time.{Instant, LocalDate, ZoneId}
+import java.time.Instant
 
 import scala.util.Try
 
 import carpool.metadata.common.UserError
-import carpool.spark.clock.ClockUses
+import carpool.spark.clock.{ChangedDate, ClockUses}
 import org.apache.spark.sql.catalyst.analysis.UnresolvedExecuteImmediate
 import org.apache.spark.sql.catalyst.plans.logical.{CompoundBody, CreateView}
-import org.apache.spark.sql.catalyst.util.DateTimeUtils
 import org.apache.spark.sql.classic.SparkSession
 import org.apache.spark.sql.execution.CommandExecutionMode
 import org.apache.spark.sql.execution.command.CreateViewCommand
@@ -23,24 +22,18 @@ private object RunDate {
   private val AsOf = """(?i)\b(timestamp|system_time)\s+as\s+of\s.*""".r
 
   /** @param began when the first attempt at the run did */
-  def requireSameFor(session: SparkSession, sql: String, began: Instant, now: Instant): Unit = {
-    val zone = zoneOf(session)
-    val day = LocalDate.ofInstant(began, zone)
-    if (day != LocalDate.ofInstant(now, zone) && computesWith(session, sql, ClockUses.DateOrTime))
+  def requireSameFor(session: SparkSession, sql: String, began: Instant, now: Instant): Unit =
+    for (day <- session.withActive(ChangedDate.between(began, now)) if computesWith(session, sql))
       throw new UserError(
         s"it was not run, because it reads the clock, and this retries a run that began on $day. " +
           s"Write DATE '$day' or a parameter in place of the clock, and retry. To compute today, " +
-          "give a new --run-id."
+          "give --clock real."
       )
-  }
 
-  def zoneOf(session: SparkSession): ZoneId =
-    DateTimeUtils.getZoneId(session.sessionState.conf.sessionLocalTimeZone)
-
-  /** Whether the statement may do more with those readings than stamp its rows. */
-  def computesWith(session: SparkSession, sql: String, readings: ClockUses.Readings): Boolean =
+  /** Whether the statement may do more with the clock than stamp its rows. */
+  def computesWith(session: SparkSession, sql: String): Boolean =
     session.withActive {
-      def reads(text: String) = readings.inText.findFirstIn(text).nonEmpty
+      def reads(text: String) = ClockUses.InText.findFirstIn(text).nonEmpty
       val parsed = session.sessionState.sqlParser.parsePlan(sql)
       StatementKinds.revealed(parsed) match {
         case _ if earlyParts(sql).exists(reads) => true
@@ -51,10 +44,10 @@ private object RunDate {
         case kind if kind.isInstanceOf[CompoundBody] || StatementKinds.writesUnseen(parsed) =>
           reads(sql)
         // A partition's value is no expression.
-        case _ if readings.typedLiteral.findFirstIn(sql).nonEmpty => true
+        case _ if ClockUses.TypedLiteral.findFirstIn(sql).nonEmpty => true
         case _ =>
           Try(session.sessionState.executePlan(parsed, CommandExecutionMode.SKIP).analyzed).toOption
-            .exists(new ClockUses(_, readings).areMoreThanStamps)
+            .exists(new ClockUses(_).areMoreThanStamps)
       }
     }
 

@@ -8,7 +8,6 @@ import carpool.metadata.common.UserError
 import carpool.metadata.jobs.ScriptProgress
 import carpool.metadata.jobs.WriteLog.Write
 import carpool.spark.commit.WriteRecorder
-import carpool.spark.clock.ClockGap
 import org.apache.commons.lang3.exception.ExceptionUtils
 import org.apache.spark.sql.classic.SparkSession
 
@@ -19,7 +18,7 @@ import org.apache.spark.sql.classic.SparkSession
  *
  * @param tell adds a note to the job's report
  * @param firstAttempt in a retry, the time with which the script starts from its first statement
- * @param gap if it needs a program that has read the real clock in a retry
+ * @param real present if it has the real time in place of that one
  * @param began when the run's first attempt came to the script
  */
 final class ScriptRunner(
@@ -29,7 +28,7 @@ final class ScriptRunner(
     print: String => Unit,
     tell: String => Unit,
     firstAttempt: Option[Instant] = None,
-    gap: Option[ClockGap] = None,
+    real: Option[RealTime] = None,
     began: Option[Instant] = None
 ) {
   import ScriptRunner._
@@ -50,13 +49,12 @@ final class ScriptRunner(
       began.filter(_ => firstAttempt.nonEmpty || found.script != null)
     )
     def sessionWith(spark: SparkSession, clock: ScriptClock) =
-      new ScriptSession(script, spark, print, clock, gap)
+      new ScriptSession(script, spark, print, clock.withReal(real))
     Option(found.script).filterNot(_ => found.writes.isEmpty) match {
       case None => runFrom(0, sessionWith(session, fromTheStart))
       case Some(progress) =>
         val clock = ScriptClock
           .recordedIn(Memo.decode(progress.memos))
-          .filterNot(recorded => isBehind(recorded) && !isBehind(fromTheStart)) // By --clock real.
           .getOrElse(fromTheStart)
         val first = sessionWith(session, clock)
         val toResuming = objectionTo(progress, first)
@@ -79,9 +77,6 @@ final class ScriptRunner(
         }
     }
   }
-
-  private def isBehind(clock: ScriptClock) =
-    gap.exists(it => clock.standsAt.exists(_.isBefore(it.since)))
 
   private def resume(progress: ScriptProgress, session: ScriptSession): Unit = {
     val earlier = Memo.decode(progress.memos)

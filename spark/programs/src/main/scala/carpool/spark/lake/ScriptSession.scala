@@ -3,7 +3,7 @@ package carpool.spark.lake
 import java.util.{Base64, Locale}
 
 import carpool.metadata.common.UserError
-import carpool.spark.clock.ClockGap
+import carpool.spark.clock.ChangedDate
 import carpool.spark.program.protocol.SparkClock
 import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.catalyst.analysis.{
@@ -29,8 +29,7 @@ private final class ScriptSession(
     script: Script,
     val session: SparkSession,
     print: String => Unit,
-    val clock: ScriptClock,
-    gap: Option[ClockGap]
+    val clock: ScriptClock
 ) {
   import ScriptSession._
 
@@ -103,11 +102,13 @@ private final class ScriptSession(
 
   private def requireSoundClock(index: Int): Unit = {
     val sql = script.sql(index)
-    clock.mustKeepDateOf.foreach(RunDate.requireSameFor(session, sql, _, clock.timeOf(0)))
-    gap.foreach {
-      _.check(clock.timeOf(index), Some(RunDate.zoneOf(session)))(
-        RunDate.computesWith(session, sql, _)
-      )
+    clock.real match {
+      case None =>
+        clock.mustKeepDateOf.foreach(RunDate.requireSameFor(session, sql, _, clock.timeOf(0)))
+      case Some(real) =>
+        for (began <- real.dateToKeep) session.withActive {
+          ChangedDate.check(began, clock.timeOf(index))(RunDate.computesWith(session, sql))
+        }
     }
     clock.standsAt.foreach(TimeTravel.requireBefore(session, sql, _))
   }

@@ -31,7 +31,7 @@ private object TimeTravel {
           case _ => false
         }
     if (
-      Seq(AsOf, ClockUses.DateOrTime.inText)
+      Seq(AsOf, ClockUses.InText)
         .forall(_.findFirstIn(sql).nonEmpty) && session.withActive(mayMissSnapshots)
     )
       throw new UserError(

@@ -11,8 +11,6 @@ import carpool.metadata.common.UserError
 import carpool.metadata.jobs.WriteLog.Write
 import carpool.spark.commit.WriteRecorder
 import carpool.metadata.jobs.{ProgramState, Redactor, ScriptProgress, Verdict}
-import carpool.metadata.journal.RetryClock.RealReader
-import carpool.spark.clock.ClockGap
 import carpool.spark.common.Settings
 import carpool.spark.program.protocol.SparkClock
 import org.apache.spark.sql.classic.SparkSession
@@ -34,7 +32,7 @@ class ScriptResumeTest {
   private val timesSeen = mutable.Map.empty[String, Instant]
   private var firstAttempt = Option.empty[Instant]
   private var began = Option.empty[Instant]
-  private var realSince = Option.empty[Instant]
+  private var real = Option.empty[RealTime]
   private object Killed extends ControlThrowable
 
   @BeforeEach def startAfresh(): Unit = {
@@ -42,7 +40,7 @@ class ScriptResumeTest {
     timesSeen.clear()
     firstAttempt = None
     began = None
-    realSince = Some(Instant.now)
+    real = None
     spark.sql("DROP DATABASE IF EXISTS dw CASCADE")
     spark.sql("CREATE DATABASE dw")
   }
@@ -71,9 +69,7 @@ class ScriptResumeTest {
       print,
       _ => (),
       firstAttempt,
-      realSince
-        .filter(_ => firstAttempt.nonEmpty)
-        .map(it => new ClockGap(new RealReader("ingest", it))),
+      real,
       began
     ).run(session)
     printed.toSeq
@@ -112,16 +108,14 @@ class ScriptResumeTest {
     assertTrue(!timesSeen("2").isAfter(stopped))
   }
 
-  @Test def afterAProgramThatReadTheRealClockOnALaterDateItStampsRowsButComputesNoOtherDay()
-      : Unit = {
+  @Test def withTheRealTimeOnALaterDateItStampsRowsButComputesNoOtherDay(): Unit = {
     val begun =
       "DECLARE t TIMESTAMP; CREATE TEMP VIEW stamped AS SELECT now() AS ts;" +
         "CREATE TEMP VIEW before AS SELECT DATE 'yesterday' AS day;" +
         s"DECLARE d = current_date(); CREATE TEMP VIEW v AS SELECT current_date AS day; $Ledger"
     firstAttempt = Some(Instant.parse("2020-01-04T12:00:00Z"))
-    realSince = None
     kill(begun, 6, isConfirmed = true)
-    realSince = Some(Instant.now)
+    real = Some(RealTime(firstAttempt))
 
     Seq(
       "INSERT INTO dw.ledger SELECT day(date_sub(current_date(), 1))",
@@ -137,32 +131,35 @@ class ScriptResumeTest {
       "SELECT date('today')",
       "SELECT * FROM before",
       "CREATE TABLE IDENTIFIER('dw.t' || date_format(now(), 'yyyy')) USING parquet AS SELECT 1"
-    ).foreach(rest => assertRefused(begun + rest, "reads the clock", "ingest", "--clock real"))
+    ).foreach(rest => assertRefused(begun + rest, "reads the clock", "--clock run", "--clock real"))
     val stamps = "CREATE TABLE dw.stamps USING parquet AS SELECT d, now() AS at;" +
       "INSERT INTO IDENTIFIER('dw.stamps') SELECT d, now() UNION ALL SELECT d, ts FROM stamped; SELECT 7"
     assertEquals(Seq("7"), run(begun + stamps)())
   }
 
-  @Test def onTheSameDateOnlyTheTimeOfDayNeedsTheRealClock(): Unit = {
-    val text = s"SET TIME ZONE 'UTC'; $Ledger SELECT current_date() > DATE 'yesterday', now();" +
-      "INSERT INTO dw.ledger VALUES (2); SELECT count(*) FROM dw.ledger WHERE now() > '2000'"
+  @Test def aScriptThatWasRefusedForItsDateGoesOnWithEitherClock(): Unit = {
+    val text = s"$Ledger INSERT INTO dw.ledger VALUES (2); SELECT 3 WHERE now() > '2000'"
     firstAttempt = Some(Instant.parse("2020-01-04T12:00:00Z"))
-    realSince = Some(Instant.parse("2020-01-04T13:00:00Z"))
-    assertRefused(text, "statement 5 of 5", "--clock real")
-    state = state.withWrites(_.begin(new Write("change", "the lake")))
+    kill(text, 1, isConfirmed = true)
+    real = Some(RealTime(firstAttempt))
+    assertRefused(text, "statement 3 of 3", "--clock real")
+    val refused = state
 
-    firstAttempt = Some(Instant.parse("2020-01-04T14:00:00Z"))
-    assertEquals("2", run(text)().last)
-    assertTrue(timesSeen("2").isAfter(realSince.get))
+    for (clock <- Seq(None, Some(RealTime(None)))) {
+      state = refused
+      real = clock
+      timesSeen.clear()
+      assertEquals(Seq("3"), run(text)())
+      assertEquals(clock.nonEmpty, timesSeen("3").isAfter(firstAttempt.get.plusSeconds(1)))
+    }
   }
 
   @Test def onALaterDateTheClockIsNotReadThroughRangeDynamicSqlOrADefault(): Unit = {
     val begun = "DECLARE late = 'SELECT current_' || 'date()'; DECLARE plain = 'SELECT 7';" +
       "CREATE TABLE dw.days (n INT, day DATE DEFAULT current_date(), paid DATE, at TIMESTAMP) USING parquet;"
     firstAttempt = Some(Instant.parse("2020-01-04T12:00:00Z"))
-    realSince = None
     kill(begun, 3, isConfirmed = true)
-    realSince = Some(Instant.now)
+    real = Some(RealTime(firstAttempt))
 
     Seq(
       "SELECT id FROM range(unix_date(curdate()), unix_date(curdate()) + 1)",
@@ -180,7 +177,6 @@ class ScriptResumeTest {
 
   @Test def aRetryThatStartsOverAfterMidnightComputesNoOtherDayHoweverOftenItIsResumed(): Unit = {
     val begun = s"SET TIME ZONE 'UTC'; $Ledger SELECT now();"
-    realSince = None
     began = Some(Instant.parse("2020-01-04T23:50:00Z"))
     firstAttempt = Some(Instant.parse("2020-01-05T00:10:00Z"))
     assertRefused(begun + "SELECT current_date()", "reads the clock", "DATE '2020-01-04'")
@@ -218,7 +214,6 @@ class ScriptResumeTest {
     val (refused, letThrough) = ("as of now", "TIME_TRAVEL")
     run(Ledger)()
     assertRefused(s"SELECT * FROM $travel $now", letThrough)
-    realSince = None
     firstAttempt = Some(Instant.parse("2020-01-04T12:00:00Z"))
 
     assertRefused(s"SELECT * FROM $travel $now", refused)

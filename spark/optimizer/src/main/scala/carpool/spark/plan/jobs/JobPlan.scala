@@ -166,6 +166,16 @@ final class JobPlan private (
 
 object JobPlan {
 
+  /**
+   * @param assignments the commands that gave the query's variables their values
+   * @param hasReadTheClock in a place that these plans no longer show
+   */
+  final case class Analysed(
+      query: LogicalPlan,
+      assignments: Seq[LogicalPlan],
+      hasReadTheClock: Boolean
+  )
+
   /** Spark itself drops hints that it does not know, so the same text runs there too. */
   private val SkewHint = """(?i)/\*\+[^*]*\bSKEW\b""".r
 
@@ -176,6 +186,7 @@ object JobPlan {
    * @param seed for samples and random functions that have none of their own
    * @param clock the time that the job sees, instead of the real one
    * @param codeSalt keeps a job that runs users' code from reusing a run that had another
+   * @param check sees an SQL job's analysed statements in its session, and may throw
    */
   def apply(
       root: SparkSession,
@@ -184,7 +195,8 @@ object JobPlan {
       decide: Seq[Snapshot] => Decisions,
       seed: Option[Long] = None,
       clock: Option[Decisions.Clock] = None,
-      codeSalt: String = ""
+      codeSalt: String = "",
+      check: Analysed => Unit = _ => ()
   ): JobPlan = {
     val session = root.newSession().asInstanceOf[classic.SparkSession]
     session.withActive {
@@ -193,7 +205,7 @@ object JobPlan {
           val now = clock.fold(Instant.now)(it => DateTimeUtils.microsToInstant(it.micros))
           TodaysDate.setNight(session, now)
           val fixed = new SeedsAndClock(session, seed.getOrElse(Random.nextLong()), now)
-          ofSql(session, job, tables, decide, fixed, codeSalt)
+          ofSql(session, job, tables, decide, fixed, codeSalt, check)
         case Job.STREAM =>
           job.settings.forEach(JobSettings.set(session, _, _))
           ofStream(new StreamPlan(job), tables, decide, codeSalt)
@@ -231,7 +243,8 @@ object JobPlan {
       tables: Seq[Table],
       decide: Seq[Snapshot] => Decisions,
       fixed: SeedsAndClock,
-      codeSalt: String
+      codeSalt: String,
+      check: Analysed => Unit
   ) = {
     session.experimental.extraStrategies = Seq(StoredTable.Strategy, CachedTables.Strategy)
     session.experimental.extraOptimizations = Seq(PlanRules.AfterSparksOptimizer)
@@ -241,6 +254,7 @@ object JobPlan {
     job.settings.forEach(script.set(_, _))
     if (SkewHint.findFirstIn(job.text).nonEmpty) JobSettings.splitAnyHotKey(session)
     val query = analyse(session, script, job)
+    check(Analysed(script.sources.last, script.sources.init.toSeq, fixed.wasNeededEarly))
     ParquetPart.check(ParquetPart.withDistinctNestedNames(query.analyzed.schema))
     val decisions = decide(tablesRead(session, query.analyzed, script.tablesNamed))
     session.conf.set(SQLConf.SHUFFLE_PARTITIONS.key, partitions(session, decisions).toLong)

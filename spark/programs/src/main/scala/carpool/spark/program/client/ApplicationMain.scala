@@ -14,14 +14,13 @@ import carpool.link.RefusedException
 import carpool.metadata.common.{UnavailableException, UserError}
 import carpool.metadata.jobs.ApplicationSpec.Form
 import carpool.metadata.jobs.{ApplicationSpec, Job, Redactor}
-import carpool.metadata.jobs.ProgramState.ClockUse
 import carpool.metadata.journal.RetryClock
 import carpool.node.process.{ExitStatus, ProcessTag}
 import carpool.node.program.ProgramSupervisor
 import carpool.spark.commit.{HadoopWrites, WriteRecorder}
-import carpool.spark.clock.{ClockGap, ProgramClock, ProgramCode}
+import carpool.spark.clock.ProgramClock
 import carpool.spark.common.{Settings, ZstdLibrary}
-import carpool.spark.lake.{Metastore, MetastoreCalls, Script, ScriptRunner, ScriptSandbox}
+import carpool.spark.lake.{Metastore, MetastoreCalls, RealTime, Script, ScriptRunner, ScriptSandbox}
 import carpool.spark.patch.Interception
 import carpool.spark.program.client.reads.{InputFiles, ListedColumns, PartialReads}
 import carpool.spark.program.compat.{
@@ -104,6 +103,7 @@ object ApplicationMain {
       Metastore.disconnect()
       FileSystem.closeAll() // They may hold the credentials that a script has set.
       WriteRecorder.current = None
+      SparkClock.stopWatching()
       lease.foreach(_.close())
       sys.props --= sys.props.keySet.filter(_.startsWith("spark.")).toSeq
       sys.props ++= properties
@@ -210,18 +210,8 @@ object ApplicationMain {
     status -> isClean
   }
 
-  private def setClock(application: Application): Unit = for (recorder <- WriteRecorder.current) {
-    import application.{job, spec, workspace}
-    val files = job.files.asScala.toSeq.map(file => workspace.folder.resolve(file.name))
-    val clock = RetryClock.of(application.pool.journal, job.name)
-    ProgramClock.set(
-      clock,
-      job,
-      ProgramCode.of(spec, files),
-      recorder.recordClock,
-      application.tell
-    )
-  }
+  private def setClock(application: Application): Unit = for (recorder <- WriteRecorder.current)
+    ProgramClock.set(RetryClock.of(application.pool.journal, application.job.name), recorder)
 
   private def runScript(application: Application): Boolean = {
     import application.{job, launch, spec, tell}
@@ -229,9 +219,7 @@ object ApplicationMain {
     val session = SparkSession.builder().getOrCreate()
     val basis = Metastore.current.fold("")(_.address) + launch.neededOutputs
     val clock = RetryClock.of(application.pool.journal, job.name)
-    val start = clock.start.toScala
-    for (time <- start)
-      WriteRecorder.current.get.recordClock(ClockUse.at(time.plus(RetryClock.SPAN), false))
+    ProgramClock.noteForScript(clock, WriteRecorder.current.get)
     ScriptSandbox.around(job, Metastore.isInUse) { sandbox =>
       val script = new Script(session, spec.main, spec.sql, basis, Redactor.of(job), sandbox)
       val runner =
@@ -241,8 +229,8 @@ object ApplicationMain {
           WriteRecorder.current.get,
           System.out.println,
           tell,
-          start,
-          ClockGap.of(clock),
+          clock.start.toScala,
+          Option.when(clock.isReal)(RealTime(clock.dateToKeep.toScala)),
           clock.beginning.toScala
         )
       runner.run(session)

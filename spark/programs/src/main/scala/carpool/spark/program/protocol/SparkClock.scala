@@ -8,7 +8,7 @@ import javassist.CtBehavior
 import javassist.expr.{ExprEditor, MethodCall}
 import carpool.spark.patch.{BytecodePatch, Interception}
 import carpool.spark.plan.rules.WithDate
-import org.apache.spark.sql.catalyst.expressions.Cast
+import org.apache.spark.sql.catalyst.expressions.{Cast, CurrentBatchTimestamp}
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan
 import org.apache.spark.sql.catalyst.util.DateTimeUtils
 import org.apache.spark.sql.types.{StringType, TimestampType}
@@ -24,6 +24,8 @@ object SparkClock {
   @volatile private var fixed = Option.empty[Instant]
   private var creepsUntil = Option.empty[Instant]
 
+  @volatile private var watcher = Option.empty[LogicalPlan => Unit]
+
   def isSet: Boolean = fixed.nonEmpty
 
   /** Until this is called, [[at]] has no effect on Spark. */
@@ -33,7 +35,10 @@ object SparkClock {
   def installInDelta(program: ClassLoader): Unit = {
     val patch = BytecodePatch.DeltaMergeClock
     for (rule <- Try[Class[_]](Class.forName(patch.className, false, program)))
-      Interception.change(patch.on(rule))(redirect(_))
+      Interception.change(patch.on(rule)) { code =>
+        redirect(code)
+        code.insertBefore(s"$Self.show($$args);")
+      }
   }
 
   /** All threads see that time while `body` runs. */
@@ -49,17 +54,34 @@ object SparkClock {
     synchronized { fixed = Some(start); creepsUntil = Some(end) }
   }
 
+  /** From now on `check` sees each query just before Spark puts the time into it, and may throw. */
+  def watch(check: LogicalPlan => Unit): Unit = {
+    install()
+    watcher = Some(check)
+  }
+
+  def stopWatching(): Unit = watcher = None
+
+  /** For the patched methods that put the time into a plan, which is among their arguments. */
+  def show(arguments: Array[AnyRef]): Unit =
+    for (check <- watcher) arguments.collect { case plan: LogicalPlan => plan }.foreach(check)
+
   /** For the patched methods. */
   def in(zone: ZoneId): Clock = synchronized {
     fixed = fixed.map(time => if (creepsUntil.exists(time.isBefore)) time.plusNanos(1000) else time)
     fixed.fold(Clock.system(zone))(Clock.fixed(_, zone))
   }
 
-  /** For the patched optimiser. A task would give the real date to a text such as `08:30`. */
+  /**
+   * For the patched optimiser. A task would give the real date to a text such as `08:30`, and a stream
+   * gives each batch the real time. A batch that is repeated from a checkpoint keeps an earlier one.
+   */
   def withDates(plan: LogicalPlan): LogicalPlan = fixed.fold(plan) { time =>
     def isAnotherDate(zone: ZoneId) = LocalDate.ofInstant(time, zone) != LocalDate.now(zone)
     plan.transformDownWithSubqueries { case operator =>
       operator.transformExpressionsUp {
+        case batch: CurrentBatchTimestamp if batch.timestampMs > time.toEpochMilli =>
+          batch.copy(timestampMs = time.toEpochMilli)
         case cast @ Cast(text, TimestampType, Some(_), _)
             if text.dataType.isInstanceOf[StringType] && !text.isInstanceOf[WithDate] &&
               Seq(cast.zoneId, ZoneOffset.UTC).exists(isAnotherDate) =>
@@ -84,7 +106,7 @@ object SparkClock {
     BytecodePatch.SqlClock.foreach(Interception.change(_)(redirect(_)))
     Interception.change(BytecodePatch.OptimiserClock) { code =>
       redirect(code)
-      code.insertBefore(s"$$1 = $Self.withDates($$1);")
+      code.insertBefore(s"{ $Self.show($$args); $$1 = $Self.withDates($$1); }")
     }
   }
 }
