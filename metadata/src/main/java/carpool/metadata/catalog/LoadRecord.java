@@ -1,6 +1,7 @@
 package carpool.metadata.catalog;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import java.util.Map;
 
 /**
  * What the loader knew of a segment's rows before it cut them into chunks.
@@ -15,6 +16,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
  *     none
  * @param columnBytes null if the columns were not measured
  * @param outsideRows null unless a program saved the rows: see {@link OutsideRows#in}
+ * @param readOptions those of {@link SourceFiles#options} if there is no {@code source}, or null
  */
 public record LoadRecord(
     long estimatedBytes,
@@ -24,10 +26,11 @@ public record LoadRecord(
     boolean hasTooManyFiles,
     String originId,
     @JsonInclude(JsonInclude.Include.NON_NULL) ColumnBytes columnBytes,
-    @JsonInclude(JsonInclude.Include.NON_NULL) OutsideRows outsideRows) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) OutsideRows outsideRows,
+    @JsonInclude(JsonInclude.Include.NON_NULL) Map<String, String> readOptions) {
   public LoadRecord(
       long estimatedBytes, SourceFiles source, ShardFiles shards, boolean hasDigests) {
-    this(estimatedBytes, source, shards, hasDigests, false, null, null, null);
+    this(estimatedBytes, source, shards, hasDigests, false, null, null, null, null);
   }
 
   public LoadRecord(long estimatedBytes, SourceFiles source, ShardFiles shards) {
@@ -47,11 +50,39 @@ public record LoadRecord(
         hasTooManyFiles,
         originId,
         measured,
-        outsideRows);
+        outsideRows,
+        readOptions);
   }
 
   public LoadRecord withOutsideRows(OutsideRows saved) {
     return new LoadRecord(
-        estimatedBytes, source, shards, hasDigests, hasTooManyFiles, originId, columnBytes, saved);
+        estimatedBytes,
+        source,
+        shards,
+        hasDigests,
+        hasTooManyFiles,
+        originId,
+        columnBytes,
+        saved,
+        readOptions);
+  }
+
+  /** It records them only if it lists no files, whose record has them otherwise. */
+  public LoadRecord withReadOptions(Map<String, String> options) {
+    return new LoadRecord(
+        estimatedBytes,
+        source,
+        shards,
+        hasDigests,
+        hasTooManyFiles,
+        originId,
+        columnBytes,
+        outsideRows,
+        source == null ? options : null);
+  }
+
+  /** Those with which Spark's reader read the files, or null if they are not known. */
+  public Map<String, String> knownOptions() {
+    return source == null ? readOptions : source.options();
   }
 }

@@ -85,7 +85,8 @@ public record SegmentTrim(
         load.hasTooManyFiles(),
         segment.originId(),
         load.columnBytes(),
-        load.outsideRows());
+        load.outsideRows(),
+        load.readOptions());
   }
 
   private List<PartitionFolder> remaining(List<PartitionFolder> folders) {

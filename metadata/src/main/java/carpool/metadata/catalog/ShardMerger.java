@@ -51,7 +51,8 @@ public final class ShardMerger {
                 sourceOf(filled.isEmpty() ? List.of(first) : filled),
                 new ShardFiles(load.id(), stamps, contents),
                 hasDigests)
-            .withColumnBytes(first.load().columnBytes()),
+            .withColumnBytes(first.load().columnBytes())
+            .withReadOptions(commonOptionsOf(filled)),
         shards.stream().flatMap(it -> it.inheritedFolders().stream()).toList());
   }
 
@@ -126,6 +127,17 @@ public final class ShardMerger {
         }
       }
     }
+  }
+
+  /** Null unless those of all the shards are known. */
+  private static Map<String, String> commonOptionsOf(List<Segment> shards) {
+    List<Map<String, String>> all = shards.stream().map(it -> it.load().knownOptions()).toList();
+    if (all.isEmpty() || all.stream().anyMatch(Objects::isNull)) {
+      return null;
+    }
+    Map<String, String> common = new HashMap<>(all.get(0));
+    all.forEach(options -> common.entrySet().retainAll(options.entrySet()));
+    return common;
   }
 
   /** Null unless one reader could read them all again: alike, and each under a path of its own. */

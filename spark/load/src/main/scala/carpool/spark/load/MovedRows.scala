@@ -8,7 +8,7 @@ import carpool.metadata.catalog.{LoadHistory, PartitionFolder, Trust}
 import carpool.metadata.common.UserError
 import carpool.spark.hadoop.ReadErrors
 import carpool.spark.load.MissingFile.LostElsewhere
-import carpool.spark.load.PartitionTimes.{dateOf, isLater}
+import carpool.spark.load.PartitionTimes.dateOf
 import carpool.spark.load.format.Units
 import carpool.spark.load.source.{FileIdentity, LoadedFiles, Source}
 
@@ -94,31 +94,25 @@ private[load] final class MovedRows(
     missing.clearingOtherDays(lostOnOtherDates) ++
       missing.retiring(replaced ++ lostOnSameDate ++ unchangedFiles.map(_._1))
 
-  /** Whether neither a new file nor one that its root still has belongs to an earlier day. */
+  /** Whether it is certain that neither a new file nor one that its root still has is of an earlier day. */
   private def isOldest(lost: MissingFile): Boolean =
-    isOrdered(lost.partition) && !(earliestInPlace.get(lost.rootIndex) ++ earliestAdded)
-      .exists(isLater(lost.partition, _))
+    precedesAdded(lost.partition) && precedesThoseInPlace
+      .get(lost.rootIndex)
+      .forall(_(lost.partition))
 
-  private lazy val earliestAdded = earliest(added.map(_.partition))
+  private lazy val dates = new DateOrder((folders.map(_.path) ++ added.map(_.partition)).distinct)
 
-  private lazy val earliestInPlace: Map[Int, String] = {
+  private lazy val precedesAdded = dates.isNoLaterThan(added.map(_.partition).distinct)
+
+  private lazy val precedesThoseInPlace: Map[Int, String => Boolean] = {
     val gone = goneOnOtherDates.map(_.seen.stamp).toSet
     val places = for {
       folder <- ofOtherDates
       stamp <- LoadedFiles.stampsIn(Seq(folder)) if !gone(stamp)
       (root, _) <- loaded.sightings.getOrElse(stamp, Nil)
     } yield root -> folder.path
-    places.distinct.groupMap(_._1)(_._2).flatMap { case (root, all) =>
-      earliest(all).map(root -> _)
-    }
+    places.distinct.groupMap(_._1)(_._2).transform((_, all) => dates.isNoLaterThan(all))
   }
-
-  /** The partition of nulls has no place among the days. */
-  private def isOrdered(partition: String) = dateOf(partition).exists(_.exists(_.isDigit))
-
-  private def earliest(partitions: Seq[String]): Option[String] = partitions.distinct
-    .filter(isOrdered)
-    .reduceOption((one, other) => if (isLater(one, other)) other else one)
 
   /** Samples show nothing in a table whose rows recur, as daily snapshots do. */
   private def requireNoneRepeated(): Unit = if (!hasRecurringRows) {

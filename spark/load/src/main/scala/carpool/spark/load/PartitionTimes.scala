@@ -58,28 +58,41 @@ private[load] object PartitionTimes {
   }
 
   /** The values in a partition's path that tell its day, or a longer period. There may be none. */
-  def dateOf(partition: String): Seq[String] =
+  def dateOf(partition: String): Seq[String] = datedLevels(partition).map(_._2)
+
+  /** The same values, from the longest unit to the shortest if their columns or values name them all. */
+  def longestFirst(partition: String): Seq[String] = {
+    val levels = datedLevels(partition)
+    def unitOf(level: (String, String)) =
+      if (isYear(level._2)) Some(YearUnit) else unitsIn(level._1).minOption
+    (if (levels.forall(unitOf(_).nonEmpty)) levels.sortBy(unitOf) else levels).map(_._2)
+  }
+
+  private def datedLevels(partition: String): Seq[(String, String)] =
     (if (partition.isEmpty) Nil else parsePathFragmentAsSeq(partition)).collect {
-      case (_, YearFirst(date)) => date
-      case (column, value) if unitsIn(column).exists(_ <= DayUnit) => value
-      case (_, value) if value.matches(raw"$Year\D\w{1,3}|(\w{1,3}\W){1,2}$Year") => value
+      case (column, YearFirst(date)) => column -> date
+      case (column, value) if unitsIn(column).exists(_ <= DayUnit) => column -> value
+      case (column, value) if value.matches(raw"$Year\D\w{1,3}|(\w{1,3}\W){1,2}$Year") =>
+        column -> value
     }
 
-  /**
-   * Whether the first partition's date is certainly the later. The numbers of a date that ends in its
-   * year may begin with the day or with the month, so both readings must agree.
-   */
-  def isLater(partition: String, than: String): Boolean = {
-    def readings(path: String) = {
-      val numbers = """\d+""".r.findAllIn(dateOf(path).mkString("/")).toSeq
-      val orders =
-        if (numbers.lastOption.exists(_.matches(Year)) && !numbers.head.matches(Year))
-          Seq(numbers.reverse, numbers.last +: numbers.init)
-        else Seq(numbers, numbers)
-      orders.map(_.map(BigInt(_)))
-    }
-    readings(partition).lazyZip(readings(than)).forall(Ordering[Seq[BigInt]].gt)
+  def isYear(value: String): Boolean = value.matches(Year)
+
+  /** The year, the month and any day in digits such as `20260301`. */
+  def yearFirstParts(digits: String): Option[Seq[Long]] = Some(digits).collect {
+    case YearFirst(`digits`) => (digits.take(4) +: digits.drop(4).grouped(2).toSeq).map(_.toLong)
   }
+
+  /** The parts of digits such as `01032026` or `010326`, from the year on. */
+  def packedDate(digits: String, isDayFirst: Boolean): Option[Seq[Long]] = DateForms
+    .filter(form => form.isDayFirst.forall(_ == isDayFirst))
+    .filter(_.hasFullYear == endsInAYear(digits))
+    .flatMap(_.read(digits))
+    .headOption
+    .map(_.map(_.toLong))
+
+  def endsInAYear(digits: String): Boolean =
+    DateForms.exists(form => form.hasFullYear && form.read(digits).nonEmpty)
 
   /**
    * A way to write a date whose order is not that of its digits.
@@ -93,6 +106,9 @@ private[load] object PartitionTimes {
     }
 
     val hasFullYear: Boolean = parts.last == Year
+
+    /** None if it has no day. */
+    val isDayFirst: Option[Boolean] = Option.when(parts.contains(Day))(parts.head == Day)
 
     def read(value: String): Option[Seq[Int]] =
       patterns.flatMap(_.unapplySeq(value)).headOption.map(groups => order.map(groups(_).toInt))

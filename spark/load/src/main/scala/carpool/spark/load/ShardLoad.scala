@@ -77,6 +77,7 @@ final class ShardLoad(request: LoadRequest, shard: Shard, id: String, pool: Pool
             val segment = rows.withLoad(
               new LoadRecord(draft.load.estimatedBytes, draft.load.source, files)
                 .withColumnBytes(draft.load.columnBytes)
+                .withReadOptions(draft.load.readOptions)
             )
             ParentCommand.haltIfGone()
             Option.when(loads.store(agreed, shard.index, segment, history, lease))(segment)

@@ -25,6 +25,7 @@ import carpool.spark.load.format.{
   CsvSource,
   JsonSource,
   NewFiles,
+  ReadOptions,
   Reading,
   SourceFormat,
   TextSource,
@@ -81,7 +82,8 @@ final class SourceFinder(spark: SparkSession, origin: Origin) {
   ): Source =
     SQLConf.withExistingConf(spark.sessionState.conf) {
       val loaded = selection.map(_.loaded)
-      val earlier = new EarlierOptions(loaded.flatMap(_.table), format.name)
+      val earlier =
+        new EarlierOptions(loaded.flatMap(_.table), format.name, chosen.contains("locale"))
       val options = Defaults ++ format.defaults ++ listing.folderOptions(table) ++ chosen
       val conventions = loaded.fold(FileConventions.NONE)(_.conventions)
       val wanted = Wanted(schema, table, conventions, loaded.toSeq.flatMap(_.earlierLoads), earlier)
@@ -104,6 +106,7 @@ final class SourceFinder(spark: SparkSession, origin: Origin) {
         blamingTheSource {
           if (fresh.nonEmpty) {
             val own = format.examine(files, earlier.withLocale(options, inFiles.columns), inFiles)
+            new ReadOptions(chosen).requireNoneForgotten(earlier.ofEachLoad, files, own)
             own.copy(conventions = earlier.notingLocale(own.options, own.conventions))
           } else Reading(options, inFiles.columns.getOrElse(format.columnsOfNoFiles))
         }

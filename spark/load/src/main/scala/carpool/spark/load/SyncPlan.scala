@@ -8,7 +8,7 @@ import org.apache.hadoop.fs.Path
 import carpool.metadata.catalog.{LoadHistory, PartitionFolder, Segment}
 import carpool.metadata.common.UserError
 import carpool.spark.hadoop.ReadErrors
-import carpool.spark.load.format.Units
+import carpool.spark.load.format.{ReadOptions, Units}
 import carpool.spark.load.source.{FileIdentity, FilePlace, LoadedFiles, Source}
 import carpool.spark.load.source.LoadedFiles.stampsIn
 import carpool.spark.plan.FolderPaths
@@ -18,11 +18,17 @@ import carpool.spark.plan.FolderPaths
  * has the same files in both. A table without partition columns is one partition, whose path is empty.
  *
  * It works on slices: the rows that one load added to one partition. A slice stays if the source
- * still has all its files, and the files that no such slice has are loaded.
+ * still has all its files and they were read as this command would, and the files that no such slice
+ * has are loaded.
  *
  * @param deletes whether the user lets it remove rows that did not come from the source's partitions
  */
-private[load] final class SyncPlan(loaded: LoadedFiles, source: Source, deletes: Boolean) {
+private[load] final class SyncPlan(
+    loaded: LoadedFiles,
+    source: Source,
+    options: ReadOptions,
+    deletes: Boolean
+) {
   import SyncPlan.Slice
 
   private val table = loaded.table.get
@@ -76,7 +82,8 @@ private[load] final class SyncPlan(loaded: LoadedFiles, source: Source, deletes:
     (filesByPartition -- dropped).flatMap { case (partition, files) =>
       val unclaimed = files.map(_.stamp).to(mutable.Set)
       val intact = slicesByPartition(partition).filter { slice =>
-        val isIntact = slice.stamps.nonEmpty && slice.stamps.forall(unclaimed)
+        val isIntact = slice.stamps.nonEmpty && slice.stamps.forall(unclaimed) &&
+          !options.differFrom(slice.segment)
         if (isIntact) unclaimed --= slice.stamps
         isIntact
       }

@@ -322,7 +322,8 @@ final class TableLoad(
         request.recordsSource && !isListed,
         null,
         survey.columnBytes.orNull,
-        null
+        null,
+        if (request.recordsSource && !isListed) source.recordedOptions else null
       ),
       source.foldersWithoutColumns(survey.slices),
       history = source.history(cutter.sampler.get.hashesByFile)

@@ -8,7 +8,7 @@ import carpool.metadata.Pool
 import carpool.metadata.catalog.{SegmentTrim, Table}
 import carpool.node.client.Uploader
 import carpool.node.process.ParentCommand
-import carpool.spark.load.format.Units
+import carpool.spark.load.format.{ReadOptions, Units}
 import carpool.spark.load.source.{FileSelection, LoadedFiles, Source, Survey}
 
 /** One `carpool load --sync` of a table that exists. It carries out a [[SyncPlan]] in one commit. */
@@ -18,12 +18,15 @@ private[load] final class TableSync(request: LoadRequest, pool: Pool, load: Tabl
 
   private val table = loaded.table.get
 
-  def newIn(source: Source): Source = new SyncPlan(loaded, source, request.deletes).fresh
+  private def planFor(source: Source) =
+    new SyncPlan(loaded, source, new ReadOptions(request.options), request.deletes)
+
+  def newIn(source: Source): Source = planFor(source).fresh
 
   /** Returns what was done. */
   def runOn(finder: SourceFinder): String = {
     val all = load.find(finder, this)
-    val plan = new SyncPlan(loaded, all, request.deletes)
+    val plan = planFor(all)
     plan.requireOnlyOwnRows()
     val schemaJson = load.schemaOf(plan.fresh)
     val retired = plan.requireEachRowOnce(request.confirmsNew)

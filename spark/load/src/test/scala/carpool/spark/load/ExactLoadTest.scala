@@ -701,6 +701,17 @@ class ExactLoadTest {
     spaced.option("locale=pl").gives("x|7.25", "y|1234.50")
   }
 
+  @Test def codesWithPointsAreNoNumbersInAnyLocale(): Unit = {
+    def german(codes: String*) =
+      folder("a.csv" -> codes.map(_ + ";1,5\n").mkString("article;kg\n", "", ""))
+        .option("locale=de")
+    german("10.20.300", "1.020.300").gives("10.20.300|1.5", "1.020.300|1.5")
+    german("192.168.100.200", "172.116.254.100").isRefused("article", "codes", "--schema")
+    german("980", "2.500", "1.020.300").gives("980|1.5", "2500|1.5", "1020300|1.5")
+    val lakhs = folder("a.csv" -> "n,rupees\n1,\"12,34,567.5\"\n")
+    lakhs.schema("n INT, rupees DECIMAL(10,1)").gives("1|1234567.5")
+  }
+
   @Test def aHeaderIsNotTakenForARowOfStrings(): Unit = {
     def renamed(text: String) = folder("a.csv" -> text).schema("a STRING, b STRING")
     for (text <- Seq("bay,who\n18,ann", "from,to\nann,bob", "from,to", "who,2026\nann,5"))

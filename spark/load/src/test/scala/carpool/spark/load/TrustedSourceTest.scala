@@ -82,6 +82,41 @@ class TrustedSourceTest extends SourceChanges {
       assertIds(0 to 3: _*)
     }
 
+  @Test def onlyTheOldestDayMayGoHoweverDatesAreSpelt(): Unit =
+    for (
+      (days, number) <- Seq(
+        "day=27-02-2026 day=28-02-2026 day=01-03-2026 day=02-03-2026",
+        "day=2.27.2026 day=2.28.2026 day=3.1.2026 day=3.2.2026",
+        "day=27Feb2026 day=28Feb2026 day=01Mar2026 day=02Mar2026",
+        "day=27022026 day=28022026 day=01032026 day=02032026",
+        "day=260227 day=260228 day=260301 day=260302",
+        "year=2026/month=Jan year=2026/month=Feb year=2026/month=Mar year=2026/month=Apr",
+        "month=11/year=2025 month=12/year=2025 month=1/year=2026 month=2/year=2026",
+        "week=2025-W51 week=2025-W52 week=2026-W01 week=2026-W02"
+      ).zipWithIndex
+    ) {
+      commands.pool.catalog.drop("t")
+      val folders = days.split(' ').map(day => s"$number/$day")
+      for (index <- 0 to 2) write(s"${folders(index)}/a.csv", index)
+      append(s"$number", "--trust", "rolling")
+      move(folders(2), "aside")
+      write(s"${folders(3)}/a.csv", 3)
+      assertRefused(append(s"$number"), "has lost")
+      move("aside", folders(2))
+      delete(folders(0))
+      append(s"$number")
+      assertIds(0 to 3: _*)
+    }
+
+  @Test def aLostDayWhoseOrderCannotBeToldIsNotTheOldest(): Unit = {
+    for ((day, id) <- Seq("12-02-2026", "01-03-2026").zipWithIndex)
+      write(s"logs/day=$day/a.csv", id)
+    append("logs", "--trust", "rolling")
+    delete("logs/day=01-03-2026")
+    write("logs/day=02-03-2026/a.csv", 2)
+    assertRefused(append("logs"), "day=01-03-2026")
+  }
+
   @Test def aConfirmedLossIsAskedAboutAgainOnlyForItsOwnDay(): Unit = {
     for (day <- 1 to 2) write(s"logs/day=$day/a.csv", day)
     append("logs")

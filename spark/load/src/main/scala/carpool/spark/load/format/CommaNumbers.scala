@@ -20,16 +20,16 @@ private final case class CommaNumbers(
 ) {
 
   /** None if the text is no such number. */
-  def add(text: String, file: Path): Option[CommaNumbers] = Some(text).collect {
-    case CommaNumbers.Number(whole, fraction) =>
-      val own = Option.when(fraction != null || whole.contains('.'))(file -> text)
+  def add(text: String, file: Path): Option[CommaNumbers] =
+    Option.when(NumberStyle.Comma.reads(text) && !ExactValues.isCode(text) && text.last != ',') {
+      val (whole, fraction) = text.stripPrefix("-").span(_ != ',')
       this ++ CommaNumbers(
         whole.count(_.isDigit),
-        Option(fraction).fold(0)(_.length),
-        own,
+        fraction.drop(1).length,
+        Option.when(NumberStyle.hasMark(text))(file -> text),
         whole.filterNot(_.isDigit).toSet
       )
-  }
+    }
 
   def ++(other: CommaNumbers): CommaNumbers = {
     val telling = (example ++ other.example).maxByOption(_._2.contains(','))
@@ -54,6 +54,4 @@ private final case class CommaNumbers(
 
 private object CommaNumbers {
   val Empty: CommaNumbers = CommaNumbers(0, 0, None, Set.empty)
-
-  private val Number = """-?(0|[1-9]\d*|[1-9]\d{0,2}(?:[.\p{Zs}]\d{3})+)(?:,(\d+))?""".r
 }

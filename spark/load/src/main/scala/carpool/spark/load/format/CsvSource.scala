@@ -85,8 +85,10 @@ private[load] object CsvSource extends SourceFormat {
       }
       spaces.requireNoDoubt()
       dialect.requireNoEmptyRows()
-      val typed = if (wanted.columns.isEmpty) values.inferred else values.checked(wanted)
-      val conventions = padding.notedIn(own.withDecimals(values.decimalsOf(typed)))
+      val typed = if (wanted.columns.isEmpty) values.inferred(wanted) else values.checked(wanted)
+      val spelt = padding.notedIn(own.withDecimals(values.decimalsOf(typed)))
+      val conventions =
+        wanted.earlierOptions.notingMarks(settings.delimiter, values.decimalMarks, spelt)
       wanted.conventions.`with`(conventions, Units.listedPaths(files.paths))
       Reading(options, typed, conventions)
     }

@@ -44,16 +44,18 @@ private[load] final class CsvValues(
     }
 
   /** The types that Spark infers, except that a column whose values one would change is text. */
-  def inferred: StructType = if (!settings.inferSchemaFlag) columns
+  def inferred(wanted: Wanted): StructType = if (!settings.inferSchemaFlag) columns
   else {
     val changed = changesBy(sparkTypes, isChosen = false).map(_.column).toSet
     val typed = StructType(columns.indices.map(i => if (changed(i)) columns(i) else sparkTypes(i)))
-    requireDecimalPoints(typed)
-    StructType(typed.indices.map { i =>
+    requireOneReading(typed, wanted)
+    val all = StructType(typed.indices.map { i =>
       commaNumbers.get(i).filter(_ => typed(i).dataType == StringType).fold(typed(i)) { found =>
         typed(i).copy(dataType = typeOf(found, typed(i).name))
       }
     })
+    hasCommaColumns = all != typed
+    all
   }
 
   /** What the values look like, and so what a heading would stand out from. */
@@ -95,7 +97,7 @@ private[load] final class CsvValues(
     def typesOf(inference: CSVInferSchema, known: Array[DataType], row: Array[String]) =
       inference.inferRowType(
         known,
-        row.map(it => if (it != null && DecimalComma.matches(it)) "0.5" else it)
+        row.map(it => if (it != null && hasDecimalComma(it)) "0.5" else it)
       )
     def isText(kind: DataType) = kind == StringType || kind == NullType
     // A dash stands for a number without a unit.
@@ -157,6 +159,7 @@ private[load] final class CsvValues(
     for (Change(file, index, text) <- changesBy(columns, wanted.isChosen).headOption)
       throw new ExactValues(options, wanted.isChosen)
         .refusal(file.toString, columns(index).name, text, columns(index).dataType)
+    requireOneReading(columns, wanted)
     columns
   }
 
@@ -166,25 +169,49 @@ private[load] final class CsvValues(
     if hasFractions(column.dataType) && spelling.decimals.nonEmpty
   } yield lower(column.name) -> spelling.decimals.asJava).toMap.asJava
 
+  /** The decimal marks that the columns of fractions have had. */
+  def decimalMarks: Seq[Char] = {
+    val marked = marks.map(_._2).filter(it => it.showsStyle || it.ambiguous.nonEmpty)
+    (marked.map(_.style.point) ++ Option.when(hasCommaColumns)(',')).distinct
+  }
+
   private val spellings = IndexedSeq.fill(columns.size)(new NumberSpellings)
+
+  /** By column of fractions, once [[changesBy]] has gone through the files. */
+  private var marks = Seq.empty[(Int, NumberMarks)]
+  private var hasCommaColumns = false
+
+  /** Spark follows the locale only for a `DECIMAL`. */
+  private def styleOf(kind: DataType) =
+    if (kind.isInstanceOf[DecimalType]) NumberStyle.of(options) else NumberStyle.Point
+
+  /** A file with commas between its fields has decimal points, unless a locale says otherwise. */
+  private def mayBeAmbiguous = settings.delimiter != "," || NumberStyle.of(options).point != '.'
 
   private def changesBy(typed: Seq[StructField], isChosen: Boolean): Seq[Change] = {
     val types = typed.map(_.dataType).toArray
     val isSpelt = types.map(kind => !isChosen && hasFractions(kind))
-    val changed = firstIn(types.indices.filter(types(_) != StringType)) { () =>
+    val isWatched = mayBeAmbiguous
+    val marksByIndex = types.map(kind =>
+      Option.when(isWatched && hasFractions(kind))(new NumberMarks(styleOf(kind)))
+    )
+    val changed = firstIn(types.indices.filter(types(_) != StringType)) { file =>
       val exact = new ExactValues(options, isChosen)
       (text, i) => {
         if (isSpelt(i)) spellings(i).add(text)
+        marksByIndex(i).foreach(_.add(text.trim, file))
         exact.changes(text, types(i))
       }
     }
-    requireOneSpelling(types.indices.diff(changed.map(_.column)))
+    val unchanged = types.indices.diff(changed.map(_.column))
+    requireOneSpelling(unchanged)
+    marks = unchanged.flatMap(i => marksByIndex(i).map(i -> _))
     changed
   }
 
   /** Versions that differ so would become one as numbers, and prices would sort wrongly as text. */
   private def requireOneSpelling(indexes: Seq[Int]): Unit = {
-    val found = firstIn(indexes.filter(spellings(_).isInDoubt)) { () => (text, i) =>
+    val found = firstIn(indexes.filter(spellings(_).isInDoubt)) { _ => (text, i) =>
       spellings(i).mayHaveOtherSpelling(text)
     }
     for (Change(file, index, text) <- found.headOption)
@@ -195,28 +222,43 @@ private[load] final class CsvValues(
       )
   }
 
-  /** Spreadsheets that write decimal commas separate fields by semicolons, and write 1001 as 1.001. */
-  private def requireDecimalPoints(typed: StructType): Unit = if (settings.delimiter != ",") {
-    val (numbers, others) = typed.indices.partition(i => hasFractions(typed(i).dataType))
-    def find(indexes: Seq[Int])(test: String => Boolean) =
-      firstIn(indexes)(() => (text, _) => test(text.trim)).headOption
-    for {
-      Change(file, index, text) <- find(numbers)(Thousands.matches)
-      if find(numbers)(it => it.contains('.') && !Thousands.matches(it)).isEmpty
-      if settings.delimiter == ";" || find(others)(DecimalComma.matches).nonEmpty
-    } throw new UserError(
-      s"the point in '$text', in the column ${columns(index).name} of ${shown(file)}, may mark " +
-        "decimals or thousands. Give --schema: with a number type for decimals, or with STRING " +
-        "for thousands"
-    )
+  /** Refuses a column whose marks could mean something else, unless this command has said what they mean. */
+  private def requireOneReading(typed: StructType, wanted: Wanted): Unit = {
+    val earlier = wanted.earlierOptions
+    val isStated = earlier.statesLocale || wanted.isChosen && NumberStyle.of(options).point == '.'
+    val inFile = marks.map(_._2).filter(_.showsStyle).map(_.style.point).toSet
+    lazy val hasCommasElsewhere = firstIn(typed.indices.diff(marks.map(_._1))) { _ => (text, _) =>
+      hasDecimalComma(text.trim)
+    }.nonEmpty
+    // Spreadsheets that write decimal commas separate fields by semicolons.
+    def isBorneOut(point: Char, text: String) =
+      if (inFile.nonEmpty) inFile == Set(point)
+      else
+        earlier.haveHadMark(settings.delimiter, point) ||
+        point == '.' && settings.delimiter != ";" && !text.contains(',') && !hasCommasElsewhere
+    def place(file: Path, index: Int) = s"the column ${columns(index).name} of ${shown(file)}"
+    for ((index, own) <- marks) {
+      for ((file, text) <- own.ambiguous if !isStated && !isBorneOut(own.style.point, text))
+        throw new UserError(
+          s"the mark in '$text', in ${place(file, index)}, may mark decimals or thousands. Give " +
+            "--option locale=en if the file has decimal points, or --option locale=de if it has " +
+            "decimal commas. If these are no numbers, give --schema with a STRING"
+        )
+      for ((file, text) <- own.likeACode if wanted.columns.isEmpty)
+        throw new UserError(
+          s"all values in ${place(file, index)} have the shape of '$text', and may be codes or " +
+            "numbers with points between thousands. Give --schema: with STRING for codes, or with " +
+            "DECIMAL for numbers"
+        )
+    }
   }
 
   /** In each of these columns of each slice, the first value that the slice's test finds. */
-  private def firstIn(indexes: Seq[Int])(newTest: () => (String, Int) => Boolean): Seq[Change] =
+  private def firstIn(indexes: Seq[Int])(newTest: Path => (String, Int) => Boolean): Seq[Change] =
     if (indexes.isEmpty) Nil
     else
       bySlice { (slice, records) =>
-        val (isChanged, changes) = (newTest(), mutable.LinkedHashMap.empty[Int, Change])
+        val (isChanged, changes) = (newTest(slice.toPath), mutable.LinkedHashMap.empty[Int, Change])
         for (fields <- records; i <- indexes)
           if (fields(i) != null && isChanged(fields(i), i))
             changes.getOrElseUpdate(i, Change(slice.toPath, i, fields(i)))
@@ -239,8 +281,8 @@ private[load] final class CsvValues(
 }
 
 private object CsvValues {
-  private val Thousands = """[-+]?[1-9]\d{0,2}\.\d{3}""".r
-  private val DecimalComma = """[-+]?[\d.]+,\d+""".r
+  private def hasDecimalComma(text: String) =
+    text.contains(',') && text.last != ',' && NumberStyle.Comma.reads(text)
 
   private def hasFractions(kind: DataType) =
     kind == DoubleType || kind == FloatType || kind.isInstanceOf[DecimalType]

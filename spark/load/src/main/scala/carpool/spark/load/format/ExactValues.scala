@@ -1,13 +1,12 @@
 package carpool.spark.load.format
 
 import java.math.{BigDecimal, MathContext, RoundingMode}
-import java.text.{DecimalFormatSymbols, ParsePosition}
+import java.text.ParsePosition
 import java.time.{ZoneId, ZoneOffset}
 import java.time.format.{DateTimeFormatter, DateTimeFormatterBuilder}
 import java.time.temporal.ChronoField.{HOUR_OF_DAY, MINUTE_OF_HOUR, NANO_OF_SECOND}
 import java.time.temporal.TemporalQueries
 import java.util.Locale
-import java.util.regex.Pattern
 
 import scala.jdk.CollectionConverters._
 import scala.util.Try
@@ -34,15 +33,9 @@ private[load] final class ExactValues(options: Map[String, String], isChosen: Bo
   import ExactValues._
 
   private val locale = options.get("locale").map(Locale.forLanguageTag)
-  private val symbols = new DecimalFormatSymbols(locale.getOrElse(Locale.US))
+  private val style = NumberStyle.of(options)
   private val parseDecimal = ExprUtils.getDecimalParser(locale.getOrElse(Locale.US))
   private val separator = options.get("sep").orElse(options.get("delimiter"))
-
-  private val grouped = {
-    def quoted(char: Char) = Pattern.quote(char.toString)
-    val (group, point) = (quoted(symbols.getGroupingSeparator), quoted(symbols.getDecimalSeparator))
-    s"[-+]?[1-9]\\d{0,2}($group\\d{2,3})*$group\\d{3}($point\\d*)?".r
-  }
 
   private val inZonedFormat = options.get("timestampformat").map(finerThanMicroseconds)
   private val inLocalFormat = options.get("timestampntzformat").map(finerThanMicroseconds)
@@ -67,7 +60,7 @@ private[load] final class ExactValues(options: Map[String, String], isChosen: Bo
     case FloatType | DoubleType => changesFloating(text.trim, to)
     case decimal: DecimalType =>
       Try(parseDecimal(text)).toOption.exists { value =>
-        hasMisreadGroups(text) || exceedsScale(value, decimal) || !isChosen && isCode(text)
+        losesMarks(text) || exceedsScale(value, decimal) || !isChosen && isCode(text)
       }
     case DateType =>
       !options.contains("dateformat") && (!Date.matches(text.trim) || mayBeCode(text)) &&
@@ -94,9 +87,11 @@ private[load] final class ExactValues(options: Map[String, String], isChosen: Bo
 
   def refusal(file: String, column: String, text: String, to: DataType): UserError = {
     val advice = to match {
-      case _: DecimalType if hasMisreadGroups(text) =>
+      case _: DecimalType if losesMarks(text) =>
         "say how its numbers are written, with --option locale=de for a decimal comma or " +
           "--option locale=en for a decimal point"
+      case FloatType | DoubleType if hasThousands(text.trim) =>
+        "give --option locale=en if its point marks decimals. Only a DECIMAL can have marks between thousands"
       case _ if !isChosen && !new ExactValues(options, isChosen = true).changes(text, to) =>
         "state the type with --schema if that is what you want, or else load the table anew"
       case TimestampType if hasUncertainZone(text) || hasMisreadZone(text) =>
@@ -112,8 +107,7 @@ private[load] final class ExactValues(options: Map[String, String], isChosen: Bo
 
   private def changesFloating(text: String, to: DataType): Boolean =
     if (Number.matches(text))
-      isRounded(text, to) || !isChosen && isCode(text) ||
-      symbols.getGroupingSeparator == '.' && grouped.matches(text)
+      isRounded(text, to) || !isChosen && isCode(text) || hasThousands(text)
     // Java reads `1D` and `0x1p3` as numbers too.
     else text.exists(_.isDigit) && text.toDoubleOption.nonEmpty
 
@@ -130,18 +124,15 @@ private[load] final class ExactValues(options: Map[String, String], isChosen: Bo
     }
   }
 
+  private def hasThousands(text: String) = style.hasGroupMark(text) && style.reads(text)
+
   /**
    * Spark deletes the locale's grouping separator wherever it stands. Without a locale, `7,250` is
    * taken for thousands only in a file whose fields are separated by commas, where a decimal comma
-   * is not used. One whose fields are separated by `;` most likely has decimal commas.
+   * is not used.
    */
-  private def hasMisreadGroups(text: String): Boolean =
-    text.contains(symbols.getGroupingSeparator) && {
-      def isUnambiguous = text.contains('.') || text.count(_ == ',') > 1
-      val allowsGroups =
-        locale.nonEmpty || separator.contains(",") || !separator.contains(";") && isUnambiguous
-      !(allowsGroups && grouped.matches(text))
-    }
+  private def losesMarks(text: String): Boolean = style.hasGroupMark(text) &&
+    (!style.reads(text) || style.isAmbiguous(text) && locale.isEmpty && !separator.contains(","))
 
   /** Parsers for each length of a fraction that the user's pattern takes, and Spark then cuts. */
   private def finerThanMicroseconds(pattern: String): Seq[DateTimeFormatter] = for {
@@ -281,7 +272,7 @@ private[load] object ExactValues {
 
   private def upper(text: String) = text.toUpperCase(Locale.ROOT)
 
-  private def isCode(text: String) = Code.matches(text)
+  private[format] def isCode(text: String): Boolean = Code.matches(text)
 
   private def exceedsScale(value: BigDecimal, to: DecimalType) =
     value.stripTrailingZeros.scale > to.scale

@@ -139,6 +139,9 @@ final class Source private[load] (
       }
     }
 
+  private[load] def recordedOptions: java.util.Map[String, String] =
+    relation.options.iterator.filterNot(o => Source.UnrecordedOption.matches(o._1)).toMap.asJava
+
   /** How to read the files of these slices again, in their order. */
   def record(slices: Seq[CountedSlice]): SourceFiles = {
     val byFile = slices.groupBy(_.file.toPath)
@@ -148,7 +151,7 @@ final class Source private[load] (
     }
     new SourceFiles(
       relation.fileFormat.asInstanceOf[DataSourceRegister].shortName(),
-      relation.options.iterator.filterNot(o => Source.UnrecordedOption.matches(o._1)).toMap.asJava,
+      recordedOptions,
       mode.orNull,
       schema.json,
       relation.dataSchema.json,

@@ -1,0 +1,114 @@
+package carpool.spark.load.format
+
+import scala.jdk.CollectionConverters._
+
+import org.apache.spark.sql.catalyst.expressions.UnsafeProjection
+
+import carpool.link.Digest
+import carpool.metadata.catalog.Segment
+import carpool.metadata.common.UserError
+import carpool.spark.hadoop.ReadErrors
+import carpool.spark.load.format.Columns.lower
+import carpool.spark.load.source.MarkedJsonFormat
+
+/** The options that a command states for Spark's reader, beside those with which earlier loads read. */
+private[load] final class ReadOptions(options: Map[String, String]) {
+  import ReadOptions._
+
+  private val stated = withLowerKeys(options)
+  private val shaping = stated.filter { case (key, _) => shapesRows(key) }
+
+  /** Whether this command might make other rows of the segment's files. */
+  def differFrom(segment: Segment): Boolean = !segment.isWrittenByProgram &&
+    recordedIn(segment).fold(shaping.nonEmpty) { earlier =>
+      omittedFrom(earlier).nonEmpty || shaping.exists {
+        // Files that a strict load took have no malformed record.
+        case ("mode", mode) =>
+          !SourceFormat.isStrict(earlier) && !earlier("mode").equalsIgnoreCase(mode)
+        case ("encoding" | "charset", _) =>
+          val marked = earlier.get(MarkedJsonFormat.Key).map("encoding" -> _)
+          TextFile.charsetOf(earlier ++ marked) != TextFile.charsetOf(stated)
+        case (key, value) =>
+          !earlier.get(key).orElse(Silent.get(key).map(_.default)).contains(value)
+      }
+    }
+
+  /** Refuses files whose values would differ under an option that earlier loads had, and this one lacks. */
+  def requireNoneForgotten(
+      earlier: Seq[Map[String, String]],
+      files: NewFiles,
+      reading: Reading
+  ): Unit = {
+    def digestsWith(more: Map[String, String]) =
+      files.mapSlices(reading.copy(options = reading.options ++ more), "PERMISSIVE") {
+        (slice, reader) =>
+          val (hasher, asBytes) =
+            (Digest.hasher, UnsafeProjection.create(reading.columns.toNullable))
+          reader.read(slice)(_.map(asBytes(_).getBytes).foreach(it => hasher.put(it, 0, it.length)))
+          slice.toPath -> hasher.finish
+      }
+    lazy val own = digestsWith(Map.empty)
+    for {
+      omitted <- earlier.map(omittedFrom).filter(_.nonEmpty).distinct
+      (file, _) <- own.diff(digestsWith(omitted)).headOption
+    } {
+      def listed(value: String => String) =
+        omitted.keys.toSeq.sorted
+          .map(key => s"--option ${Silent(key).name}='${value(key)}'")
+          .mkString(" ")
+      throw new UserError(
+        s"the table has rows that were read with ${listed(omitted)}, and " +
+          s"${ReadErrors.shown(file.toString)} would have other values without that. Give it " +
+          s"again, or give ${listed(Silent(_).default)} if the file is to be read without it"
+      )
+    }
+  }
+
+  private def omittedFrom(earlier: Map[String, String]) = earlier.filter { case (key, value) =>
+    !stated.contains(key) && Silent.get(key).exists(_.default != value)
+  }
+}
+
+private[load] object ReadOptions {
+  private final case class SilentOption(name: String, default: String)
+
+  /** Without one of these a file loads with other values. Without any other it is refused, or examined. */
+  private val Silent: Map[String, SilentOption] = Seq(
+    SilentOption("timeZone", "UTC"),
+    SilentOption("nullValue", ""),
+    SilentOption("emptyValue", ""),
+    SilentOption("comment", ""),
+    SilentOption("quote", "\"")
+  ).map(it => lower(it.name) -> it).toMap
+
+  /** These choose the files or the columns' types, or set a limit. */
+  private val Harmless = Set(
+    "pathGlobFilter",
+    "recursiveFileLookup",
+    "basePath",
+    "modifiedBefore",
+    "modifiedAfter",
+    "ignoreInvalidPartitionPaths",
+    "inferSchema",
+    "samplingRatio",
+    "mergeSchema",
+    "maxColumns",
+    "maxCharsPerColumn",
+    "maxStringLen",
+    "maxNumLen",
+    "maxNestingDepth"
+  ).map(lower)
+
+  /** Other names with a dot are settings of Hadoop's. */
+  private def shapesRows(key: String) =
+    !Harmless(key) && (!key.contains('.') || key.startsWith("carpool."))
+
+  /** None for a program's rows, and for files that an earlier release did not list. */
+  def recordedIn(segment: Segment): Option[Map[String, String]] = for {
+    load <- Option(segment.load)
+    options <- Option(load.knownOptions)
+  } yield withLowerKeys(options.asScala.toMap)
+
+  private def withLowerKeys(options: Map[String, String]) =
+    options.map { case (key, value) => lower(key) -> value }
+}
