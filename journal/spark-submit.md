@@ -66,6 +66,8 @@ Only a failed program that prints over 32 kB in 3 s loses any, and the command s
 In client mode Spark's driver has the submitter's whole environment, and `os.environ.get("DAY", default)` would silently give other rows without it. But ours would pass through the journal, and an Airflow worker's holds the keys to everything.
 So all are passed but the machine's own, Airflow's own and those that look secret, and the warning names the last. That is a guess by name and by value: a password in a variable named `X` is passed. Inherited ones were at first no part of a program's identity, [which skipped work](bugs/inherited-variable-is-taken-for-a-retry.md).
 
+Since 0.7.0 the inherited ones [do not pass through the journal](shell-variables.md).
+
 ## Overhead
 
 A script with one small shuffle, three times alternately, on two nodes behind a link (so the command starts two JVMs):

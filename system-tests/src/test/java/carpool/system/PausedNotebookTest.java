@@ -24,4 +24,17 @@ class PausedNotebookTest {
       assertThat(notebook.succeeds().out()).isEqualTo("[101, 101]\n");
     }
   }
+
+  @Test
+  void aCommandThatHasSleptServesOnlyAServerLikeTheOneThatItHad() {
+    try (var pool = new TestPool("replaced-server")) {
+      pool.up("--nodes", "2,0,0");
+      Path script = Path.of("src/test/resources/programs/replaced_server.py").toAbsolutePath();
+
+      Outcome commands =
+          Python.run(script, Host.ROOT.resolve("carpool"), pool.folder().root().resolve("pool"));
+
+      assertThat(commands.succeeds().out()).isEqualTo("finance\nTrue 1\n");
+    }
+  }
 }

@@ -3,11 +3,15 @@ package carpool.cli.job;
 import carpool.link.tunnel.GrpcEntrance;
 import carpool.link.tunnel.Tunnel;
 import carpool.metadata.Pool;
+import carpool.metadata.common.Subscription;
 import carpool.metadata.common.UnavailableException;
 import carpool.metadata.common.UserError;
+import carpool.metadata.jobs.ApplicationSpec;
 import carpool.metadata.jobs.Job;
 import carpool.metadata.jobs.JobRecord;
+import carpool.metadata.jobs.Night;
 import carpool.metadata.jobs.ProgramState;
+import carpool.metadata.jobs.RestartOptions;
 import carpool.metadata.jobs.SparkSettings;
 import carpool.metadata.membership.ConnectPorts;
 import carpool.metadata.membership.DriverAddress;
@@ -15,8 +19,10 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.SocketAddress;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.function.Consumer;
 
 /** A local address that leads to one of the pool's Spark Connect servers, wherever that moves. */
@@ -28,23 +34,42 @@ public final class ConnectSession implements Closeable {
   /** A server may answer others and fail again between two of our knocks. */
   private static final int MAX_STARTS_WITHOUT_AN_ANSWER = 3;
 
-  /** Submits the server's job. */
-  public interface Starter {
+  /** A server ends once nobody has knocked for 15 s, and another may then take its address. */
+  private static final long TRUSTED_MILLIS = 10_000;
+
+  /** The server that a command wants. */
+  public interface Wish {
+    /** Submits its job. */
     void start() throws IOException, InterruptedException;
+
+    /**
+     * @throws UserError unless that server has all the command's options
+     */
+    void requireMetBy(JobRecord running) throws IOException;
   }
 
   private final Pool pool;
   private final GrpcEntrance entrance;
 
-  /** Until the server is found, a port that refuses. */
-  private volatile SocketAddress exit = new InetSocketAddress(0);
+  private static final SocketAddress REFUSING = new InetSocketAddress(0);
+
+  private volatile SocketAddress exit = REFUSING;
+
+  /** When the exit last led to a server that has been checked. This clock runs on in a sleep. */
+  private volatile long trustedAtMillis;
+
+  /** The latest server that has been checked. All that this command serves are alike. */
+  private JobRecord served;
+
+  /** Whether another command chose their options. */
+  private boolean hasJoined;
 
   /** How often a server that has failed may be started again. It is 0 until one has answered. */
   private int restartsLeft;
 
   public ConnectSession(Pool pool, SocketAddress listen) throws IOException {
     this.pool = pool;
-    entrance = new GrpcEntrance(pool.secret(), listen, () -> exit);
+    entrance = new GrpcEntrance(pool.secret(), listen, () -> isTrusted() ? exit : REFUSING);
   }
 
   /**
@@ -52,18 +77,20 @@ public final class ConnectSession implements Closeable {
    * machine slept, another is started. So is one after a server that had been serving has failed,
    * for one user's query may have been the cause.
    *
-   * @param wanted the server that the starter submits
+   * @param name that of the server's job
    * @param onReady is given the token, once a server has answered
-   * @throws UserError when the server was cancelled, or cannot be started
+   * @throws UserError when the server was cancelled, cannot be started, or has been replaced by one
+   *     with other options
    */
-  public void serve(Job wanted, Starter starter, Consumer<String> onReady)
+  public void serve(String name, Wish wish, Consumer<String> onReady)
       throws IOException, InterruptedException {
-    if (pool.journal().job(wanted.name()).filter(job -> !job.state().finished()).isEmpty()) {
-      starter.start();
+    hasJoined = pool.journal().job(name).filter(job -> !job.state().finished()).isPresent();
+    if (!hasJoined) {
+      wish.start();
     }
     for (boolean wasReady = false; ; Thread.sleep(KNOCK_MILLIS)) {
       try {
-        follow(wanted, starter);
+        follow(name, wish);
       } catch (UnavailableException e) {
         // The server may well be where it was, and will end unless we knock.
       }
@@ -73,6 +100,9 @@ public final class ConnectSession implements Closeable {
         entrance.hangUp();
         continue;
       }
+      if (isTrusted()) {
+        trustedAtMillis = System.currentTimeMillis();
+      }
       restartsLeft = MAX_STARTS_WITHOUT_AN_ANSWER;
       if (!wasReady) {
         wasReady = true;
@@ -81,16 +111,22 @@ public final class ConnectSession implements Closeable {
     }
   }
 
-  private void follow(Job wanted, Starter starter) throws IOException, InterruptedException {
-    JobRecord job = pool.journal().job(wanted.name()).orElseThrow();
+  private boolean isTrusted() {
+    return Math.abs(System.currentTimeMillis() - trustedAtMillis) < TRUSTED_MILLIS;
+  }
+
+  private void follow(String name, Wish wish) throws IOException, InterruptedException {
+    long askedAtMillis = System.currentTimeMillis();
+    JobRecord job = pool.journal().job(name).orElseThrow();
     if (!job.state().finished()) {
-      requireSamePrincipal(wanted, job.job());
+      check(job, wish);
+      trustedAtMillis = askedAtMillis;
     }
     if (job.state() == JobRecord.State.COMPLETE) {
-      starter.start();
+      startAgain(job, wish);
     } else if (job.state() == JobRecord.State.FAILED && restartsLeft > 0) {
       System.err.println("The Spark Connect server is started again, after this: " + job.error());
-      starter.start();
+      startAgain(job, wish);
       restartsLeft--;
     } else if (job.state().finished()) {
       throw new UserError("the Spark Connect server has ended: " + job.error());
@@ -103,6 +139,47 @@ public final class ConnectSession implements Closeable {
                 exit = moved;
                 entrance.hangUp();
               });
+    }
+  }
+
+  /** Its notebooks cannot tell that they have reached another server, so that must be alike. */
+  private void check(JobRecord running, Wish wish) throws IOException {
+    if (served != null && served.night().equals(running.night())) {
+      return;
+    }
+    wish.requireMetBy(running);
+    if (served != null && !isLikeServed(running)) {
+      throw new UserError(
+          "the notebook server %s has been started again with other options than it had. Start your own with --name, or run this command again to accept them."
+              .formatted(running.job().name()));
+    }
+    served = running;
+  }
+
+  private boolean isLikeServed(JobRecord other) {
+    return ApplicationSpec.isServer(other.job())
+        && ApplicationSpec.programDigest(other.job())
+            .equals(ApplicationSpec.programDigest(served.job()))
+        && ApplicationSpec.of(other.job())
+            .python()
+            .equals(ApplicationSpec.of(served.job()).python());
+  }
+
+  /** A command that has only joined a server may lack options that the others count on. */
+  private void startAgain(JobRecord ended, Wish wish) throws IOException, InterruptedException {
+    Optional<Night> earlier = pool.journal().night(ended.night());
+    if (!hasJoined || served == null || earlier.isEmpty() || !isLikeServed(ended)) {
+      wish.start();
+      return;
+    }
+    Night night =
+        earlier
+            .get()
+            .withJobs(List.of(ended.job()))
+            .submittedAgain(UUID.randomUUID().toString(), System.currentTimeMillis());
+    Subscription claim = pool.journal().claim(night.id());
+    if (!pool.journal().submit(night, null, false, RestartOptions.NONE)) {
+      claim.close(); // Another command was quicker.
     }
   }
 

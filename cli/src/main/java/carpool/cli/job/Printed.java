@@ -9,6 +9,7 @@ import carpool.metadata.jobs.JobRecord;
 import carpool.metadata.spec.StoredFile;
 import carpool.node.store.StoreClient;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
@@ -19,33 +20,39 @@ public final class Printed {
 
   /** Copies it to the standard output, if there is any. */
   public static void show(Pool pool, Job job) throws IOException {
-    showFrom(0, pool, job);
+    read(pool, job, in -> in.transferTo(System.out));
+    System.out.flush();
   }
 
-  /** The same, without the first bytes, which have been shown already. */
-  public static void showFrom(long shownBytes, Pool pool, Job job) throws IOException {
+  /** Takes all that a program has printed. */
+  public interface Reader {
+    void read(InputStream printed) throws IOException;
+  }
+
+  /** The reader is not called if a later run has replaced it. */
+  public static void read(Pool pool, Job job, Reader reader) throws IOException {
     Optional<JobRecord> record = pool.journal().job(job.name());
     if (record.filter(it -> it.program().restoredFrom() != null).isPresent()) {
       System.err.printf(
           "%s had completed in an earlier attempt. A later run has replaced what it printed.%n",
           job.name());
+      return;
     }
     Optional<StoredFile> printed =
         record.map(JobRecord::output).stream()
             .flatMap(output -> output.files().stream())
             .filter(file -> file.name().equals(ApplicationSpec.PRINTED))
             .findAny();
-    if (printed.isEmpty() || printed.get().bytes() <= shownBytes) {
+    if (printed.isEmpty()) {
+      reader.read(InputStream.nullInputStream());
       return;
     }
     Path copy = Files.createTempFile("carpool-printed", "");
     try (var calls = pool.newCalls(null)) {
       new StoreClient(calls).download(printed.get(), copy);
       try (var in = Files.newInputStream(copy)) {
-        in.skipNBytes(shownBytes);
-        in.transferTo(System.out);
+        reader.read(in);
       }
-      System.out.flush();
     } catch (RefusedException e) {
       throw new UnavailableException(
           "%s is complete, but what it printed could not be fetched: %s. `carpool get` tries again"

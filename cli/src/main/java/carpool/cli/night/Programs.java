@@ -2,6 +2,7 @@ package carpool.cli.night;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import carpool.cli.command.StandardInput;
 import carpool.metadata.common.UserError;
 import carpool.metadata.common.Variable;
 import carpool.metadata.jobs.ApplicationSpec;
@@ -95,8 +96,12 @@ public record Programs(List<String> arguments, List<Path> files, String mainClas
 
   /** Those of the files that go with a program which name a Hive metastore. */
   public List<Path> hiveSettings() throws IOException {
+    return hiveSettingsAmong(companions());
+  }
+
+  static List<Path> hiveSettingsAmong(List<Path> files) throws IOException {
     List<Path> found = new ArrayList<>();
-    for (Path file : companions()) {
+    for (Path file : files) {
       if (file.endsWith(MetastoreSettings.FILE)
           || file.toString().endsWith("-site.xml") && namesMetastore(file)) {
         found.add(file);
@@ -105,7 +110,7 @@ public record Programs(List<String> arguments, List<Path> files, String mainClas
     return found;
   }
 
-  private static boolean namesMetastore(Path xml) throws IOException {
+  static boolean namesMetastore(Path xml) throws IOException {
     String text = Files.isRegularFile(xml) ? Files.readString(xml, ISO_8859_1) : "";
     return MetastoreSettings.KEYS.stream()
         .anyMatch(text.replaceAll("(?s)<!--.*?-->", "")::contains);
@@ -126,7 +131,9 @@ public record Programs(List<String> arguments, List<Path> files, String mainClas
   }
 
   private ApplicationSpec spec(Form form, String main) {
-    return new ApplicationSpec(form, main, arguments, interpreter(), here());
+    boolean missesInput = form == Form.JAR && !StandardInput.isSurelyEmpty();
+    return new ApplicationSpec(
+        form, main, arguments, interpreter(), here(), null, Map.of(), Map.of(), missesInput);
   }
 
   private static String here() {

@@ -7,8 +7,9 @@ import java.util.TreeMap;
 import java.util.regex.Pattern;
 
 /**
- * In client mode Spark's driver has the submitter's environment. Here it runs on a node, and its
- * variables pass through the pool's journal. So it gets all but the machine's and the secret ones.
+ * In client mode Spark's driver has the submitter's environment. Here it runs on a node, where the
+ * pool's other programs could read its variables. So it gets all but the machine's and the secret
+ * ones.
  *
  * @param withheld the names of those that seem to hold a password
  * @param leftOut the names of the machine's own that the program may miss

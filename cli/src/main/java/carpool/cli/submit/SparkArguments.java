@@ -2,18 +2,15 @@ package carpool.cli.submit;
 
 import static java.util.Map.entry;
 
+import carpool.cli.night.SparkConfFolder;
 import carpool.metadata.common.UserError;
 import java.io.IOException;
-import java.io.StringReader;
-import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Properties;
 import java.util.TreeMap;
 import org.apache.spark.launcher.OpenOptionParser;
 
@@ -128,12 +125,8 @@ public final class SparkArguments extends OpenOptionParser {
     return options.keySet().stream().filter(it -> key.equals(KEYS.get(it))).findAny().orElse(key);
   }
 
-  /** Where Spark would look for spark-defaults.conf and hive-site.xml. */
-  Optional<Path> confFolder() {
-    return variable("SPARK_CONF_DIR")
-        .map(Path::of)
-        .or(() -> variable("SPARK_HOME").map(home -> Path.of(home, "conf")))
-        .filter(Files::isDirectory);
+  Optional<SparkConfFolder> confFolder() {
+    return SparkConfFolder.of(environment);
   }
 
   /** Those of the defaults, of {@code --conf} and of the options, each over those before. */
@@ -141,36 +134,15 @@ public final class SparkArguments extends OpenOptionParser {
     Map<String, String> all = new TreeMap<>();
     variable("DEPLOY_MODE").ifPresent(mode -> all.put(KEYS.get(DEPLOY_MODE), mode));
     variable("SPARK_DRIVER_MEMORY").ifPresent(size -> all.put(KEYS.get(DRIVER_MEMORY), size));
-    Optional<Path> defaults =
-        confFolder().map(it -> it.resolve("spark-defaults.conf")).filter(Files::exists);
     boolean hasOwnFile = options.containsKey(PROPERTIES_FILE);
-    if (defaults.isPresent() && (!hasOwnFile || options.containsKey(LOAD_SPARK_DEFAULTS))) {
-      all.putAll(propertiesIn(defaults.get()));
+    if (confFolder().isPresent() && (!hasOwnFile || options.containsKey(LOAD_SPARK_DEFAULTS))) {
+      all.putAll(confFolder().get().defaults());
     }
     if (hasOwnFile) {
-      all.putAll(propertiesIn(Path.of(options.get(PROPERTIES_FILE))));
+      all.putAll(SparkConfFolder.propertiesIn(Path.of(options.get(PROPERTIES_FILE))));
     }
     all.putAll(conf);
     KEYS.forEach((option, key) -> option(option).ifPresent(value -> all.put(key, value)));
     return all;
-  }
-
-  private static Map<String, String> propertiesIn(Path file) throws IOException {
-    if (!Files.isRegularFile(file)) {
-      throw new UserError("the properties file " + file + " does not exist.");
-    }
-    String text = new String(Files.readAllBytes(file), StandardCharsets.UTF_8);
-    var properties = new Properties();
-    try {
-      properties.load(new StringReader(text.replaceFirst("^\uFEFF", "")));
-    } catch (IllegalArgumentException e) {
-      throw new UserError("cannot read " + file + ": " + e.getMessage());
-    }
-    Map<String, String> settings = new HashMap<>();
-    // As in Spark, an escaped line break stays: it may be a delimiter.
-    properties.forEach(
-        (key, value) ->
-            settings.put((String) key, ((String) value).replaceAll("^[ \t\f]+|[ \t\f]+\\z", "")));
-    return settings;
   }
 }

@@ -13,7 +13,9 @@ import java.util.stream.Stream;
 
 /** The options that spark-sql has besides those of spark-submit. */
 final class SqlOptions {
-  private final Map<String, String> variables = new HashMap<>();
+  private final Map<String, String> defined = new HashMap<>();
+  private final Map<String, String> hiveVariables = new HashMap<>();
+  private final Map<String, String> hiveSettings = new HashMap<>();
   private final Map<String, String> settings = new HashMap<>();
   private String text;
   private Path file;
@@ -45,13 +47,14 @@ final class SqlOptions {
     return options;
   }
 
+  /** As in Spark, the first of a repeated option counts, but the last value of a key. */
   private void set(String option, String value) {
     switch (option) {
-      case "-e" -> text = value;
-      case "-f" -> file = Path.of(value);
-      case "--database" -> database = value;
-      case "-d", "--define", "--hivevar" ->
-          variables.putAll(SparkArguments.assignment(option, value));
+      case "-e" -> text = text == null ? value : text;
+      case "-f" -> file = file == null ? Path.of(value) : file;
+      case "--database" -> database = database == null ? value : database;
+      case "-d", "--define" -> defined.putAll(SparkArguments.assignment(option, value));
+      case "--hivevar" -> hiveVariables.putAll(SparkArguments.assignment(option, value));
       case "--hiveconf" -> SparkArguments.assignment(option, value).forEach(this::setHiveConf);
       default -> throw new UserError("Unrecognized option: " + option);
     }
@@ -59,7 +62,7 @@ final class SqlOptions {
 
   /** Scripts use these as variables too. */
   private void setHiveConf(String key, String value) {
-    variables.putIfAbsent(key, value);
+    hiveSettings.put(key, value);
     if (key.contains(".")) {
       settings.put(key.startsWith("spark.") ? key : "spark.hadoop." + key, value);
     }
@@ -69,8 +72,12 @@ final class SqlOptions {
     return settings;
   }
 
+  /** Where options share a name, Spark's order decides, and not that of the command line. */
   Map<String, String> variables() {
-    return variables;
+    Map<String, String> all = new HashMap<>(defined);
+    all.putAll(hiveVariables);
+    all.putAll(hiveSettings);
+    return all;
   }
 
   /** How messages name the script. */
@@ -81,6 +88,6 @@ final class SqlOptions {
   String script(Map<String, String> jobSettings) throws IOException {
     String use = database == null ? "" : "USE `" + database.replace("`", "``") + "`; ";
     String own = file == null ? text : Statements.read(file);
-    return use + ListedJobs.withHiveVariables(own, variables, jobSettings);
+    return use + ListedJobs.withHiveVariables(own, variables(), jobSettings);
   }
 }

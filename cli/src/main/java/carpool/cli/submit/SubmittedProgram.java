@@ -1,14 +1,13 @@
 package carpool.cli.submit;
 
-import carpool.cli.host.Folders;
 import carpool.cli.night.JobOrder;
 import carpool.cli.night.Programs;
+import carpool.link.PoolSecret;
 import carpool.metadata.jobs.ApplicationSpec;
 import carpool.metadata.jobs.ApplicationSpec.Form;
 import carpool.metadata.jobs.Job;
 import carpool.metadata.jobs.ShippedArchive;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -21,7 +20,7 @@ public record SubmittedProgram(Translation request, StagedFiles staged) {
   private static final int MAX_NAME_CHARS = 100;
 
   /** The job is named after its file. */
-  public JobOrder order() throws IOException, InterruptedException {
+  public JobOrder order(PoolSecret secret) throws IOException, InterruptedException {
     List<String> libraries = new ArrayList<>(request.files());
     libraries.addAll(packages());
     List<String> main = request.form() == Form.SQL ? List.of() : List.of(request.program());
@@ -51,7 +50,9 @@ public record SubmittedProgram(Translation request, StagedFiles staged) {
                 ? ApplicationSpec.TEMPORARY_FOLDER
                 : plain.folder(),
             plain.sql(),
-            request.variables());
+            request.variables(),
+            request.hintsOfInherited(secret),
+            plain.missesInput() && !request.isCluster());
     return new JobOrder(spec.toJob(order.job().name(), request.settings()), order.files());
   }
 
@@ -68,6 +69,13 @@ public record SubmittedProgram(Translation request, StagedFiles staged) {
   private Map<String, String> settingsForFetching() {
     Map<String, String> settings = new HashMap<>(request.settings());
     request.packageSettings().forEach((key, value) -> settings.put("spark.jars." + key, value));
+    request
+        .keytab()
+        .ifPresent(
+            login -> {
+              settings.put("spark.kerberos.principal", login.principal());
+              settings.put("spark.kerberos.keytab", login.file().toString());
+            });
     return settings;
   }
 
@@ -102,13 +110,12 @@ public record SubmittedProgram(Translation request, StagedFiles staged) {
     return isPacked ? "./" + python : null;
   }
 
-  /** Spark has its conf folder on the class path, and hive-site.xml is usually there. */
+  /** Hive's settings are usually among these. */
   private List<Path> sparksOwnSettings(List<Path> shipped) throws IOException {
     if (request.given().confFolder().isEmpty()) {
       return List.of();
     }
-    return Folders.list(request.given().confFolder().get()).stream()
-        .filter(file -> file.toString().endsWith("-site.xml") && Files.isReadable(file))
+    return request.given().confFolder().get().siteFiles().stream()
         .filter(file -> shipped.stream().noneMatch(own -> own.endsWith(file.getFileName())))
         .toList();
   }

@@ -4,6 +4,7 @@ import carpool.cli.command.Location;
 import carpool.cli.job.Keytab;
 import carpool.cli.night.NightOrder;
 import carpool.link.Digest;
+import carpool.link.PoolSecret;
 import carpool.metadata.common.Json;
 import carpool.metadata.common.UserError;
 import carpool.metadata.jobs.ApplicationSpec;
@@ -19,6 +20,7 @@ import java.time.DateTimeException;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -43,6 +45,7 @@ public final class Translation {
   public static final String FORGET_WRITES = "spark.carpool.forgetWrites";
 
   private static final String ATTEMPT_VARIABLES = "spark.carpool.attemptVariables";
+  private static final String MAX_ATTEMPTS = "spark.yarn.maxAppAttempts";
   private static final String PYTHON = "PYSPARK_PYTHON";
   private static final String DRIVER_PYTHON = "PYSPARK_DRIVER_PYTHON";
   private static final String DRIVER_MEMORY = "spark.driver.memory";
@@ -59,6 +62,8 @@ public final class Translation {
   private final Set<String> ignored = new TreeSet<>();
   private final Map<String, Set<String>> refusedByReason = new LinkedHashMap<>();
   private final Map<String, String> variables = new TreeMap<>();
+  private final Map<String, String> inherited = new TreeMap<>();
+  private boolean hasTwoZones;
   private List<String> withheld = List.of();
   private List<String> leftOut = List.of();
   private final Set<String> files = new LinkedHashSet<>();
@@ -111,7 +116,9 @@ public final class Translation {
     runId = take(RUN_ID).orElse(null);
     queue = take("spark.yarn.queue").orElse(null);
     priority = takePriority();
-    isRestartable = takeFlag(RESTARTABLE, false) | takeFlag("spark.driver.supervise", false);
+    boolean hasOneAttempt = settings.getOrDefault(MAX_ATTEMPTS, "").strip().equals("1");
+    isRestartable =
+        takeFlag(RESTARTABLE, false) | takeFlag("spark.driver.supervise", false) & !hasOneAttempt;
     forgetsWrites = takeFlag(FORGET_WRITES, false);
 
     files.addAll(takeLists("spark.jars spark.yarn.dist.jars"));
@@ -167,16 +174,42 @@ public final class Translation {
    */
   private void identifyByVariables() {
     Map<String, String> lasting = attemptVariables.removedFrom(variables);
+    lasting.putAll(attemptVariables.removedFrom(inherited));
+    if (hasTwoZones) { // The settings have only that of the JVMs.
+      lasting.put("TZ", variables.get("TZ"));
+    }
     if (runId != null && !lasting.isEmpty()) {
       settings.put(SparkSettings.VARIABLES_DIGEST, Digest.of(Json.toBytes(lasting)).hex());
     }
   }
 
+  /** See {@link ApplicationSpec#inherited}. */
+  Map<String, String> hintsOfInherited(PoolSecret secret) {
+    Map<String, String> hints = new TreeMap<>();
+    inherited.keySet().forEach(name -> hints.put(name, ""));
+    if (runId != null) {
+      hints.putAll(hintsOf(inherited, secret));
+    }
+    return hints;
+  }
+
+  /** For those that last. Two bytes of a keyed digest are too few to confirm a guessed password. */
+  private Map<String, String> hintsOf(Map<String, String> values, PoolSecret secret) {
+    Map<String, String> hints = attemptVariables.removedFrom(values);
+    hints.replaceAll(
+        (name, value) ->
+            HexFormat.of().formatHex(secret.derive("variable " + name + "=" + value), 0, 2));
+    return hints;
+  }
+
   /** Names the variables that keep this command from being a retry of that job, if any do. */
-  public Optional<String> changedVariablesSince(Job earlier) {
-    Map<String, String> then =
-        attemptVariables.removedFrom(ApplicationSpec.of(earlier).environment());
-    Map<String, String> now = attemptVariables.removedFrom(variables);
+  public Optional<String> changedVariablesSince(Job earlier, PoolSecret secret) {
+    ApplicationSpec spec = ApplicationSpec.of(earlier);
+    Map<String, String> then = hintsOf(spec.environment(), secret);
+    then.putAll(attemptVariables.removedFrom(spec.inherited()));
+    then.values().removeIf(String::isEmpty);
+    Map<String, String> now = hintsOf(variables, secret);
+    now.putAll(hintsOf(inherited, secret));
     String names =
         Stream.concat(then.keySet().stream(), now.keySet().stream())
             .filter(name -> !Objects.equals(then.get(name), now.get(name)))
@@ -265,7 +298,8 @@ public final class Translation {
   }
 
   private void takeTimeZone(ZoneId submitters) {
-    Optional<String> ofDriver = Optional.ofNullable(variables.remove("TZ"));
+    Optional<String> ofProcess = Optional.ofNullable(variables.remove("TZ"));
+    Optional<String> ofDriver = ofProcess;
     Optional<String> ofExecutors = Optional.empty();
     for (String kind : List.of("defaultJavaOptions", "extraJavaOptions")) {
       ofDriver = firstOf(takeZoneFlag("spark.driver." + kind), ofDriver);
@@ -279,7 +313,10 @@ public final class Translation {
             ZONE_FLAG + inJvms, "the executors must have the driver's time zone, which is " + zone);
       }
       if (form != Form.SQL) {
-        variables.put("TZ", zone.getId());
+        // As in Spark, the flag reaches only the JVMs, and neither Python nor other commands.
+        ZoneId own = ofProcess.map(id -> ZoneId.of(id, ZoneId.SHORT_IDS)).orElse(submitters);
+        variables.put("TZ", own.getId());
+        hasTwoZones = !own.getRules().equals(zone.getRules());
       }
       // Left unset for UTC, so that the job shares its cached tables with those of `carpool run`.
       if (!zone.normalized().equals(ZoneOffset.UTC)) {
@@ -322,10 +359,11 @@ public final class Translation {
           .ifPresent(any -> refuse("$" + name, SettingRules.POOLS_USER));
     }
     if (!isCluster && form != Form.SQL) {
-      var inherited = InheritedVariables.of(given.environment());
-      withheld = inherited.withheld().stream().filter(it -> !variables.containsKey(it)).toList();
-      leftOut = inherited.leftOut().stream().filter(it -> !variables.containsKey(it)).toList();
-      inherited.passed().forEach(variables::putIfAbsent);
+      var ofShell = InheritedVariables.of(given.environment());
+      withheld = ofShell.withheld().stream().filter(it -> !variables.containsKey(it)).toList();
+      leftOut = ofShell.leftOut().stream().filter(it -> !variables.containsKey(it)).toList();
+      inherited.putAll(ofShell.passed());
+      inherited.keySet().removeAll(variables.keySet());
     }
   }
 
@@ -454,8 +492,14 @@ public final class Translation {
     return settings;
   }
 
+  /** Those that the command line names, which are stored with the job. */
   Map<String, String> variables() {
     return variables;
+  }
+
+  /** Those of this shell, which are not stored. */
+  public Map<String, String> inheritedVariables() {
+    return inherited;
   }
 
   /** Jars, modules and files, each as Spark names them: a path, a pattern or a URI, and #NAME. */

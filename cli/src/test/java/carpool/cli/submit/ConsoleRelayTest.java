@@ -1,17 +1,23 @@
 package carpool.cli.submit;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import carpool.metadata.journal.Consoles.Console;
 import carpool.metadata.journal.Consoles.Tail;
+import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
+import java.io.IOException;
 import java.io.PrintStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ConsoleRelayTest {
   private final ByteArrayOutputStream out = new ByteArrayOutputStream();
   private final ByteArrayOutputStream err = new ByteArrayOutputStream();
   private final ConsoleRelay relay = new ConsoleRelay(new PrintStream(out), new PrintStream(err));
+  private String tryId = "try";
   private Tail printed = Tail.EMPTY;
 
   @Test
@@ -37,9 +43,40 @@ class ConsoleRelayTest {
     assertThat(err.toString()).contains((100_011 - out.size()) + " bytes are left out");
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 100_000})
+  void aLaterTryShowsOnlyWhatTheFirstHasNot(int repeats) throws IOException {
+    String whole = "row 1\n" + "row 2\n".repeat(repeats);
+    print("row 1\n");
+    startAgain();
+    print("row");
+    print(whole.substring(3));
+
+    relay.showRest(new ByteArrayInputStream(whole.getBytes()), "job");
+
+    assertThat(out).hasToString(whole);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "row", "row 9\nrow 2\n"})
+  void aLaterTryThatPrintsSomethingElseFailsTheCommand(String whole) {
+    print("row 1\n");
+    startAgain();
+    print(whole);
+
+    assertThatThrownBy(() -> relay.showRest(new ByteArrayInputStream(whole.getBytes()), "job"))
+        .hasMessageContaining("printed something else");
+    assertThat(out).hasToString("row 1\n");
+  }
+
+  private void startAgain() {
+    tryId += "+";
+    printed = Tail.EMPTY;
+  }
+
   private String print(String text) {
     printed = printed.plus(text.getBytes());
-    relay.show(new Console("night", "try", printed, Tail.EMPTY, 0));
+    relay.show(new Console("night", tryId, printed, Tail.EMPTY, 0));
     return text;
   }
 }

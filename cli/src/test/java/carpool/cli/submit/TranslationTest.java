@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import carpool.cli.job.Shipping;
 import carpool.cli.night.JobOrder;
 import carpool.cli.night.NightOrder;
+import carpool.link.PoolSecret;
 import carpool.metadata.common.UserError;
 import carpool.metadata.jobs.ApplicationSpec;
 import carpool.metadata.jobs.Job;
@@ -20,15 +21,23 @@ import java.time.ZoneId;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class TranslationTest {
+  private static PoolSecret secret;
   @TempDir private Path dir;
   private final Map<String, String> environment = new HashMap<>();
   private ZoneId zone = ZoneId.of("Etc/UTC");
+
+  @BeforeAll
+  static void makeSecret(@TempDir Path folder) throws IOException {
+    secret = PoolSecret.create(folder.resolve("secret"));
+  }
 
   @Test
   void whatOnlySizesOrTunesAClusterIsIgnoredInOneWarning() throws IOException {
@@ -152,11 +161,68 @@ class TranslationTest {
     String named = "--conf spark.yarn.appMasterEnv.DB_PASSWORD=given a.py";
 
     assertThat(submit(named).variables())
-        .containsOnly(
-            entry("DS", "2027-01-03"), entry("DB_PASSWORD", "given"), entry("TZ", "Etc/UTC"));
+        .containsOnly(entry("DB_PASSWORD", "given"), entry("TZ", "Etc/UTC"));
+    assertThat(submit(named).inheritedVariables()).containsOnly(entry("DS", "2027-01-03"));
     assertThat(submit(named).warning().orElseThrow()).endsWith(": API_KEY, LAKE.");
     assertThat(submit("--deploy-mode cluster " + named).variables())
         .containsOnlyKeys("DB_PASSWORD", "TZ");
+    assertThat(submit("--deploy-mode cluster " + named).inheritedVariables()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "-c spark.carpool.runId=r "})
+  void theJobHasNoValueOfItsShells(String options) throws Exception {
+    environment.put("SSHPASS", "hunter2");
+    Job job = jobOf(options + write("a.py", ""));
+
+    assertThat(job.toString()).doesNotContain("hunter2");
+    assertThat(ApplicationSpec.of(job).inherited()).containsOnlyKeys("SSHPASS");
+  }
+
+  @Test
+  void aRetryNamesTheInheritedVariablesThatHaveChanged() throws Exception {
+    String line = "-c spark.carpool.runId=r " + write("a.py", "");
+    environment.putAll(Map.of("SAME", "1", "GONE", "1", "WORKER_PID", "1"));
+    Job first = jobOf(line);
+    environment.remove("GONE");
+    environment.putAll(Map.of("NEW", "1", "WORKER_PID", "2"));
+
+    assertThat(submit(line).changedVariablesSince(first, secret).orElseThrow())
+        .contains("attempt's: GONE,NEW.");
+  }
+
+  @Test
+  void theZoneOfTheJvmsFlagDoesNotReachPython() throws IOException {
+    zone = ZoneId.of("Europe/Oslo");
+    Translation request = submit("--driver-java-options -Duser.timezone=Asia/Tokyo a.py");
+
+    assertThat(request.settings().values()).containsExactly("Asia/Tokyo", "Asia/Tokyo");
+    assertThat(request.variables()).containsOnly(entry("TZ", "Europe/Oslo"));
+  }
+
+  @Test
+  void oneAttemptPrevailsOverSupervision() throws IOException {
+    assertThat(submit("--supervise a.py").restartsOf("a").restartable()).containsExactly("a");
+    String once = "--supervise -c spark.yarn.maxAppAttempts=1 a.py";
+    assertThat(submit(once).restartsOf("a").restartable()).isEmpty();
+  }
+
+  /** The expected values are those that the spark-sql of Spark 4.1.3 takes. */
+  @ParameterizedTest
+  @CsvSource({
+    "--hiveconf x=1 --hiveconf x=2, 2",
+    "--hivevar x=1 --hivevar x=2, 2",
+    "-d x=1 --define x=2, 2",
+    "--hivevar x=1 --hiveconf x=2, 2",
+    "--hiveconf x=1 --hivevar x=2, 1",
+    "--hivevar x=1 -d x=2, 1",
+    "-d x=1 -e other, 1",
+    "-d x=1 --database a --database b, USE `a`; 1"
+  })
+  void sparkSqlSettlesRepeatedOptionsAsSparkDoes(String options, String script) throws IOException {
+    var words = List.of(("-e ${x} " + options).split(" "));
+    var request = new Translation(new SparkArguments(words, true, environment), zone);
+    assertThat(request.sql().script(Map.of())).isEqualTo(script);
   }
 
   @Test
@@ -165,11 +231,11 @@ class TranslationTest {
     List.of(own).forEach(name -> environment.put(name, "1"));
     List.of("JAVA_HOME", "SPARK_HOME", "SPARK_LOCAL_IP", "HADOOP_CONF_DIR", "PYSPARK_PYTHON")
         .forEach(name -> environment.put(name, "/none"));
-    assertThat(submit("a.py").variables()).containsKeys(own).hasSize(own.length + 1);
+    assertThat(submit("a.py").inheritedVariables()).containsOnlyKeys(own);
     assertThat(submit("a.py").warning()).isEmpty();
 
     environment.putAll(Map.of("PYTHONPATH", "/libs", "https_proxy", "x", "AIRFLOW_VAR_DS", "1"));
-    assertThat(submit("a.py").variables()).hasSize(own.length + 1);
+    assertThat(submit("a.py").inheritedVariables()).containsOnlyKeys(own);
     assertThat(submit("a.py").warning().orElseThrow())
         .contains(": AIRFLOW_VAR_DS, PYTHONPATH, https_proxy.");
   }
@@ -235,7 +301,7 @@ class TranslationTest {
                 write("prod.json", "{}"), dir.resolve("env.tar.gz"), write("my+job!.py", ""));
 
     try (var staged = new StagedFiles()) {
-      JobOrder order = new SubmittedProgram(submit(line), staged).order();
+      JobOrder order = new SubmittedProgram(submit(line), staged).order(secret);
 
       assertThat(order.job().name()).isEqualTo("my+job_");
       assertThat(ApplicationSpec.of(order.job()).arguments()).containsExactly("--conf", "@x", "-h");
@@ -272,7 +338,7 @@ class TranslationTest {
 
   private Job jobOf(String line) throws Exception {
     try (var staged = new StagedFiles()) {
-      return new SubmittedProgram(submit(line), staged).order().job();
+      return new SubmittedProgram(submit(line), staged).order(secret).job();
     }
   }
 

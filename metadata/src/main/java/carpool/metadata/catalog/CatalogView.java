@@ -19,6 +19,10 @@ public final class CatalogView {
     this.jobs = jobs;
   }
 
+  public List<Table> latest() {
+    return latest;
+  }
+
   /**
    * The loaded tables that the job reads, by name: as they were when its night was submitted, with
    * what the job itself has written since, and the jobs that it needs, however indirectly.

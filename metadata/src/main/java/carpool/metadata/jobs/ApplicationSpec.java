@@ -21,6 +21,9 @@ import java.util.regex.Pattern;
  * @param folder where it was submitted from. It runs there if its node has such a folder.
  * @param sql the text of an SQL script, and otherwise null
  * @param environment variables that the main program has besides the pool's
+ * @param inherited the names of those that it gets from its command's shell, whose values are not
+ *     stored. Each has a hint by which a retry can name those that have changed, or "".
+ * @param missesInput whether it is a jar whose command may have had something on its standard input
  */
 public record ApplicationSpec(
     Form form,
@@ -29,7 +32,9 @@ public record ApplicationSpec(
     String python,
     String folder,
     @JsonInclude(JsonInclude.Include.NON_NULL) String sql,
-    @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, String> environment) {
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, String> environment,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, String> inherited,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean missesInput) {
 
   /**
    * The {@link #folder} of a program that works in a temporary one among its shipped files, as in
@@ -61,11 +66,12 @@ public record ApplicationSpec(
     Objects.requireNonNull(form);
     arguments = List.copyOf(arguments);
     environment = Map.copyOf(Objects.requireNonNullElse(environment, Map.of()));
+    inherited = Map.copyOf(Objects.requireNonNullElse(inherited, Map.of()));
   }
 
   public ApplicationSpec(
       Form form, String main, List<String> arguments, String python, String folder, String sql) {
-    this(form, main, arguments, python, folder, sql, Map.of());
+    this(form, main, arguments, python, folder, sql, Map.of(), Map.of(), false);
   }
 
   public ApplicationSpec(

@@ -131,6 +131,24 @@ public record Night(
     this(id, jobs, coding, share, again, submittedAtMillis, "", 0, Map.of(), false);
   }
 
+  public Night submittedAgain(String newId, long nowMillis) {
+    return new Night(
+        newId,
+        jobs,
+        coding,
+        share,
+        again,
+        nowMillis,
+        name,
+        deadlineMillis,
+        priorities,
+        detached,
+        runId,
+        submitter,
+        attended,
+        queue);
+  }
+
   public Night withJobs(List<Job> others) {
     return new Night(
         id,

@@ -80,6 +80,8 @@ public enum Recomputation {
     WriteLog writes = program.program().writes();
     if (!program.program().restartable() || ApplicationSpec.isServer(program.job())) {
       return Optional.of("a program is not run twice unasked");
+    } else if (!ApplicationSpec.of(program.job()).inherited().isEmpty()) {
+      return Optional.of("the variables of the shell that submitted it were not kept");
     } else if (!program.neededRuns().isEmpty()) {
       return Optional.of("the jobs that it needs have been run again since it started");
     }

@@ -114,8 +114,14 @@ public record ProgramCall(long epoch, String process, Order order) {
    *
    * @param folder its working folder, if its machine has that
    * @param variables besides the pool's. Only a jar has them here: a script's Python starts later.
+   * @param missesInput whether reading its standard input must fail, and not find it empty
    */
-  public record Shape(long heapBytes, String folder, Map<String, String> variables) {}
+  public record Shape(
+      long heapBytes, String folder, Map<String, String> variables, boolean missesInput) {
+    public Shape(long heapBytes, String folder, Map<String, String> variables) {
+      this(heapBytes, folder, variables, false);
+    }
+  }
 
   /**
    * @param processes by try, those that are assigned to the job

@@ -41,10 +41,6 @@ final class ProgramProcess {
   private static final long DISK_CHECK_MILLIS = 3000;
   private static final long LAST_WORDS_MILLIS = 3000;
 
-  /** To descriptors 3 and 4, where nothing that the program or its children print can reach it. */
-  private static final List<String> MOVE_CHANNEL_ASIDE =
-      List.of("/bin/sh", "-c", "exec \"$@\" 3<&0 4>&1 </dev/null >&2", "sh");
-
   final Mailbox mailbox = new Mailbox();
 
   private final Shape shape;
@@ -89,7 +85,7 @@ final class ProgramProcess {
       Path folder =
           folderAtStart.isEmpty() ? substitute.create(shape.folder()) : Path.of(shape.folder());
       List<String> words =
-          Stream.concat(MOVE_CHANNEL_ASIDE.stream(), command.apply(scratch).stream()).toList();
+          Stream.concat(movingChannelAside(shape), command.apply(scratch).stream()).toList();
       ProcessBuilder builder = new ProcessBuilder(guard.guarded(words)).directory(folder.toFile());
       builder.environment().putAll(shape.variables());
       process = builder.start();
@@ -101,6 +97,15 @@ final class ProgramProcess {
     Thread requests = Threads.start("program-requests", this::readRequests);
     Thread errors = Threads.start("program-errors", this::readErrors);
     Threads.start("program-end", () -> awaitEnd(requests, errors));
+  }
+
+  /**
+   * To descriptors 3 and 4, where nothing that the program or its children print can reach it. An
+   * input that is missing becomes a folder, which cannot be read even as {@code /dev/stdin}.
+   */
+  private static Stream<String> movingChannelAside(Shape shape) {
+    String input = shape.missesInput() ? "/" : "/dev/null";
+    return Stream.of("/bin/sh", "-c", "exec \"$@\" 3<&0 4>&1 <" + input + " >&2", "sh");
   }
 
   boolean isAlive() {

@@ -72,6 +72,33 @@ class KerberosTest {
   }
 
   @Test
+  void sparkSubmitFetchesItsFilesWithItsKeytab() {
+    String install =
+        """
+        from pyspark.sql import SparkSession
+        spark = SparkSession.builder.getOrCreate()
+        path = spark._jvm.org.apache.hadoop.fs.Path("/user/alice/hello.py")
+        file = path.getFileSystem(spark._jsc.hadoopConfiguration()).create(path)
+        file.writeBytes("print('hello')")
+        file.close()
+        """;
+    String settings = "HADOOP_CONF_DIR=" + lake.resolve("conf");
+    List<String> noTicket = List.of("env", "KRB5CCNAME=" + lake.resolve("none"), settings);
+    List<Object> submit =
+        List.of(
+            "spark-submit", "--", "--principal", "alice", "--keytab", lake.resolve("alice.keytab"));
+
+    pool.carpoolUnder(noTicket, submit.toArray(), pool.folder().write("install.py", install))
+        .succeeds();
+
+    assertThat(
+            pool.carpoolUnder(noTicket, submit.toArray(), "hdfs:///user/alice/hello.py")
+                .succeeds()
+                .out())
+        .isEqualTo("hello\n");
+  }
+
+  @Test
   void anExpiredTicketIsNamed() throws InterruptedException {
     Outcome.ofShell(
             "cd '%s' && KRB5_CONFIG=krb5.conf kinit -l 2s -c late.ticket -kt alice.keytab alice"

@@ -155,6 +155,25 @@ class SparkSubmitTest {
   }
 
   @Test
+  void aJarHasItsShellsVariablesAndFailsRatherThanFindItsInputEmpty() {
+    String source =
+        """
+        public class Lines {
+          public static void main(String[] arguments) throws Exception {
+            var in = arguments.length == 0 ? System.in : new java.io.FileInputStream(arguments[0]);
+            System.out.print(System.getenv("SSHPASS") + " " + new java.util.Scanner(in).hasNext());
+          }
+        }
+        """;
+    Path jar = Jars.build(folder.write("Lines.java", source), folder);
+
+    assertThat(shell("SSHPASS=hunter2 " + SUBMIT + " </dev/null", jar).succeeds().out())
+        .isEqualTo("hunter2 false");
+    shell("echo P1 | " + SUBMIT, jar).failsSaying("read its standard input");
+    shell("echo P1 | " + SUBMIT, jar, "/dev/stdin").failsSaying("/dev/stdin");
+  }
+
+  @Test
   void sparkSqlPrintsItsRows() {
     Outcome run =
         shell(SUBMIT.replace("-submit", "-sql"), "-e", "SELECT ${n} + 1", "--hivevar", "n=1");

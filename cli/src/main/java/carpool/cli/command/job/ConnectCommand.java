@@ -7,6 +7,7 @@ import carpool.cli.job.ConnectSession;
 import carpool.cli.job.Shipping;
 import carpool.cli.night.JobOrder;
 import carpool.cli.night.NightOrder;
+import carpool.cli.night.SparkConfFolder;
 import carpool.cli.text.Progress;
 import carpool.link.tunnel.GrpcEntrance;
 import carpool.link.tunnel.Tunnel;
@@ -96,6 +97,7 @@ public final class ConnectCommand extends PoolCommand {
     submitting.requireEnoughNodes(local);
     JobOrder server = options.programs(null, List.of()).connectServer(job());
     NightOrder order = settings.applyTo(NightOrder.of(List.of(server)));
+    SparkConfFolder.requireCatalogChosenBy(order.jobs(), System.getenv());
     SocketAddress listen = onLoopback();
     if (isBridged) {
       Files.deleteIfExists(socket(local));
@@ -105,11 +107,20 @@ public final class ConnectCommand extends PoolCommand {
         var logins = new Logins(local.dir(), pool, login.keytab());
         var session = new ConnectSession(pool, listen)) {
       NightOrder night = logins.logIn(order);
-      requireSameOptionsAsRunningServer(pool, submitting.queued(pool, night));
-      session.serve(
-          night.jobs().get(0).job(),
-          () -> submitting.submit(pool, night, new Progress()),
-          token -> System.out.println(address(token)));
+      NightOrder queued = submitting.queued(pool, night);
+      var wish =
+          new ConnectSession.Wish() {
+            @Override
+            public void start() throws IOException, InterruptedException {
+              submitting.submit(pool, night, new Progress());
+            }
+
+            @Override
+            public void requireMetBy(JobRecord running) throws IOException {
+              requireSameOptionsAs(running, pool, queued);
+            }
+          };
+      session.serve(job(), wish, token -> System.out.println(address(token)));
       return ExitCode.OK;
     }
   }
@@ -122,12 +133,8 @@ public final class ConnectCommand extends PoolCommand {
    * All who give a name share its server, so an option that it was not started with cannot take
    * effect.
    */
-  private void requireSameOptionsAsRunningServer(Pool pool, NightOrder order) throws IOException {
-    JobRecord running =
-        pool.journal().job(job()).filter(job -> !job.state().finished()).orElse(null);
-    if (running == null) {
-      return;
-    }
+  private void requireSameOptionsAs(JobRecord running, Pool pool, NightOrder order)
+      throws IOException {
     Job wanted = order.jobs().get(0).job();
     Job actual = running.job();
     if (!ApplicationSpec.isServer(actual)) {

@@ -5,6 +5,7 @@ import carpool.cli.host.LocalPool;
 import carpool.cli.night.NightFile;
 import carpool.cli.night.NightOrder;
 import carpool.cli.night.Programs;
+import carpool.cli.night.SparkConfFolder;
 import carpool.metadata.common.UserError;
 import carpool.metadata.jobs.ClockChoice;
 import carpool.metadata.jobs.Verdict;
@@ -165,6 +166,7 @@ public final class RunCommand extends PoolCommand {
     var programs = options.programs(mainClass, arguments);
     var now = submitting.began();
     NightOrder order = read(local, paths, programs, now.toLocalDate());
+    SparkConfFolder.requireCatalogChosenBy(order.jobs(), System.getenv());
     String runId = submitting.runId();
     if (runId == null || !NightFile.isOne(paths.get(0))) {
       return submitting.run(local, pool -> order, login.keytab());

@@ -11,7 +11,9 @@ import carpool.cli.submit.SparkArguments;
 import carpool.cli.submit.StagedFiles;
 import carpool.cli.submit.SubmittedProgram;
 import carpool.cli.submit.Translation;
+import carpool.cli.submit.VariableHandover;
 import carpool.cli.text.Progress;
+import carpool.link.PoolSecret;
 import carpool.metadata.Pool;
 import carpool.metadata.common.UnavailableException;
 import carpool.metadata.common.UserError;
@@ -20,6 +22,7 @@ import carpool.metadata.jobs.Job;
 import carpool.metadata.jobs.JobRecord;
 import carpool.metadata.jobs.Night;
 import carpool.metadata.jobs.SparkSettings;
+import carpool.metadata.spec.PoolSpec;
 import carpool.node.process.ParentCommand;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -116,7 +119,8 @@ public final class SparkSubmitCommand extends PoolCommand {
     request.warning().ifPresent(System.err::println);
     var submitting = Submitting.likeSpark(request.runId(), request.isAttended());
     try (StagedFiles staged = staging()) {
-      JobOrder program = new SubmittedProgram(request, staged).order();
+      PoolSecret secret = PoolSecret.load(PoolSpec.secretDir(local.dir()));
+      JobOrder program = new SubmittedProgram(request, staged).order(secret);
       try (Pool pool = connect(local);
           var logins = new Logins(local.dir(), pool, request.keytab())) {
         Runtime.getRuntime().addShutdownHook(new Thread(() -> leave(pool)));
@@ -129,7 +133,9 @@ public final class SparkSubmitCommand extends PoolCommand {
           Submitting.requireNoneRefused(pool, night);
           return ExitCode.OK;
         }
-        return follow(local, pool, night);
+        try (var handover = new VariableHandover(pool, night, request.inheritedVariables())) {
+          return follow(local, pool, night);
+        }
       }
     }
   }
@@ -169,7 +175,7 @@ public final class SparkSubmitCommand extends PoolCommand {
         .filter(it -> request.runId() != null && it.identity().runIds().contains(request.runId()))
         .map(JobRecord::job)
         .filter(Job::isProgram)
-        .flatMap(request::changedVariablesSince)
+        .flatMap(earlier -> request.changedVariablesSince(earlier, pool.secret()))
         .map(hint -> new UserError(refusal.getMessage() + "\n" + hint, refusal))
         .orElse(refusal);
   }

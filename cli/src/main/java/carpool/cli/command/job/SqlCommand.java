@@ -7,6 +7,7 @@ import carpool.cli.job.Statements;
 import carpool.cli.night.JobOrder;
 import carpool.cli.night.ListedJobs;
 import carpool.cli.night.Programs;
+import carpool.cli.night.SparkConfFolder;
 import carpool.metadata.Pool;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -85,6 +86,7 @@ public final class SqlCommand extends PoolCommand {
     if (header) {
       script = JobOrder.withSettings(script, Map.of("spark.sql.cli.print.header", "true"));
     }
+    SparkConfFolder.requireCatalogChosenBy(script, System.getenv());
     try (Pool pool = connect(local);
         var logins = new Logins(local.dir(), pool, login.keytab())) {
       new Statements(local, pool).run(logins.logIn(script.get(0)));

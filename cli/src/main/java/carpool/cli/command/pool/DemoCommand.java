@@ -53,6 +53,8 @@ public final class DemoCommand implements Callable<Integer> {
       throws IOException, InterruptedException {
     var builder = new ProcessBuilder(pool.link().entering(Child.carpool(List.of(arguments))));
     builder.environment().put(Variable.CARPOOL_DIR.name(), pool.dir().toString());
+    // Its jobs use the pool's tables, whichever catalog this machine's Spark has.
+    builder.environment().keySet().removeAll(List.of("SPARK_CONF_DIR", "SPARK_HOME"));
     if (Child.await(
             builder.redirectError(Redirect.INHERIT).redirectOutput(printed.toFile()).start())
         != ExitCode.OK) {

@@ -232,7 +232,10 @@ private[spark] final class ApplicationRun(
     def runInItsPlace(): Option[Seq[StoredFile]] = {
       val remote = podContext.programPlaces.await(record, ticket, ended.future, waiting)
       requireWanted() // It may have been cancelled while it waited.
-      val shape = ProgramChild.shapeOf(record.job)
+      val shape = ProgramChild.shapeOf(
+        record.job,
+        ProgramChild.inheritedBy(record.job, podContext.pool, () => requireWanted())
+      )
       remote.fold(Option(processes.here(shape, kind)))(processes.on(_, shape)).map { process =>
         mayStay = remote.isEmpty && kind.nonEmpty && ProcessKind.mayComeBack(job) &&
           process.runs + 1 < ProgramProcesses.MaxRuns

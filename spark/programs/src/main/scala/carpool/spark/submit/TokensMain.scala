@@ -9,7 +9,7 @@ import carpool.spark.hadoop.FileSystems
 import carpool.spark.lake.Metastore
 import carpool.spark.process.CommandMain
 import carpool.spark.security.Kerberos
-import java.io.{ByteArrayOutputStream, DataOutputStream, IOException}
+import java.io.{ByteArrayOutputStream, DataOutputStream}
 import java.net.URLClassLoader
 import java.nio.file.{Files, Path}
 import java.util.ServiceLoader
@@ -64,12 +64,7 @@ object TokensMain {
   }
 
   private def logIn(principal: String, keytab: String): UserGroupInformation = {
-    try if (keytab.nonEmpty) UserGroupInformation.loginUserFromKeytab(principal, keytab)
-    catch {
-      case e: IOException =>
-        val reason = Option(e.getCause).getOrElse(e).getMessage.trim
-        throw new UserError(s"cannot log in as $principal with $keytab: $reason. See klist -k", e)
-    }
+    if (keytab.nonEmpty) Kerberos.logInWithKeytab(principal, keytab)
     Kerberos.whyNoTicket.foreach(why => throw new UserError(s"$why, or give --keytab."))
     UserGroupInformation.getLoginUser
   }

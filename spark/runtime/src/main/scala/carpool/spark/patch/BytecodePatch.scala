@@ -105,6 +105,11 @@ object BytecodePatch {
     "inputFiles would find no files, because the optimised plan has tables in their place."
   )
 
+  val StreamCheckpoint: BytecodePatch =
+    patch(s"$Sql.execution.streaming.runtime.ResolveWriteToStream$$", "resolveCheckpointLocation")(
+      "With Hive's catalog no rule of ours runs before a stream has made its checkpoint."
+    )
+
   // In a program's own process: caches and actions.
 
   val CacheIsLoaded: BytecodePatch =

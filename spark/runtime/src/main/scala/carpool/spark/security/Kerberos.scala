@@ -2,6 +2,7 @@ package carpool.spark.security
 
 import carpool.metadata.common.{UserError, Variable}
 import com.sun.security.auth.module.UnixSystem
+import java.io.IOException
 import java.nio.file.{Files, Path}
 import org.apache.hadoop.conf.Configuration
 import org.apache.hadoop.security.{SecurityUtil, UserGroupInformation}
@@ -34,6 +35,15 @@ private[spark] object Kerberos {
         )
     }
   }
+
+  /** Call it after [[configure]]. From then on the whole JVM acts as that principal. */
+  def logInWithKeytab(principal: String, keytab: String): Unit =
+    try UserGroupInformation.loginUserFromKeytab(principal, keytab)
+    catch {
+      case e: IOException =>
+        val reason = Option(e.getCause).getOrElse(e).getMessage.trim
+        throw new UserError(s"cannot log in as $principal with $keytab: $reason. See klist -k", e)
+    }
 
   /** What to do, if Hadoop uses Kerberos and has found no ticket. It ignores one that has expired. */
   def whyNoTicket: Option[String] = Option.when(

@@ -26,6 +26,7 @@ import carpool.spark.program.protocol.{
   ExecutorChoice,
   Launch,
   NodeJars,
+  ProgramChild,
   Request,
   ShippedFileCache,
   Workspace
@@ -66,6 +67,11 @@ private final class Application(inherited: Option[(Job, Workspace)]) {
     calls.close()
     pool.close()
   }
+
+  /** Blocks. A reference runs in its own command's shell, and so has that one's variables. */
+  def variables(): Map[String, String] =
+    spec.environment.asScala.toMap ++
+      (if (launch.isReference) Map.empty else ProgramChild.inheritedBy(job, pool, () => ()))
 
   private def hasFilesOf(other: Job) =
     Seq(job, other).map(_.files.asScala.map(file => file.name -> file.digest)).distinct.size == 1

@@ -24,6 +24,7 @@ import carpool.spark.lake.{Metastore, MetastoreCalls, RealTime, Script, ScriptRu
 import carpool.spark.patch.Interception
 import carpool.spark.program.client.reads.{InputFiles, ListedColumns, PartialReads}
 import carpool.spark.program.compat.{
+  AbsentInput,
   DeltaOptimizedWrites,
   ExpressionIds,
   LibrarySorts,
@@ -34,6 +35,7 @@ import carpool.spark.program.compat.{
   TryLease
 }
 import carpool.spark.program.protocol.{JavaCalls, NodeFault, Rehearsal, SparkClock, Workspace}
+import carpool.spark.program.sinks.Streams
 import carpool.spark.scratch.DamagedFileException
 import carpool.spark.security.{JobLogin, Kerberos, ProgramSecurity}
 import org.apache.hadoop.fs.FileSystem
@@ -182,6 +184,7 @@ object ApplicationMain {
     ProgramSecurity.enforce()
     HadoopWrites.install()
     CachedFrames.install()
+    Streams.install(() => Application.current.tables.followLatest())
     ProgramThreads.setDefaultCatalog("carpool", classOf[PoolCatalog], () => !Metastore.isInUse)
   }
 
@@ -192,9 +195,10 @@ object ApplicationMain {
     // A jar may end with System.exit.
     val atExit = sys.addShutdownHook(haltIfDamaged(application))
     if (spec.form == Form.PYTHON || spec.form == Form.JAR) setClock(application)
+    if (spec.missesInput) System.setIn(new AbsentInput(application.host.halt(_)))
     val (status, isClean) = spec.form match {
       case Form.PYTHON =>
-        new PythonProgram(workspace, spec.environment.asScala.toMap)
+        new PythonProgram(workspace, application.variables())
           .run(spec.main, arguments, lease) -> true
       case Form.JAR => runClass(workspace.classLoader, spec.main, arguments) -> false
       case Form.SQL => 0 -> runScript(application)

@@ -25,7 +25,10 @@ private final class CacheUser(application: Application) extends LakeCache.Job {
       .map(_.trim)
       .filter(_.nonEmpty),
     new CopyStore(application.pool, Application.poolDir, hasExecutors = !launch.isReference),
-    new FileAccess(Application.poolDir, application.spec.environment.keySet.asScala.toSet),
+    new FileAccess(
+      Application.poolDir,
+      (application.spec.environment.asScala ++ application.spec.inherited.asScala).keySet.toSet
+    ),
     this
   )
 

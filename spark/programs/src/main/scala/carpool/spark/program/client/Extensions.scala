@@ -9,12 +9,11 @@ import carpool.spark.plan.StoredTable
 import carpool.spark.plan.jobs.PlanRules
 import carpool.spark.program.client.reads.{DeltaLogExec, Locally}
 import carpool.spark.program.compat.{ProgramSettings, PythonCalls}
-import carpool.spark.program.sinks.{RecordedCommandExec, Streams}
+import carpool.spark.program.sinks.RecordedCommandExec
 import carpool.spark.security.JobLogin
 import carpool.spark.tables.ShowTablesAndViewsExec
 import org.apache.spark.carpool.AddedFiles
 import org.apache.spark.sql.carpool.StaticSettings
-import org.apache.spark.sql.catalyst.streaming.WriteToStreamStatement
 import org.apache.spark.sql.{SparkSession, SparkSessionExtensions}
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan
 import org.apache.spark.sql.catalyst.rules.Rule
@@ -47,13 +46,6 @@ final class Extensions extends (SparkSessionExtensions => Unit) {
     }
     extensions.injectResolutionRule(_ => rule(_.resolveOperators(Commands.NotingPartitions)))
     extensions.injectPostHocResolutionRule(_ => rule(bindTablesAndWrites))
-    // Spark makes a stream's checkpoint in a rule that comes after these.
-    extensions.injectHintResolutionRule { _ =>
-      rule { plan =>
-        Some(plan).collect { case start: WriteToStreamStatement => Streams.check(start) }
-        plan
-      }
-    }
     if (Application.current.spec.form == ApplicationSpec.Form.PYTHON)
       extensions.injectCheckRule(_ => PythonCalls.checkFunctions)
     extensions.injectPlanNormalizationRule(session => rule(upToDate(session)))
@@ -79,7 +71,10 @@ private object Extensions {
     override def apply(plan: LogicalPlan) = if (Locally.leavesPlansAlone) plan else rewrite(plan)
   }
 
-  /** Without a metastore, names in `spark_catalog` mean the pool's tables. */
+  /**
+   * Without a metastore, names in `spark_catalog` mean the pool's tables. Only here may a rule be
+   * one for hints, because Hive's analyser runs none of those.
+   */
   private def makePoolTheSessionCatalog(extensions: SparkSessionExtensions): Unit = {
     extensions.injectHintResolutionRule { session =>
       rule { plan =>

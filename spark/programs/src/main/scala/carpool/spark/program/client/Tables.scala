@@ -32,7 +32,8 @@ import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan
 
 /**
  * The pool's tables as a program sees them: as they were when its night was submitted, with its own
- * writes and those of the jobs that it needs. A notebook sees the latest. Thread-safe.
+ * writes and those of the jobs that it needs. A notebook sees the latest, and so does a program
+ * that has started a stream. Thread-safe.
  */
 private final class Tables(
     pool: Pool,
@@ -45,6 +46,7 @@ private final class Tables(
   private val snapshots = CacheBuilder.newBuilder.weakValues.build[Tables.Content, Snapshot]()
   private val lastSeen = CacheBuilder.newBuilder.weakKeys.build[Table, Table]()
   private val isServer = ApplicationSpec.isServer(job)
+  @volatile private var seesLatest = isServer
   private val changed = ConcurrentHashMap.newKeySet[String]()
   private val replayed = ConcurrentHashMap.newKeySet[String]()
 
@@ -74,6 +76,12 @@ private final class Tables(
     val others = (needed ++ loaded).distinctBy(_.name).filterNot(it => isReplayed(it.name))
     (others.flatMap(visible) ++ replay.toSeq.flatMap(_.tables(loaded))).sortBy(_.name)
   }
+
+  /**
+   * A stream's checkpoint says what all earlier runs have done, even those since the night's
+   * submission. The tables that it reads must have their rows too.
+   */
+  def followLatest(): Unit = seesLatest = true
 
   def find(name: String): Option[Table] = all.find(_.name.equalsIgnoreCase(name))
 
@@ -115,7 +123,7 @@ private final class Tables(
 
   /** The segments of `seen` that are gone from `latest`, but that this program or its needs read. */
   def droppedSince(seen: Snapshot, latest: Snapshot): Seq[Segment] =
-    if (isServer || launch.isReference) Nil
+    if (seesLatest || launch.isReference) Nil
     else {
       val earlier = pool.snapshots
         .earlierVersionsBehind(pool.journal.job(job.name).get, seen.table.name)
@@ -223,13 +231,15 @@ private final class Tables(
 
   def load(name: String)(run: TableLoad => Unit): Unit = load(request(name), catalog)(run)
 
-  private def stored: Seq[Table] =
-    pool.snapshots.read.tablesFor(pool.journal.job(job.name).get).asScala.toSeq
+  private def stored: Seq[Table] = {
+    val view = pool.snapshots.read
+    (if (seesLatest) view.latest else view.tablesFor(pool.journal.job(job.name).get)).asScala.toSeq
+  }
 
   private def isReplayed(name: String): Boolean = replay.exists(_.covers(name))
 
   private def isFollowed(old: Snapshot): Boolean =
-    (isServer || changed.contains(old.table.name)) &&
+    (seesLatest || changed.contains(old.table.name)) &&
       (snapshots.getIfPresent(Tables.contentOf(old.table)) eq old)
 
   private def successorOf(old: Snapshot, tables: Seq[Table]): Option[Snapshot] =

@@ -5,8 +5,10 @@ import java.util.UUID
 import scala.jdk.CollectionConverters._
 import scala.reflect.{ClassTag, classTag}
 
+import carpool.metadata.Pool
 import carpool.metadata.common.Json
 import carpool.metadata.jobs.{ApplicationSpec, FencingToken, Job}
+import carpool.metadata.login.ShellVariables
 import carpool.node.program.ProgramCall
 import carpool.node.program.ProgramCall._
 import org.apache.spark.network.util.JavaUtils
@@ -70,13 +72,23 @@ object ProgramChild {
     new ProgramChild(daemon, id)
   }
 
-  def shapeOf(job: Job): Shape = {
+  /** Blocks until the job's command has handed over its shell's variables, if it has any. */
+  def inheritedBy(job: Job, pool: Pool, requireWanted: Runnable): Map[String, String] =
+    if (ApplicationSpec.of(job).inherited.isEmpty) Map.empty
+    else {
+      val night = pool.journal.job(job.name).flatMap(it => pool.journal.night(it.night)).get
+      new ShellVariables(pool.documents).ask(job.name, night.runId, requireWanted).asScala.toMap
+    }
+
+  /** @param inherited only a jar's is asked for, since a script's Python starts later */
+  def shapeOf(job: Job, inherited: => Map[String, String] = Map.empty): Shape = {
     val spec = ApplicationSpec.of(job)
     new Shape(
       Option(job.settings.get(HeapKey)).fold(DefaultHeapBytes)(JavaUtils.byteStringAsBytes),
       spec.folder,
-      if (spec.form == ApplicationSpec.Form.JAR) spec.environment
-      else Map.empty[String, String].asJava
+      if (spec.form == ApplicationSpec.Form.JAR) (inherited ++ spec.environment.asScala).asJava
+      else Map.empty[String, String].asJava,
+      spec.missesInput
     )
   }
 }

@@ -1,9 +1,11 @@
 package carpool.spark.program.sinks
 
 import carpool.metadata.common.UserError
+import carpool.spark.patch.{BytecodePatch, Interception}
 import carpool.spark.commit.{LocalSaves, LocalSync, WriteRecorder}
 import org.apache.hadoop.conf.Configuration
 import org.apache.hadoop.fs.Path
+import org.apache.spark.sql.catalyst.expressions.PipeOperator
 import org.apache.spark.sql.catalyst.plans.logical._
 import org.apache.spark.sql.catalyst.streaming.WriteToStreamStatement
 import org.apache.spark.sql.execution.streaming.sinks.FileStreamSink
@@ -16,8 +18,15 @@ import org.apache.spark.sql.streaming.Trigger
  */
 private[program] object Streams {
 
-  /** Throws before the query has made its checkpoint. */
-  def check(start: WriteToStreamStatement): Unit = {
+  /** From now on each stream is checked, and `onStart` runs before it reads its checkpoint. */
+  def install(onStart: () => Unit): Unit = Interception.around(BytecodePatch.StreamCheckpoint) {
+    call =>
+      check(call.arguments.head.asInstanceOf[WriteToStreamStatement])
+      onStart()
+      call.proceed()
+  }
+
+  private def check(start: WriteToStreamStatement): Unit = {
     val recorder = WriteRecorder.current.getOrElse {
       throw new UserError("a streaming query cannot be replayed, since its checkpoint has moved on")
     }
@@ -46,6 +55,9 @@ private[program] object Streams {
     case _: MapInPandas | _: MapInArrow | _: CollectMetrics => true
     case _: MapElements | _: MapPartitions | _: TypedFilter => true
     case _: SerializeFromObject | _: DeserializeToObject => true
+    case _: WithCTE | _: CTERelationDef | _: Expand | _: Sample | _: RebalancePartitions => true
+    case _: PipeOperator | _: ScriptTransformation | _: AppendColumns => true
+    case join: LateralJoin => !join.right.plan.isStreaming
     case join: Join => !join.children.forall(_.isStreaming)
     case _ => false
   }
