@@ -15,6 +15,25 @@ class IcebergTest {
       Host.ROOT.resolve("system-tests/src/test/resources/programs/lake/iceberg_changes.py");
 
   @Test
+  void thePoolsTablesAreSourcesOfRowLevelChangesUnderIcebergsDefaultCatalog() {
+    try (var pool = new TestPool("iceberg-beside")) {
+      pool.up("--nodes", "0,2,0");
+
+      Outcome run =
+          pool.carpool(
+              "run",
+              Iceberg.options("hadoop"),
+              "--conf",
+              "spark.sql.catalog.ice.warehouse=" + pool.folder().root().resolve("lake"),
+              "--conf",
+              "spark.sql.defaultCatalog=ice",
+              PROGRAM.resolveSibling("iceberg_beside_the_pool.py"));
+
+      assertThat(run.succeeds().out()).isEqualTo("[(0, 0), (1, 31), (7, 6)]\n".repeat(2));
+    }
+  }
+
+  @Test
   void rowLevelChangesGiveStockSparksRowsAndRewriteTheSameFiles() {
     try (var pool = new TestPool("iceberg")) {
       Path folder = pool.folder().root();

@@ -169,8 +169,12 @@ class SparkSubmitTest {
 
     assertThat(shell("SSHPASS=hunter2 " + SUBMIT + " </dev/null", jar).succeeds().out())
         .isEqualTo("hunter2 false");
-    shell("echo P1 | " + SUBMIT, jar).failsSaying("read its standard input");
-    shell("echo P1 | " + SUBMIT, jar, "/dev/stdin").failsSaying("/dev/stdin");
+    Outcome piped = shell("echo P1 | " + SUBMIT, jar);
+    assertThat(piped.status()).isOne();
+    assertThat(piped.err()).contains("read its standard input");
+    Outcome opened = shell("echo P1 | " + SUBMIT, jar, "/dev/stdin");
+    assertThat(opened.status()).isOne();
+    assertThat(opened.err()).contains("/dev/stdin");
   }
 
   @Test

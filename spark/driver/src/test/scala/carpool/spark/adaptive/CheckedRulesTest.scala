@@ -6,8 +6,12 @@ import carpool.spark.adaptive.Decision.Made
 import carpool.spark.plan.{ByStripes, ChunkScan, Draft, KeyStripes, LastStage, StripedColumn}
 import carpool.spark.plan.rules.{PlanFlaws, PlanRule, RuleLog, RuleRunner}
 import carpool.spark.task.{Choice, InputCountExec}
+import org.apache.spark.sql.catalyst.InternalRow
+import org.apache.spark.sql.catalyst.expressions.{LeafExpression, Predicate}
+import org.apache.spark.sql.catalyst.expressions.codegen.{CodegenContext, ExprCode}
+import org.apache.spark.sql.catalyst.expressions.codegen.Block._
 import org.apache.spark.sql.catalyst.plans.physical.HashPartitioning
-import org.apache.spark.sql.execution.{ProjectExec, SortExec, SparkPlan}
+import org.apache.spark.sql.execution.{CoalesceExec, FilterExec, ProjectExec, SortExec, SparkPlan}
 import org.apache.spark.sql.execution.exchange.ShuffleExchangeExec
 import org.apache.spark.sql.execution.joins.SortMergeJoinExec
 import org.junit.jupiter.api.{AfterAll, BeforeAll, Test, TestInstance}
@@ -128,8 +132,44 @@ class CheckedRulesTest {
     )
   }
 
+  @Test def aRuleWhoseCodeDoesNotCompileIsTakenBackSoThatFiltersKeepTheirGuards(): Unit = {
+    val guarded = "SELECT id FROM range(5) WHERE id <> 0 AND 8 / id > 2 AND 8 / id < 8"
+    val stage = jobs.session.sql(guarded).queryExecution.sparkPlan
+    def ids(runner: RuleRunner, sendsBytecode: Boolean) = jobs.session.withActive {
+      val rows = runner.compiled(Seq(Optional), stage, sendsBytecode) { (_, before) =>
+        FilterExec(CheckedRulesTest.WrongCode(), before)
+      }
+      rows.map(_.getLong(0)).collect().toSeq
+    }
+    for (sendsBytecode <- Seq(true, false)) {
+      assertEquals(Seq(2L, 3L), ids(LenientRunner, sendsBytecode))
+      assertThrows(classOf[IllegalStateException], () => ids(RuleRunner, sendsBytecode))
+    }
+  }
+
+  @Test def aRuleThatHidesAGuardedScanFromItsJoinIsFlawed(): Unit = {
+    jobs.load("days", "SELECT id, string(id) code, int(id DIV 5) day FROM range(10)", 2, "day")
+    val sql = """SELECT /*+ BROADCAST(t) */ d.id FROM days d JOIN t ON day = k
+                |WHERE j > 0 AND int(code) > 0""".stripMargin
+    val sound = jobs.plan(sql).stages.asInstanceOf[LastStage].draft.get.executed
+    val hiding = sound.transformUp {
+      case filter: FilterExec if filter.output.exists(_.name == "day") => CoalesceExec(1, filter)
+    }
+    assertEquals(Nil, GuardedScans.hidden(sound, ProjectExec(sound.output, sound)))
+    assertEquals(1, GuardedScans.hidden(sound, hiding).size)
+  }
+
   @Test def aSampleThatFailsStillFailsTheJob(): Unit = assertThrows(
     classOf[java.io.IOException],
     () => lenient.checked(Optional, plan)(sampling).await(_ => throw new java.io.IOException)
   )
+}
+
+private object CheckedRulesTest {
+  final case class WrongCode() extends LeafExpression with Predicate {
+    override def nullable: Boolean = false
+    override def eval(input: InternalRow): Any = true
+    override protected def doGenCode(ctx: CodegenContext, ev: ExprCode): ExprCode =
+      ev.copy(code = code"undeclared++;")
+  }
 }

@@ -32,6 +32,26 @@ class MultiplyingJoinsTest {
       }
     }
 
+  @Test def aHotKeyTakesTheReplyBackWhateverItsSideIs(@TempDir folder: Path): Unit =
+    Using.resource(new LocalJobs(folder)) { jobs =>
+      jobs.load("customers", "SELECT id k, sha2(string(id), 512) note FROM range(6000)")
+      val parcels = "SELECT if(id % 10 < 8, 7, id) k, id n, int(id DIV 2000) day FROM range(6000)"
+      jobs.load("parcels", parcels)
+      jobs.load("daily", parcels, folderColumn = "day")
+      for (
+        (side, isHot) <- Seq(
+          "SELECT k, n FROM parcels WHERE n % 7 <> 3" -> true,
+          "SELECT k, n FROM daily WHERE n % 7 <> 3" -> true,
+          "SELECT k + 1 k, n FROM parcels" -> true,
+          "SELECT k, n FROM parcels WHERE n % 10 >= 8" -> false
+        )
+      ) {
+        val sql = s"SELECT * FROM customers JOIN ($side) USING (k)"
+        assert(hasReply(jobs.plan(sql, settings).stages), sql)
+        assertEquals(!isHot, hasReply(jobs.checked(sql, settings).last), sql)
+      }
+    }
+
   @Test def aSideOverTheDefaultThresholdIsBroadcastOnlyToTheResultOfAJoin(
       @TempDir folder: Path
   ): Unit =

@@ -62,6 +62,17 @@ class RejectedFoldersTest {
     assert(plan.stages.scans.flatMap(_.snapshot.places) == (1 to 4))
   }
 
+  @Test def noReplyHidesTheFoldersFromTheirJoin(): Unit = {
+    jobs.load("orders", "SELECT id, sha2(string(id), 512) note FROM range(1000)")
+    val large = "(SELECT * FROM events WHERE int(code) > 9)"
+    for (rows <- Seq(large, s"(SELECT * FROM $large UNION ALL SELECT * FROM $large)")) {
+      val sql =
+        s"""SELECT /*+ BROADCAST(c), MERGE(o) */ o.id, e.code, o.note
+           |FROM orders o JOIN $rows e USING (id) JOIN calendar c USING (day) WHERE era = 'new'""".stripMargin
+      jobs.checked(sql, Map(JobSettings.RepliesKey -> "0"))
+    }
+  }
+
   @Test def aJoinTestsFoldersFirst(): Unit = {
     def joined(rows: String, on: String) =
       s"SELECT /*+ BROADCAST(c) */ e.* FROM ($rows) e JOIN calendar c ON $on WHERE era = 'new'"

@@ -155,13 +155,16 @@ private final class FoldCode(ctx: CodegenContext, plan: FoldPlan) {
         column.ordinal -> offered(column.ordinal)
           .fold[Passed](pass(column, input(column.ordinal)))(pass)
       }
-      val name = method("append", s"$Batch batch${passed.map(_._2.parameters).mkString}") {
-        val (objects, words) = passed.partitionMap { case (at, it) =>
-          it.value.left.map(at -> _).map(at -> _)
-        }
-        body(objects.toMap, words.toMap)
+      val (objects, words) = passed.partitionMap { case (at, it) =>
+        it.value.left.map(at -> _).map(at -> _)
       }
-      s"$name($batch${passed.map(_._2.arguments).mkString});"
+      val code = body(objects.toMap, words.toMap)
+      val (parameters, arguments) = ((s"$Batch batch" -> batch) +: passed.flatMap(_._2.parts)).unzip
+      if (parameters.size <= MaxParameters)
+        s"${method("append", parameters.mkString(", "))(code)}(${arguments.mkString(", ")});"
+      else
+        (parameters.lazyZip(arguments).map((it, value) => s"$it = $value;") :+ code)
+          .mkString("{\n", "\n", "\n}")
     }
     val calls = appendPortions.map { case (expressions, packed) =>
       call(expressions, _ => None)((objects, _) =>
@@ -176,15 +179,19 @@ private final class FoldCode(ctx: CodegenContext, plan: FoldPlan) {
   private def pass(column: BoundReference, actual: ExprCode): Passed = {
     val isNull = JavaCode.isNullVariable(ctx.freshName("isNull"))
     val value = JavaCode.variable(ctx.freshName("column"), column.dataType)
-    val parameters = s", boolean $isNull, ${CodeGenerator.javaType(column.dataType)} $value"
-    Passed(parameters, s", ${actual.isNull}, ${actual.value}", Left(ExprCode(isNull, value)))
+    val parts = Seq(
+      s"boolean $isNull" -> s"${actual.isNull}",
+      s"${CodeGenerator.javaType(column.dataType)} $value" -> s"${actual.value}"
+    )
+    Passed(parts, Left(ExprCode(isNull, value)))
   }
 
   private def pass(actual: DecimalWords): Passed = {
     val own = DecimalWords(ctx.freshName("isNull"), ctx.freshName("high"), ctx.freshName("low"))
-    val words = Seq(actual.high, actual.low).map(word => s", ${actual.isNull} ? 0L : $word")
-    val parameters = s", boolean ${own.isNull}, long ${own.high}, long ${own.low}"
-    Passed(parameters, s", ${actual.isNull}${words.mkString}", Right(own))
+    val words = Seq(own.high -> actual.high, own.low -> actual.low).map { case (name, word) =>
+      s"long $name" -> s"${actual.isNull} ? 0L : $word"
+    }
+    Passed((s"boolean ${own.isNull}" -> actual.isNull) +: words, Right(own))
   }
 
   private val (wordPortions, appendPortions) = {
@@ -221,7 +228,10 @@ private final class FoldCode(ctx: CodegenContext, plan: FoldPlan) {
       val value = JavaCode.variable(ctx.freshName("column"), types(at))
       val make =
         s"$Words.toDecimal(${it.high}, ${it.low}, ${types(at).precision}, ${types(at).scale})"
-      s"Decimal $value = ${it.isNull} ? null : $make;" -> (at -> nullFlag(it).copy(value = value))
+      // Spark may move a common part to a method, and passes only variables to that.
+      val isNull = JavaCode.isNullVariable(ctx.freshName("isNull"))
+      s"boolean $isNull = ${it.isNull};\nDecimal $value = $isNull ? null : $make;" ->
+        (at -> ExprCode(isNull, value))
     }
     val bySpark = append(evaluate(arguments, inPlaces(objects ++ made.values)), packed)
     ifExact(code, LocateRow +: stores, (made.keys.toSeq :+ bySpark).mkString("\n"))
@@ -318,10 +328,12 @@ private object FoldCode {
     }
   }
 
-  /** How a column reaches a method: its part of the declaration and of the call, and its variables there. */
+  /** The JVM allows a method 255 words of parameters, and a long takes two. */
+  private val MaxParameters = 127
+
+  /** How a column reaches a method: each of its parameters with the argument, and its variables there. */
   private final case class Passed(
-      parameters: String,
-      arguments: String,
+      parts: Seq[(String, String)],
       value: Either[ExprCode, DecimalWords]
   )
 

@@ -1,7 +1,7 @@
 package carpool.spark.adaptive
 
 import carpool.spark.expression.Total
-import carpool.spark.plan.{ChunkScan, Draft}
+import carpool.spark.plan.{ChunkScan, FixedParts}
 import org.apache.spark.sql.catalyst.catalog.HiveTableRelation
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.plans.physical.HashPartitioning
@@ -30,9 +30,9 @@ private[spark] object FolderScans extends AliasHelper {
     def needsFilter: Boolean = sparkPrunes && mayThrow
   }
 
-  def reachedIn(plan: SparkPlan, above: Key, draft: Draft): Seq[(SparkPlan, Key)] = {
+  def reachedIn(plan: SparkPlan, above: Key, fixed: FixedParts): Seq[(SparkPlan, Key)] = {
     val found = Seq.newBuilder[(SparkPlan, Key)]
-    changed(plan, above, draft) { (scan, key) =>
+    changed(plan, above, fixed) { (scan, key) =>
       found += scan -> key
       scan
     }
@@ -43,14 +43,14 @@ private[spark] object FolderScans extends AliasHelper {
    * Changes each scan whose folder columns give the key, if dropping the scan's rows with some value of
    * the key changes only the plan's rows with that value.
    */
-  def changed(plan: SparkPlan, above: Key, draft: Draft)(
+  def changed(plan: SparkPlan, above: Key, fixed: FixedParts)(
       change: (SparkPlan, Key) => SparkPlan
   ): SparkPlan = {
     val (key, columns) = (above.value, above.value.references)
     def beneath(child: SparkPlan, value: Expression = key, isDirect: Boolean = true) = {
       val next =
         Key(value, above.sparkPrunes, above.mayThrow || mayThrow(plan), above.isDirect && isDirect)
-      changed(child, next, draft)(change)
+      changed(child, next, fixed)(change)
     }
     def through(lists: Seq[NamedExpression]*) = {
       val value = lists.foldLeft(key)((it, list) => replaceAlias(it, getAliasMap(list)))
@@ -60,8 +60,7 @@ private[spark] object FolderScans extends AliasHelper {
       if (!columns.forall(column => passed.exists(column.semanticEquals))) plan
       else plan.mapChildren(beneath(_, isDirect = false))
     plan match {
-      case _
-          if columns.isEmpty || !columns.subsetOf(plan.outputSet) || draft.fixed.contains(plan) =>
+      case _ if columns.isEmpty || !columns.subsetOf(plan.outputSet) || fixed.contains(plan) =>
         plan
       case _ if !plan.expressions.forall(_.deterministic) => plan
       case scan @ (_: LeafExecNode | _: ColumnarToRowExec) =>

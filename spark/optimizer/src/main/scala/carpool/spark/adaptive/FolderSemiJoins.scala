@@ -1,8 +1,6 @@
 package carpool.spark.adaptive
 
-import carpool.spark.adaptive.FolderScans.Key
 import carpool.spark.adaptive.PruningJoin._
-import carpool.spark.expression.Total
 import carpool.spark.plan.{ChunkScan, Draft, PruneFolders}
 import org.apache.spark.sql.catalyst.expressions.{BindReferences, Expression}
 import org.apache.spark.sql.catalyst.optimizer.BuildRight
@@ -26,20 +24,16 @@ private object FolderSemiJoins {
   }
 
   private def by(side: Int, join: BaseJoinExec, draft: Draft): SparkPlan = {
-    val keysOf = Seq(join.leftKeys, join.rightKeys)
     val rows = beforeExchange(join.children(side))
-    val keysMayThrow = !keysOf(1 - side).forall(Total(_))
     def broadcastOf(own: Expression) =
-      if (broadcastSide(join).contains(side) && keysOf(side).size == 1) Some(join.children(side))
+      if (broadcastSide(join).contains(side) && join.leftKeys.size == 1) Some(join.children(side))
       else secondBroadcast(rows, own, draft)
-    val large = keysOf(side).zip(keysOf(1 - side)).foldLeft(join.children(1 - side)) {
-      case (plan, (own, other)) =>
-        val key = Key(other, sparkPrunesBy(rows), keysMayThrow, isDirect = false)
-        FolderScans.changed(plan, key, draft) { (scan, atScan) =>
-          def isKnown = scan.isInstanceOf[ChunkScan] && !mayDiffer(rows, draft)
-          if (!atScan.needsFilter || isKnown || !PruneFolders.canBeTestedNow(atScan.value)) scan
-          else broadcastOf(own).fold(scan)(semiJoin(scan, atScan.value, _, own))
-        }
+    val large = keysOf(side, join).foldLeft(join.children(1 - side)) { case (plan, (own, key)) =>
+      FolderScans.changed(plan, key, draft.fixed) { (scan, atScan) =>
+        def isKnown = scan.isInstanceOf[ChunkScan] && !mayDiffer(rows, draft)
+        if (!atScan.needsFilter || isKnown || !PruneFolders.canBeTestedNow(atScan.value)) scan
+        else broadcastOf(own).fold(scan)(semiJoin(scan, atScan.value, _, own))
+      }
     }
     withPruned(large, side, join)
   }

@@ -84,7 +84,7 @@ private[spark] object PruneByRows extends AdaptiveRule with PredicateHelper {
       val valueOf = BindReferences.bindReference(smallKey, join.small.output)
       // If the key throws, it is for the job to say so.
       Try(rows.iterator.map(valueOf.eval).filter(_ != null).toSet).toOption.fold(plan) { values =>
-        FolderScans.changed(plan, largeKey, context.draft) {
+        FolderScans.changed(plan, largeKey, context.draft.fixed) {
           case (scan: ChunkScan, key) if key.needsFilter || key.isDirect =>
             val test = InSet(key.value, values)
             val left: SparkPlan = pruned(scan, test, context)

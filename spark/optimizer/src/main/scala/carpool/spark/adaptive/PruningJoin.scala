@@ -72,16 +72,22 @@ private[spark] object PruningJoin extends PredicateHelper {
   def mayDiffer(rows: SparkPlan, draft: Draft): Boolean =
     !draft.mayBeSkipped(rows) || HiddenRandomness.isIn(rows)
 
+  /** Each key of that small side, with its counterpart. */
+  def keysOf(side: Int, join: BaseJoinExec): Seq[(Expression, Key)] = {
+    val keys = Seq(join.leftKeys, join.rightKeys)
+    val isBroadcast = broadcastSide(join).contains(side)
+    val sparkPrunes = sparkPrunesBy(beforeExchange(join.children(side)))
+    val keysMayThrow = !keys(1 - side).forall(Total(_))
+    keys(side).zip(keys(1 - side)).map { case (own, other) =>
+      own -> Key(other, sparkPrunes, keysMayThrow, isBroadcast && isPlain(own) && isPlain(other))
+    }
+  }
+
   private def by(side: Int, join: BaseJoinExec, draft: Draft): Option[PruningJoin] = {
     val rows = beforeExchange(join.children(side))
-    val keysOf = Seq(join.leftKeys, join.rightKeys)
-    val isBroadcast = broadcastSide(join).contains(side)
-    val sparkPrunes = sparkPrunesBy(rows)
-    val keysMayThrow = !keysOf(1 - side).forall(Total(_))
     val usable = for {
-      (own, other) <- keysOf(side).zip(keysOf(1 - side)) if canBeLookedUp(own)
-      key = Key(other, sparkPrunes, keysMayThrow, isBroadcast && isPlain(own) && isPlain(other))
-      atScans = FolderScans.reachedIn(join.children(1 - side), key, draft).collect {
+      (own, key) <- keysOf(side, join) if canBeLookedUp(own)
+      atScans = FolderScans.reachedIn(join.children(1 - side), key, draft.fixed).collect {
         case (_: ChunkScan, atScan) => atScan
       }
       if atScans.exists(it => it.isDirect || it.needsFilter)

@@ -8,13 +8,7 @@ import carpool.metadata.spec.StoredFile
 import carpool.shuffle.tasks.Reruns
 import carpool.spark.common.{Identified, Settings}
 import carpool.spark.operators.CheaperExpressions
-import carpool.spark.plan.rules.{
-  HiddenRandomness,
-  KnownDeterministic,
-  PlanFlaws,
-  PrecompiledExec,
-  TodaysDate
-}
+import carpool.spark.plan.rules.{HiddenRandomness, KnownDeterministic, PlanFlaws, TodaysDate}
 import carpool.spark.task._
 import org.apache.spark.broadcast.Broadcast
 import org.apache.spark.carpool.core.Internals
@@ -265,12 +259,7 @@ class Stage(
       if (partitioning.nonEmpty) StageOutput.Shuffle
       else if (binder.writesFiles) StageOutput.Files
       else StageOutput.Rows
-    val compiled = CollapseCodegenStages()(binder.rules.withinAStage(bound, output))
-    // Metrics are created lazily and need the session, which a task does not have. Some operators,
-    // such as that of MERGE, first use theirs in a task.
-    compiled.foreach(_.metrics)
-    val rows =
-      (if (binder.sendsBytecode) PrecompiledExec.throughout(compiled) else compiled).execute()
+    val rows = binder.rules.compiled(bound, output, binder.sendsBytecode)
     val keys = partitioning.map(Subqueries.inKeys(_)(values))
     val route = router(keys, sample.map(rowsOf))
     val cuts =

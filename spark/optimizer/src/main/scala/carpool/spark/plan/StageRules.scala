@@ -1,5 +1,7 @@
 package carpool.spark.plan
 
+import org.apache.spark.rdd.RDD
+import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.execution.SparkPlan
 
 /**
@@ -14,8 +16,12 @@ private[spark] trait StageRules {
   /** @param plan has been through [[beforeCutting]] */
   def withStripes(plan: SparkPlan, stripes: Option[KeyStripes]): SparkPlan
 
-  /** @param plan of one stage, with its scans bound */
-  def withinAStage(plan: SparkPlan, output: StageOutput): SparkPlan
+  /**
+   * Applies the last phase, and generates the code.
+   *
+   * @param plan of one stage, with its scans bound
+   */
+  def compiled(plan: SparkPlan, output: StageOutput, sendsBytecode: Boolean): RDD[InternalRow]
 }
 
 /** What takes the rows of a stage's tasks. */

@@ -166,6 +166,22 @@ class BatchedAggregateTest {
     }
   }
 
+  @Test def longCommonPartsAndManyColumnsCompile(): Unit = withSpark() { spark =>
+    val net = "CAST(price AS DECIMAL(20, 2)) * (1 - CAST(small / 1000 AS DECIMAL(8, 2)))"
+    val columns = (1 to 94).map(n => s"id * $n c$n").mkString(", ")
+    spark.session.sql(s"SELECT few, $columns FROM t LIMIT 99").write.parquet(s"$folder/many")
+    spark.session
+      .sql(s"SELECT few, CAST($net AS DECIMAL(20, 2)) p, 0.05BD * tiny d FROM t")
+      .write
+      .parquet(s"$folder/lines")
+    for (
+      sql <- Seq(
+        s"SELECT few, sum(p * (1 - d)), sum(p * (1 - d) * (1 + d)) FROM parquet.`$folder/lines` GROUP BY 1",
+        s"SELECT few, sum(hash(*)) FROM parquet.`$folder/many` GROUP BY few"
+      )
+    ) assert(rowsOf(spark, batched(spark, sql)) == rowsOf(spark, spark.repeatablePlan(sql)), sql)
+  }
+
   @Test def manyFunctionsMakeNoMethodTooLongToCompile(): Unit = withSpark() { spark =>
     val plan = batched(spark, s"SELECT few, ${sums(90)} FROM t GROUP BY 1")
     val partial = plan.collectFirst { case exchange: ShuffleExchangeExec => exchange.child }.get

@@ -113,10 +113,13 @@ final class CatalogChoice(ofPool: LocalMetastore, isReference: Boolean) {
   }
 
   private def usePool(spark: SparkConf): Unit = {
-    for ((key, value) <- Seq(CATALOG -> NO_METASTORE, DefaultCatalogKey -> "carpool")) {
-      if (!spark.get(key, value).equalsIgnoreCase(value)) throw noMetastore(key)
-    }
-    spark.set(DefaultCatalogKey, "carpool").setIfMissing(WarehouseKey, temporaryWarehouse)
+    if (!spark.get(CATALOG, NO_METASTORE).equalsIgnoreCase(NO_METASTORE)) throw noMetastore(CATALOG)
+    val default = spark.getOption(DefaultCatalogKey).filterNot(_.equalsIgnoreCase("carpool"))
+    // Spark's own catalog would lose its tables when the program ends.
+    if (default.exists(_.equalsIgnoreCase("spark_catalog"))) throw noMetastore(DefaultCatalogKey)
+    spark
+      .set(DefaultCatalogKey, default.getOrElse("carpool"))
+      .setIfMissing(WarehouseKey, temporaryWarehouse)
   }
 
   private lazy val temporaryWarehouse = Files.createTempDirectory("warehouse").toUri.toString

@@ -53,13 +53,14 @@ private[spark] object Replies {
    * table. Nor does it if it observes rows, which a reply scans twice.
    *
    * @param plan with its exchanges, and without code generation
+   * @param check what a plan with replies must pass
    */
-  def apply(plan: SparkPlan, use: QueryUse): SparkPlan =
+  def apply(plan: SparkPlan, use: QueryUse, check: PlanFlaws.Check[SparkPlan]): SparkPlan =
     JobSettings
       .repliesFromRows(plan.session)
       .filter(_ => use.isOnlySaved && !use.isObserved) match {
       case Some(minRows) if mayChange(plan) && (minRows == 0 || !isBetterShared(plan)) =>
-        val best = new Search(plan, minRows).best
+        val best = new Search(plan, minRows, check).best
         if (best eq plan) plan else remembering(plan)(withLastMarked(withMissingSorts(best)))
       case _ => plan
     }
@@ -120,7 +121,11 @@ private[spark] object Replies {
 
   private final case class Candidate(plan: SparkPlan, replies: Int)
 
-  private final class Search(original: SparkPlan, minRows: Long) {
+  private final class Search(
+      original: SparkPlan,
+      minRows: Long,
+      check: PlanFlaws.Check[SparkPlan]
+  ) {
     private val isReliedOn = AskedLayouts.reliedOnBy(original)
     private val isReadTwice = CanonicalPlans.readTwiceIn(original)
     private lazy val limits =
@@ -163,7 +168,8 @@ private[spark] object Replies {
         val answered = request.withReply(plan)
         val reply = answered.collectFirst { case attach: AttachExec => attach.right }.get
         val changed = plan.transformDown { case step if step == request.top => answered }
-        if (changed.collect { case attach: AttachExec => attach }.size > MaxAttaches) Nil
+        val attaches = changed.collect { case attach: AttachExec => attach }.size
+        if (attaches > MaxAttaches || check(original, changed).nonEmpty) Nil
         else {
           val longer = chains(changed, _.held.exists(_ == reply))
           Candidate(changed, 1) +: longer.map(it => it.copy(replies = it.replies + 1))

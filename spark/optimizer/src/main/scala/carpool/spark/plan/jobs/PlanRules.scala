@@ -10,6 +10,8 @@ import carpool.spark.plan.exchanges._
 import carpool.spark.plan.rules._
 import carpool.spark.plan.rules.PlanRule.{optional, required, ChangesBytes, KeepsBytes}
 import carpool.spark.window.{CompiledMergeJoins, CompiledWindows}
+import org.apache.spark.rdd.RDD
+import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan
 import org.apache.spark.sql.catalyst.rules.Rule
 import org.apache.spark.sql.execution.SparkPlan
@@ -42,7 +44,7 @@ private[spark] object PlanRules extends StageRules {
    */
   private val Exchanges: Phase[(SparkPlan, QueryUse) => SparkPlan] = Seq(
     optional("AggregatesByJoinKeys", ChangesBytes, (plan, _) => AggregatesByJoinKeys(plan)),
-    optional("Replies", ChangesBytes, Replies(_, _))
+    optional("Replies", ChangesBytes, Replies(_, _, GuardedScans.hidden))
   )
 
   /** As a query starts. They take back the replies and the sharing that its rows do not bear out. */
@@ -138,7 +140,9 @@ private[spark] object PlanRules extends StageRules {
   def exchanges(query: SparkPlan, use: QueryUse): SparkPlan = {
     JobSettings.requireValidThresholds(query.session)
     requireOptional(query.conf)
-    RuleRunner(Exchanges, WithoutCodegen(query), PlanFlaws.inAQuery)(_(_, use))
+    val check: PlanFlaws.Check[SparkPlan] =
+      (before, after) => PlanFlaws.inAQuery(before, after) ++ GuardedScans.hidden(before, after)
+    RuleRunner(Exchanges, WithoutCodegen(query), check)(_(_, use))
   }
 
   override def beforeCutting(plan: SparkPlan): SparkPlan =
@@ -147,8 +151,12 @@ private[spark] object PlanRules extends StageRules {
   override def withStripes(plan: SparkPlan, stripes: Option[KeyStripes]): SparkPlan =
     stripes.fold(plan)(chosen => RuleRunner(Seq(Stripes), plan, KeyStripes.flaws)(_(_, chosen)))
 
-  override def withinAStage(plan: SparkPlan, output: StageOutput): SparkPlan =
-    RuleRunner(WithinAStage, plan, PlanFlaws.inAStage)(_(_, output))
+  override def compiled(
+      plan: SparkPlan,
+      output: StageOutput,
+      sendsBytecode: Boolean
+  ): RDD[InternalRow] =
+    RuleRunner.compiled(WithinAStage, plan, sendsBytecode)(_(_, output))
 
   private def requireOptional(conf: SQLConf): Unit = {
     def refuse(reason: String) = {

@@ -9,16 +9,26 @@ import org.apache.spark.sql.catalyst.expressions.{Attribute, SortOrder}
 import org.apache.spark.sql.catalyst.plans.physical.Partitioning
 import org.apache.spark.sql.execution._
 
-/** Runs whole-stage code from its [[Bytecode]]. Code that does not compile is left to the child. */
-final case class PrecompiledExec(child: WholeStageCodegenExec) extends UnaryExecNode {
+/**
+ * Compiles whole-stage code in this process, and runs it from its [[Bytecode]] if that is sent.
+ *
+ * @param mayInterpret whether code that does not compile is left to the child
+ */
+final case class PrecompiledExec(
+    child: WholeStageCodegenExec,
+    sendsBytecode: Boolean,
+    mayInterpret: Boolean
+) extends UnaryExecNode {
   override def output: Seq[Attribute] = child.output
   override def outputOrdering: Seq[SortOrder] = child.outputOrdering
   override def outputPartitioning: Partitioning = child.outputPartitioning
 
   override protected def doExecute(): RDD[InternalRow] = {
     val (context, source) = child.doCodeGen()
-    Try(Bytecode.compile(source)).toOption
-      .filter(_.sizes.maxMethodCodeSize <= conf.hugeMethodLimit)
+    val compiled = Try(Bytecode.compile(source))
+    for (failure <- compiled.failed if !mayInterpret) throw new PrecompiledExec.NotCompiled(failure)
+    compiled.toOption
+      .filter(sendsBytecode && _.sizes.maxMethodCodeSize <= conf.hugeMethodLimit)
       .fold(child.execute())(run(_, context.references.toArray))
   }
 
@@ -40,8 +50,17 @@ final case class PrecompiledExec(child: WholeStageCodegenExec) extends UnaryExec
 }
 
 object PrecompiledExec {
-  def throughout(plan: SparkPlan): SparkPlan = plan.transformUp {
-    case generated: WholeStageCodegenExec => PrecompiledExec(generated)
+  final class NotCompiled(cause: Throwable) extends RuntimeException(cause)
+
+  def rowsOf(plan: SparkPlan, sendsBytecode: Boolean, mayInterpret: Boolean): RDD[InternalRow] = {
+    val checked = CollapseCodegenStages()(plan).transformUp {
+      case generated: WholeStageCodegenExec =>
+        PrecompiledExec(generated, sendsBytecode, mayInterpret)
+    }
+    // Metrics are created lazily and need the session, which a task does not have. Some operators,
+    // such as that of MERGE, first use theirs in a task.
+    checked.foreach(_.metrics)
+    checked.execute()
   }
 
   private final class Rows(generated: BufferedRowIterator) extends Iterator[InternalRow] {

@@ -15,7 +15,8 @@ import carpool.spark.tables.ShowTablesAndViewsExec
 import org.apache.spark.carpool.AddedFiles
 import org.apache.spark.sql.carpool.StaticSettings
 import org.apache.spark.sql.{SparkSession, SparkSessionExtensions}
-import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan
+import org.apache.spark.sql.catalyst.expressions.SubqueryExpression
+import org.apache.spark.sql.catalyst.plans.logical.{LogicalPlan, RowLevelWrite}
 import org.apache.spark.sql.catalyst.rules.Rule
 import org.apache.spark.sql.execution.{ColumnarRule, SortExec, SparkPlan}
 import org.apache.spark.sql.execution.datasources.v2.DataSourceV2Relation
@@ -119,13 +120,22 @@ private object Extensions {
   private def bindTablesAndWrites(plan: LogicalPlan): LogicalPlan =
     plan
       .resolveOperators(MultiInsert.Binding)
-      .resolveOperatorsUp(TableWrites.binding(isScript).orElse(Commands.Replacement).orElse {
-        case relation: DataSourceV2Relation =>
-          relation.table match {
-            case PoolTable.Stored(snapshot, _) => StoredTable(snapshot, relation.output)
-            case _ => relation
-          }
-      })
+      .resolveOperatorsUp(
+        TableWrites.binding(isScript).orElse(Commands.Replacement).orElse(BindingTables)
+      )
+
+  private val BindingTables: PartialFunction[LogicalPlan, LogicalPlan] = {
+    case relation: DataSourceV2Relation =>
+      relation.table match {
+        case PoolTable.Stored(snapshot, _) => StoredTable(snapshot, relation.output)
+        case _ => relation
+      }
+    // Spark has copied a MERGE's source into a subquery, which is not analysed as one.
+    case write: RowLevelWrite =>
+      write.transformExpressions { case rows: SubqueryExpression =>
+        rows.withNewPlan(rows.plan.resolveOperatorsUp(BindingTables))
+      }
+  }
 
   private def prepareToPlan(session: SparkSession, plan: LogicalPlan): LogicalPlan = {
     Application.current.settings.checkSession(key => session.conf.get(key, Settings.Sql(key)))

@@ -76,7 +76,7 @@ private object SaveAsTable {
           ) session.sql("DROP TABLE " + written.map(quoteIdentifier).mkString("."))
           val name = PoolCatalog.Aliases.ofNew(written, source, hasPath)
           val command =
-            try commandFor(name)
+            try withQuotedPartitions(call.receiver, name, field[Dataset[_]]("df"))(commandFor(name))
             catch {
               case e: AnalysisException if e.getCondition == NoCatalog && name.size == 3 =>
                 val id = TableIdentifier(name(2), Some(name(1)), Some(name.head))
@@ -86,6 +86,27 @@ private object SaveAsTable {
         }
       }
     }
+  }
+
+  /**
+   * For its own catalog Spark takes the names of `partitionBy` as they are. For any other it parses them,
+   * so `Booking Day` would be a syntax error.
+   */
+  private def withQuotedPartitions[T](writer: AnyRef, table: Seq[String], rows: Dataset[_])(
+      body: => T
+  ): T = {
+    val field = FieldUtils.getField(writer.getClass, "partitioningColumns", true)
+    val written = field.get(writer).asInstanceOf[Option[Seq[String]]]
+    val state = rows.sparkSession.sessionState
+    val catalog =
+      if (table.size > 1 && state.catalogManager.isCatalogRegistered(table.head))
+        state.catalogManager.catalog(table.head)
+      else state.catalogManager.currentCatalog
+    def quoted(name: String) =
+      if (rows.columns.exists(state.conf.resolver(_, name))) quoteIdentifier(name) else name
+    if (catalog.isInstanceOf[PoolCatalog]) field.set(writer, written.map(_.map(quoted)))
+    try body
+    finally field.set(writer, written)
   }
 
   /**
