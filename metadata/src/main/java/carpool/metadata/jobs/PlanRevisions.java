@@ -10,7 +10,7 @@ import java.util.Optional;
  */
 public final class PlanRevisions {
   /** Of SQL and streaming jobs. */
-  public static final int OF_JOBS = 5;
+  public static final int OF_JOBS = 6;
 
   public static final int OF_PROGRAMS = 6;
 

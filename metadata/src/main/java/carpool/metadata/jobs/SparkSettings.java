@@ -22,6 +22,7 @@ public final class SparkSettings {
   public static final String PRINCIPAL = "spark.carpool.principal";
 
   public static final String APP_NAME = "spark.app.name";
+  public static final String MAX_TASK_FAILURES = "spark.task.maxFailures";
   public static final String SPECULATION = "spark.speculation";
 
   /** Of the variables in which a retry of spark-submit must agree with its first attempt. */
@@ -96,6 +97,7 @@ public final class SparkSettings {
         "blacklist broadcast buffer cleaner decommission excludeOnFailure executor.heartbeatInterval"
             + " io.compression locality network.timeout rdd.compress reducer rpc scheduler shuffle"
             + " stage storage task");
+    add(Scope.PROGRAMS, "an SQL job's tasks are always safe to repeat", "task.maxFailures");
     add(Scope.PROGRAMS, "the pool already makes speculative copies of SQL's tasks", "speculation");
     add(
         Scope.CLUSTER,

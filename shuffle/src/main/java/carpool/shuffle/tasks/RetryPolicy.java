@@ -1,6 +1,7 @@
 package carpool.shuffle.tasks;
 
 import carpool.shuffle.health.StageFailure.FailureKind;
+import java.util.OptionalInt;
 
 /**
  * Decides whether and when one stage's inputs are tried again. It reads no clock and starts no
@@ -32,10 +33,18 @@ final class RetryPolicy {
   }
 
   private final MissingInputTimeout missingInput = new MissingInputTimeout();
+  private final int maxJobFailures;
+
+  /**
+   * @param maxTries see {@link Work#maxTries}
+   */
+  RetryPolicy(OptionalInt maxTries) {
+    maxJobFailures = Math.min(maxTries.orElse(MAX_JOB_FAILURES), MAX_FAILURES);
+  }
 
   /** Judges an input that has no result, once its failure on the node has been counted. */
   Verdict afterFailure(InputState<?> input, FailureKind blame, int node, long nowMillis) {
-    if (blame == FailureKind.JOB && input.jobFailures >= MAX_JOB_FAILURES) {
+    if (blame == FailureKind.JOB && input.jobFailures >= maxJobFailures) {
       return Verdict.JOB_ERROR;
     } else if (blame == FailureKind.GONE && missingInput.recordFailure(node, nowMillis)) {
       return Verdict.INPUT_GONE;

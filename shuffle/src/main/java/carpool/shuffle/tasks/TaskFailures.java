@@ -23,7 +23,7 @@ final class TaskFailures<R> {
   private final CrashIsolation crashes;
   private final Consumer<StageFailure> failStage;
   private final BiConsumer<Integer, StageFailure> failForMemory;
-  private final RetryPolicy retries = new RetryPolicy();
+  private final RetryPolicy retries;
 
   TaskFailures(
       NodeTracker pod,
@@ -35,6 +35,7 @@ final class TaskFailures<R> {
       BiConsumer<Integer, StageFailure> failForMemory) {
     this.pod = pod;
     this.work = work;
+    retries = new RetryPolicy(work.maxTries());
     this.tasks = tasks;
     this.memory = memory;
     this.crashes = crashes;
@@ -157,7 +158,9 @@ final class TaskFailures<R> {
 
   /** Call once the task is withdrawn, for until then it may start at any moment. */
   void requireRepeatable(Task<R> task, String reason) {
-    if (work.reruns() == Reruns.NEVER && task.hasStarted()) {
+    int maxTries = work.reruns() == Reruns.NEVER ? 1 : work.maxTries().orElse(Integer.MAX_VALUE);
+    if (task.hasStarted()
+        && task.inputs().stream().anyMatch(it -> tasks.input(it).failedTasks + 1 >= maxTries)) {
       failRatherThanRepeat(
           task.inputs().get(0), "on %s, %s".formatted(pod.name(task.node()), reason));
     }

@@ -3,6 +3,7 @@ package carpool.shuffle.tasks;
 import carpool.shuffle.health.Setback;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 
 /** A stage's inputs, and the engine that runs tasks on them. {@code R} is what one input gives. */
@@ -72,6 +73,11 @@ public interface Work<R> {
    */
   default boolean mayBeDuplicated() {
     return reruns() == Reruns.FREELY;
+  }
+
+  /** How often an input's task may start and then throw or be lost, if the job has said so. */
+  default OptionalInt maxTries() {
+    return OptionalInt.empty();
   }
 
   /** Whether its queue's cap keeps tasks from starting, so that idle nodes are not to blame. */

@@ -11,6 +11,7 @@ import carpool.shuffle.tasks.Work;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -37,6 +38,8 @@ class RerunsTest {
 
   /** Those of input 0, if not all nodes can read it. */
   private List<Integer> holders;
+
+  private OptionalInt maxTries = OptionalInt.empty();
 
   @Test
   void aLateTaskGetsACopyOnlyIfRerunsAreFree() {
@@ -105,6 +108,18 @@ class RerunsTest {
   @Test
   void aTaskThatThrowsIsRetriedWithoutItsNeighbours() {
     assertOnlyInputZeroRanTwice(run(Reruns.NEVER, failure(FailureKind.JOB)));
+  }
+
+  @Test
+  void theJobsOwnLimitCountsTasksThatThrowAndThoseThatAreLost() {
+    maxTries = OptionalInt.of(1);
+    for (var mishap : List.of(failure(FailureKind.JOB), failure(FailureKind.EXECUTOR), NODE_LOST)) {
+      Sink sink = run(Reruns.IF_LOST, mishap);
+      assertThat(sink.done).isCompletedExceptionally();
+      assertThat(sink.starts).doesNotHaveDuplicates();
+    }
+    maxTries = OptionalInt.of(5);
+    assertThat(run(Reruns.IF_LOST, failure(FailureKind.JOB), 4, 60_000).done).isCompleted();
   }
 
   @Test
@@ -206,6 +221,11 @@ class RerunsTest {
       this.world = world;
       this.reruns = reruns;
       this.mishap = mishap;
+    }
+
+    @Override
+    public OptionalInt maxTries() {
+      return maxTries;
     }
 
     @Override

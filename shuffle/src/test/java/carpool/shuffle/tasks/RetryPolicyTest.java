@@ -4,10 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import carpool.shuffle.health.StageFailure.FailureKind;
 import carpool.shuffle.tasks.RetryPolicy.Verdict;
+import java.util.OptionalInt;
 import org.junit.jupiter.api.Test;
 
 class RetryPolicyTest {
-  private final RetryPolicy policy = new RetryPolicy();
+  private final RetryPolicy policy = new RetryPolicy(OptionalInt.empty());
   private final InputState<Void> input = new InputState<>();
 
   @Test

@@ -178,6 +178,28 @@ class SparkSubmitTest {
   }
 
   @Test
+  void aTaskThatThrowsRunsOnceIfItsJobAllowsOneFailure() {
+    String script =
+        """
+        import sys
+        from pyspark.sql import SparkSession
+        ledger = sys.argv[1]
+        def pay(rows):
+            with open(ledger, "a") as out:
+                out.write("paid")
+            raise IOError("the bank timed out")
+        SparkSession.builder.getOrCreate().range(0, 1, 1, 1).foreachPartition(pay)
+        """;
+    Path ledger = folder.root().resolve("ledger");
+
+    Outcome run =
+        shell(SUBMIT, "-c", "spark.task.maxFailures=1", folder.write("pay.py", script), ledger);
+
+    assertThat(run.status()).isOne();
+    assertThat(ledger).hasContent("paid");
+  }
+
+  @Test
   void sparkSqlPrintsItsRows() {
     Outcome run =
         shell(SUBMIT.replace("-submit", "-sql"), "-e", "SELECT ${n} + 1", "--hivevar", "n=1");

@@ -129,6 +129,7 @@ private[spark] final class SparkWork[W, R](
   override def isHeldBack: Boolean = heldBackUntil.hasTimeLeft()
   override def mayBeDoneAlready(): Boolean = writer.mayBeDoneAlready
   override def reruns(): Reruns = stage.reruns
+  override def maxTries(): java.util.OptionalInt = stage.stage.maxTries.toJavaPrimitive
   override def mayBeDuplicated(): Boolean = stage.stage.mayBeDuplicated
   override def firstCandidate(input: Int): Int = stage.firstCandidate(input)
   override def candidates(input: Int): java.util.List[Integer] =

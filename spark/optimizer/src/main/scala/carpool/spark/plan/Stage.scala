@@ -163,6 +163,9 @@ class Stage(
    */
   def runsOnce: Boolean = false
 
+  /** See `Work.maxTries`. */
+  def maxTries: Option[Int] = None
+
   /** See `Work.mayBeDuplicated`. */
   def mayBeDuplicated: Boolean = reruns == Reruns.FREELY
 

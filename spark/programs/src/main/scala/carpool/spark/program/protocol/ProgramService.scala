@@ -401,6 +401,11 @@ final class ProgramService(
           mayRepeatFunctions,
           spec.settings.exists { case (key, value) =>
             key == SparkSettings.SPECULATION && value.trim.equalsIgnoreCase("true")
+          },
+          spec.settings.collectFirst { case (SparkSettings.MAX_TASK_FAILURES, value) =>
+            value.trim.toIntOption.filter(_ > 0).getOrElse {
+              throw SparkSettings.refusal(SparkSettings.MAX_TASK_FAILURES, "it must be 1 or more")
+            }
           }
         )
       )

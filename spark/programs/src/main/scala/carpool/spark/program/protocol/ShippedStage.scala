@@ -84,6 +84,10 @@ final class ShippedStage(
   override def mayBeDuplicated: Boolean =
     reruns == Reruns.FREELY && (!runsOnce || allowed.speculation)
 
+  /** Nobody can tell how often any other task has run, so the pool's own rules hold for those. */
+  override def maxTries: Option[Int] =
+    allowed.maxTries.filter(_ => spec.callsOwnFunctions || reruns != Reruns.FREELY)
+
   override def mayRunAnew: Boolean = spec.reruns == Reruns.FREELY
 
   /**
@@ -219,8 +223,9 @@ object ShippedStage {
    *
    * @param all whether the job is restartable, or its coding is forced
    * @param speculation whether it has turned Spark's speculation on
+   * @param maxTries its limit for a task that fails, if it has set one
    */
-  final case class Repeats(all: Boolean, speculation: Boolean)
+  final case class Repeats(all: Boolean, speculation: Boolean, maxTries: Option[Int])
 
   /** The parts of a stage's spec that may hold local data, which the spec then no longer has. */
   final case class Packed(code: HeldBytes, router: HeldBytes, splits: IndexedSeq[HeldBytes])
