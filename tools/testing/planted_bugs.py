@@ -88,7 +88,7 @@ BUGS = [
         test="KeptRunsTest", method="aJobOnAnUnchangedTableMapsNoChunk"),
     PlantedBug(
         "kept-slice-is-not-read", "other rows than DuckDB's", "KeptPartitions",
-        "stage, slices)", "stage, slices.diff(slices.find(_._2.isEmpty).toSeq))",
+        "stage, slices, own)", "stage, slices.diff(slices.find(_._2.isEmpty).toSeq), own)",
         test="KeptRunsTest", method="aJobOnAnUnchangedTableMapsNoChunk"),
     PlantedBug(
         "slice-gets-the-inputs-of-another", "a shuffle has other chunks than the slices", "KeptStage",
@@ -106,6 +106,10 @@ BUGS = [
         "again-reuses-a-slice", "expected: <0> but was: <2>", "RunSearch",
         "if (options.mayReuse) reusing", "if (options.mayReuse || wholeTable.nonEmpty) reusing",
         test="WrongRunsTest", method="againReusesNoSliceThatItsFilterCutsThrough"),
+    PlantedBug(
+        "dropped-rows-stay-in-runs", "it never held", "DroppedRows",
+        "drop(node, spans.filter(stale))", "drop(node, spans.filter(stale).take(0))",
+        test="BetweenNightsTest", method="aDroppedDaysRunsGoAndOtherDaysStay"),
     PlantedBug(
         "runs-that-were-given-up-keep-their-name", "other rows than DuckDB's", "FamilyNames",
         "generation == Generations.FIRST", "generation != null",

@@ -4,6 +4,7 @@ import carpool.link.Digest;
 import carpool.link.MalformedException;
 import carpool.link.Meter;
 import carpool.shuffle.protocol.AdoptRun;
+import carpool.shuffle.protocol.ChunkSpans;
 import carpool.shuffle.protocol.DropRuns;
 import carpool.shuffle.protocol.FetchResult;
 import carpool.shuffle.protocol.FetchRuns;
@@ -26,6 +27,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
@@ -57,6 +59,9 @@ final class RunService {
       case DROP -> CompletableFuture.completedFuture(drop(family, request.getDrop()));
       case MEASURE ->
           CompletableFuture.completedFuture(RunSpace.newBuilder().setBytes(store.bytes()).build());
+      case LIST_SPANS ->
+          CompletableFuture.completedFuture(
+              ChunkSpans.newBuilder().addAllSpans(store.spans()).build());
       case BODY_NOT_SET -> throw new MalformedException("this node knows no such request");
     };
   }
@@ -84,6 +89,9 @@ final class RunService {
       store.keepOnlyTables(request.getAllBut().getTagsList());
     }
     request.getKeysList().forEach(key -> store.drop(family, key));
+    if (request.getSpansCount() > 0) {
+      store.dropSpans(Set.copyOf(request.getSpansList()));
+    }
     return NOTHING;
   }
 

@@ -5,6 +5,7 @@ import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import carpool.link.Digest;
 import carpool.link.MalformedException;
 import carpool.link.RefusedException;
+import carpool.shuffle.protocol.ChunkSpan;
 import carpool.shuffle.protocol.DiskBudget;
 import carpool.shuffle.protocol.DiskCache;
 import carpool.shuffle.protocol.KeptRun;
@@ -49,7 +50,8 @@ public final class RunStore implements DiskCache {
 
   private static final Logger LOG = LoggerFactory.getLogger(RunStore.class);
   private static final Pattern FILE_NAME =
-      Pattern.compile("(\\d{1,9}-){2}\\d{1,18}-(\\p{XDigit}{32}-?){5}");
+      Pattern.compile(
+          "(\\d{1,9}-){2}\\d{1,18}-(\\p{XDigit}{32}-){4}\\d{1,9}-\\p{XDigit}{1,16}-\\p{XDigit}{32}");
 
   private static final class Entry {
     final KeptRun run;
@@ -102,7 +104,7 @@ public final class RunStore implements DiskCache {
 
   /** Of the run's file, within the folder of the stages on its disk. */
   public static String pathOf(Digest family, KeptRun run) {
-    return "%s/%s/%d-%d-%d-%s-%s-%s-%s-%s"
+    return "%s/%s/%d-%d-%d-%s-%s-%s-%s-%d-%x-%s"
         .formatted(
             FOLDER,
             family.hex(),
@@ -113,20 +115,22 @@ public final class RunStore implements DiskCache {
             Messages.digest(run.getFirstChunk()).hex(),
             Messages.digest(run.getStage()).hex(),
             Messages.digest(run.getShuffle()).hex(),
+            Messages.unsigned(run.getSpanChunks()),
+            run.getSpanHash(),
             Messages.digest(run.getDigest()).hex());
   }
 
   private static KeptRun runOf(Path file) throws IOException {
     String name = file.getFileName().toString();
     String[] fields = name.split("-");
-    if (!FILE_NAME.matcher(name).matches() || fields.length != 8) {
+    if (!FILE_NAME.matcher(name).matches()) {
       throw new MalformedException("it is not named as a run is");
     }
     if (Files.size(file) == 0) {
       throw new MalformedException("it is empty, as after a power cut");
     }
     List<ByteString> digests =
-        Stream.of(fields).skip(3).map(Digest::parse).map(Messages::bytes).toList();
+        Stream.of(fields).skip(3).limit(4).map(Digest::parse).map(Messages::bytes).toList();
     return KeptRun.newBuilder()
         .setKey(
             RunKey.newBuilder().setPartition(Integer.parseInt(fields[0])).setSlice(digests.get(0)))
@@ -135,7 +139,9 @@ public final class RunStore implements DiskCache {
         .setFirstChunk(digests.get(1))
         .setStage(digests.get(2))
         .setShuffle(digests.get(3))
-        .setDigest(digests.get(4))
+        .setSpanChunks(Integer.parseInt(fields[7]))
+        .setSpanHash(Long.parseUnsignedLong(fields[8], 16))
+        .setDigest(Messages.bytes(Digest.parse(fields[9])))
         .setBytes(Files.size(file))
         .build();
   }
@@ -281,6 +287,34 @@ public final class RunStore implements DiskCache {
     List.copyOf(families.keySet()).stream()
         .filter(id -> !inUse.contains(id) && !stored.contains(RunRetention.tableOf(id)))
         .forEach(this::dropAll);
+  }
+
+  /** Those of all the runs. A kept result has none. */
+  public synchronized Set<ChunkSpan> spans() {
+    Set<ChunkSpan> all = new HashSet<>();
+    families.forEach((id, family) -> family.entries().forEach(it -> all.add(spanOf(id, it.run))));
+    all.removeIf(span -> span.getChunks() == 0);
+    return all;
+  }
+
+  /** Deletes the runs that have these spans, also of a family that is in use. */
+  public synchronized void dropSpans(Set<ChunkSpan> spans) {
+    for (Digest id : List.copyOf(families.keySet())) {
+      family(id)
+          .entries()
+          .filter(entry -> spans.contains(spanOf(id, entry.run)))
+          .toList()
+          .forEach(entry -> remove(id, entry));
+    }
+  }
+
+  private static ChunkSpan spanOf(Digest family, KeptRun run) {
+    return ChunkSpan.newBuilder()
+        .setTable(RunRetention.tableOf(family))
+        .setFirstChunk(run.getFirstChunk())
+        .setChunks(run.getSpanChunks())
+        .setHash(run.getSpanHash())
+        .build();
   }
 
   /** Notes which families are in use, and deletes the runs of others that have expired. */

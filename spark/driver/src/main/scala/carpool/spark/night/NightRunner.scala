@@ -12,7 +12,7 @@ import carpool.metadata.queues.{Queues, Wait}
 import carpool.planner.Prices
 import carpool.spark.common.RedactedConsole
 import carpool.spark.host.ApplicationRun
-import carpool.spark.kept.DroppedTables
+import carpool.spark.kept.{DroppedRows, DroppedTables}
 import carpool.spark.plan.jobs.JobPlan
 import carpool.spark.stage._
 import carpool.spark.stage.job.JobRun
@@ -38,6 +38,7 @@ final class NightRunner(podContext: NightContext, keepsIndexesCurrent: Boolean =
   private val upkeep =
     new IndexUpkeep(podContext, runs)(() => inCare.values.forall(_.isServer) && !runs.hasActions)
   private val droppedTables = new DroppedTables(podContext.pod)
+  private val droppedRows = new DroppedRows(podContext.pod, () => podContext.files.tables())
 
   /** Jobs that the disks may be too small for. They go first, so that a refusal comes at once. */
   private val doubtful = mutable.Set.empty[Submission]
@@ -100,9 +101,10 @@ final class NightRunner(podContext: NightContext, keepsIndexesCurrent: Boolean =
       reading.request()
       podContext.loop.execute(() => runs.unusedStages.sweepPeriodically())
       if (keepsIndexesCurrent) podContext.loop.execute(() => upkeep.look())
-      podContext
-        .background(podContext.files.tables().map(_.name).toSet)
-        .foreach(droppedTables.keepOnly)
+      podContext.background(podContext.files.tables()).foreach { tables =>
+        droppedTables.keepOnly(tables.map(_.name).toSet)
+        droppedRows.look(tables)
+      }
       if (podContext.podId == podContext.spec.pods.get(0))
         podContext.background(register.tidy())
     }

@@ -10,6 +10,7 @@ import carpool.metadata.common.Variable
 import carpool.metadata.index.IndexPolicy
 import carpool.spark.kept._
 import carpool.spark.plan.{ByList, ByStripes, ChunkScan, IndexStage, RunOrder, Stage}
+import carpool.spark.runs.Span
 import carpool.spark.stage.context.StageContext
 import carpool.spark.task.RowsBroadcast
 import org.apache.spark.sql.catalyst.expressions.InSet
@@ -40,6 +41,8 @@ private[stage] final class KeptStage private (
   private val stage = whole.stage
   private val reused = parts.filter(_.isKept).map(_.slice)
   private val runsOf = directory.runsOf(reused)
+
+  val spans: Map[Digest, Span] = DroppedRows.spansOf(stage.scans.head.snapshot.table, places, parts)
 
   def chunks: Int = parts.map(_.slice.chunks).sum
 

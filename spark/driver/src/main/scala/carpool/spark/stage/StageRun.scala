@@ -124,6 +124,7 @@ private[spark] final class StageRun(
       found.sortedBy,
       found.cover.chunks,
       found.cover.parts,
+      found.spans,
       stage.partitions,
       done.ofSlices,
       (slices, lacking) => {

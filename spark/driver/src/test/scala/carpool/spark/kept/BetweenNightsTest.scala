@@ -8,6 +8,8 @@ import carpool.metadata.index.Routing
 import carpool.metadata.jobs.{Job, JobRecord, Preparation}
 import carpool.node.TwoNodes
 import carpool.spark.driver.{InProcessDriver, LocalTaskLauncher}
+import carpool.spark.load.LoadCommands
+import carpool.spark.runs.RunOnDisk
 import carpool.spark.scratch.Damage
 import org.junit.jupiter.api.Assertions.{assertEquals, assertThrows, assertTrue}
 import org.junit.jupiter.api.Test
@@ -95,6 +97,29 @@ class BetweenNightsTest extends NightAfterNight {
     assertTrue(runOn("dropped").size > others.size)
     local.pool.catalog.drop("dropped")
     TwoNodes.await(() => Try(runFiles().toSet).toOption.contains(others))
+  }
+
+  @Test def aDroppedDaysRunsGoAndOtherDaysStay(): Unit = local.withDriver() { driver =>
+    driver.serve()
+    val (source, others) = (root.resolve("forgotten"), runFiles())
+    val columns = "range AS id, range % 70 AS parcel, if(range < 900, range // 100, 9) AS day"
+    sql(s"CREATE TABLE forgotten AS SELECT $columns FROM range(9000)")
+    sql(s"COPY forgotten TO '$source' (FORMAT parquet, PARTITION_BY (day))")
+    local.load("forgotten", source)
+    def job(value: String) = Seq(
+      "forgetting" -> ("SET spark.sql.shuffle.partitions = 2; " +
+        s"SELECT lag($value) OVER (PARTITION BY parcel ORDER BY id) AS x FROM forgotten WHERE day != 1")
+    )
+    def keptRows = Try(runFiles().diff(others).distinctBy(_.getFileName).map(RunOnDisk(_).rows).sum)
+    run(driver, job("id"))
+    assertEquals(8900L, keptRows.get)
+
+    // The first slice has the days 0, 2, 3, 4 and 5.
+    LoadCommands.drop(local.pool, "forgotten", "day=3")
+    sql("DELETE FROM forgotten WHERE day = 3")
+    TwoNodes.await(() => keptRows.toOption.exists(_ <= 8400L))
+    assertEquals(8400L, keptRows.get)
+    assertTrue(reusedChunks(run(driver, job("id, 2"))("forgetting")) > 0)
   }
 
   @Test def jobsForOtherFoldersOfTheSameChunksKeepTheirOwnRuns(): Unit = local.withDriver() {

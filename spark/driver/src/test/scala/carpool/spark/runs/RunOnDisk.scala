@@ -18,7 +18,7 @@ final case class RunOnDisk(file: Path) {
   private def place = {
     val (family, slice) = (Digest.parse(s"${file.getParent.getFileName}"), Digest.parse(fields(3)))
     RunFile.indexPlace(
-      KeptSlices(family, family, Nil).fileName(Slice(slice, slice, 1), partition)
+      KeptSlices(family, family, Nil, Map.empty).fileName(Slice(slice, slice, 1), partition)
     )
   }
 

@@ -96,6 +96,8 @@ private final class Divisions(node: RunHost) extends Logging {
         .setFirstChunk(Messages.bytes(slice.firstChunk))
         .setChunks(slice.chunks)
         .setRows(rows)
+        .setSpanChunks(slices.spans(slice.id).chunks)
+        .setSpanHash(slices.spans(slice.id).hash)
         .setStage(Messages.bytes(slices.stage))
         .setShuffle(Messages.bytes(spec.share.stage))
         .setDigest(Messages.bytes(digest))

@@ -46,6 +46,14 @@ final case class Slice(id: Digest, firstChunk: Digest, chunks: Int) {
     RunKey.newBuilder.setPartition(partition).setSlice(Messages.bytes(id)).build
 }
 
+/** A table's chunks from a slice's first to its last. If the table has these, it has the slice's rows. */
+final case class Span(chunks: Int, hash: Long)
+
+object Span {
+  def of(chunks: Seq[Digest]): Span =
+    Span(chunks.size, chunks.foldLeft(Digest.hasher)(_.putDigest(_)).finish.low)
+}
+
 /**
  * The slices whose rows make up a partition, each once and in the table's order.
  *
@@ -53,8 +61,14 @@ final case class Slice(id: Digest, firstChunk: Digest, chunks: Int) {
  * @param stage the id of the stage that reads the table tonight
  * @param slices each with the first of its inputs in tonight's shuffle, or none if the shuffle has
  *   left it out because its runs were kept
+ * @param spans by the id of each slice that is shuffled tonight
  */
-final case class KeptSlices(family: Digest, stage: Digest, slices: Seq[(Slice, Option[Int])]) {
+final case class KeptSlices(
+    family: Digest,
+    stage: Digest,
+    slices: Seq[(Slice, Option[Int])],
+    spans: Map[Digest, Span]
+) {
 
   /** The name in the file of a slice's runs, so that no other file can pass for it. */
   def fileName(slice: Slice, partition: Int): Digest =

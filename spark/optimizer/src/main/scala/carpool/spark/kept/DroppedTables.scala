@@ -33,5 +33,5 @@ object DroppedTables {
   def tagged(family: Digest, table: String): Digest = RunRetention.withTable(family, tagOf(table))
 
   /** Two tables with the same tag only keep each other's runs until they expire. */
-  private def tagOf(table: String): Int = Digest.of(table.getBytes(UTF_8)).low.toInt
+  private[kept] def tagOf(table: String): Int = Digest.of(table.getBytes(UTF_8)).low.toInt
 }

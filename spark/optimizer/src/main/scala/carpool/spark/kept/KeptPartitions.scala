@@ -8,7 +8,7 @@ import carpool.link.Digest
 import carpool.shuffle.health.{NodeTracker, StageFailure}
 import carpool.shuffle.health.StageFailure.FailureKind
 import carpool.shuffle.protocol.FetchResult
-import carpool.spark.runs.{KeptSlices, PartitionSpec}
+import carpool.spark.runs.{KeptSlices, PartitionSpec, Span}
 import carpool.spark.task.PartitionSource
 
 /**
@@ -20,6 +20,7 @@ import carpool.spark.task.PartitionSource
  * @param name of the family in any generation
  * @param stage the id of the stage
  * @param chunks those that `parts` cover
+ * @param spans by the id of each part's slice
  * @param first tonight's shuffle, of the slices that are not kept
  * @param shuffleAgain shuffles these slices, by their positions, for at least these partitions
  * @param onFetched is told what copying runs between nodes has cost
@@ -32,6 +33,7 @@ final class KeptPartitions(
     val sortedBy: Seq[Int],
     chunks: IndexedSeq[NamedChunk],
     parts: IndexedSeq[SliceCover.Part],
+    spans: Map[Digest, Span],
     partitions: Int,
     first: KeptPartitions.Shuffle,
     shuffleAgain: (BitSet, BitSet) => Future[KeptPartitions.Shuffle],
@@ -174,7 +176,8 @@ final class KeptPartitions(
     }
     val slices =
       parts.indices.map(it => parts(it).slice -> Option.when(shuffled(it))(firstInputs(it)))
-    KeptSlices(directory.family, stage, slices)
+    val own = shuffled.iterator.map(parts(_).slice.id).map(id => id -> spans(id)).toMap
+    KeptSlices(directory.family, stage, slices, own)
   }
 
   private def specOf(shuffle: Shuffle, slices: KeptSlices, partition: Int) =
