@@ -320,7 +320,9 @@ public final class Translation {
       }
       // Left unset for UTC, so that the job shares its cached tables with those of `carpool run`.
       if (!zone.normalized().equals(ZoneOffset.UTC)) {
-        settings.putIfAbsent(SparkSettings.TIME_ZONE, zone.getId());
+        if (form != Form.JAR) { // A jar's session takes the zone of its JVM, which it may change.
+          settings.putIfAbsent(SparkSettings.TIME_ZONE, zone.getId());
+        }
         settings.put(SparkSettings.JVM_TIME_ZONE, zone.getId());
       }
     } catch (DateTimeException e) {

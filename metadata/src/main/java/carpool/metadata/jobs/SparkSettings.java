@@ -90,13 +90,14 @@ public final class SparkSettings {
         "cores.max driver.cores driver.memoryOverhead driver.memoryOverheadFactor dynamicAllocation"
             + " executor.cores executor.instances executor.memory executor.memoryOverhead"
             + " executor.memoryOverheadFactor executor.pyspark.memory kubernetes local.dir master"
-            + " memory python.worker.reuse submit.deployMode task.cpus yarn");
+            + " memory submit.deployMode task.cpus yarn");
     add(
         Scope.CLUSTER,
         "Carpool has its own shuffle, cache and task scheduler",
         "blacklist broadcast buffer cleaner decommission excludeOnFailure executor.heartbeatInterval"
             + " io.compression locality network.timeout rdd.compress reducer rpc scheduler shuffle"
             + " stage storage task");
+    add(Scope.PROGRAMS, "an SQL job has no Python workers", "python.worker.reuse");
     add(Scope.PROGRAMS, "an SQL job's tasks are always safe to repeat", "task.maxFailures");
     add(Scope.PROGRAMS, "the pool already makes speculative copies of SQL's tasks", "speculation");
     add(

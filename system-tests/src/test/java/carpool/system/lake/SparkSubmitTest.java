@@ -200,6 +200,84 @@ class SparkSubmitTest {
   }
 
   @Test
+  void aScriptsVariablesReachItsJvmItsCommandsAndItsFunctionsAsInSpark() {
+    String script =
+        """
+        import sys
+        from pyspark.sql import SparkSession
+        spark = SparkSession.builder.getOrCreate()
+        print(spark.sql("SELECT '${env:DAY}'").first()[0])
+        print(spark.sql("SELECT TRANSFORM(id) USING 'cat >/dev/null; echo rate=$RATE' AS line FROM range(1)").first()[0])
+        print(spark.sql("SELECT java_method('java.lang.System', 'getenv', concat('RATE', repeat('x', id))) FROM range(1)").first()[0])
+        def count(rows):
+            import tariffs
+            tariffs.calls += 1
+            return [tariffs.calls]
+        for _ in range(3):
+            print(*spark.sparkContext.parallelize(range(4), 4).mapPartitions(count).collect())
+        """;
+    Path modules = folder.write("site/tariffs.py", "calls = 0").getParent();
+
+    Outcome run =
+        shell(
+            "DAY=monday " + SUBMIT,
+            "-c",
+            "spark.executorEnv.RATE=7",
+            "-c",
+            "spark.executorEnv.PYTHONPATH=" + modules,
+            "-c",
+            "spark.python.worker.reuse=false",
+            folder.write("variables.py", script));
+
+    assertThat(run.succeeds().out()).isEqualTo("monday\nrate=7\n7\n" + "1 1 1 1\n".repeat(3));
+    String next =
+        "from pyspark.sql import SparkSession as S; print(S.builder.getOrCreate()._jvm.System.getenv('DAY'))";
+    assertThat(shell(SUBMIT, folder.write("next.py", next)).succeeds().out()).isEqualTo("None\n");
+  }
+
+  @Test
+  void aJarsSessionHasTheZoneThatItsJvmHasWhenItBegins() {
+    String source =
+        """
+        import java.util.TimeZone;
+        public class Day {
+          public static void main(String[] arguments) {
+            TimeZone.setDefault(TimeZone.getTimeZone("America/Lima"));
+            var spark = org.apache.spark.sql.SparkSession.builder().getOrCreate();
+            var hour = spark.range(1).repartition(2).selectExpr("to_csv(struct(timestamp_seconds(id)))");
+            System.out.println(hour.first().get(0));
+            TimeZone.setDefault(TimeZone.getTimeZone("UTC"));
+            spark.range(1).count();
+          }
+        }
+        """;
+
+    Outcome run =
+        shell("TZ=Asia/Tokyo " + SUBMIT, Jars.build(folder.write("Day.java", source), folder));
+
+    assertThat(run.out()).as(run.err()).isEqualTo("1969-12-31T19:00:00.000-05:00\n");
+    assertThat(run.err()).contains("changed its JVM's time zone");
+  }
+
+  @Test
+  void aSessionCatalogWithTablesOfItsOwnIsNotHiddenByThePools() {
+    String script = "from pyspark.sql import SparkSession; SparkSession.builder.getOrCreate()";
+    String key = "spark.sql.catalog.spark_catalog";
+
+    Outcome run =
+        shell(
+            SUBMIT,
+            "-c",
+            key + "=org.apache.iceberg.spark.SparkSessionCatalog",
+            "-c",
+            key + ".type=hadoop",
+            folder.write("ledger.py", script));
+
+    assertThat(run.status()).isOne();
+    assertThat(run.err()).contains("cannot set " + key);
+  }
+
+  @Test
   void sparkSqlPrintsItsRows() {
     Outcome run =
         shell(SUBMIT.replace("-submit", "-sql"), "-e", "SELECT ${n} + 1", "--hivevar", "n=1");

@@ -114,6 +114,12 @@ final class CatalogChoice(ofPool: LocalMetastore, isReference: Boolean) {
 
   private def usePool(spark: SparkConf): Unit = {
     if (!spark.get(CATALOG, NO_METASTORE).equalsIgnoreCase(NO_METASTORE)) throw noMetastore(CATALOG)
+    if (!spark.contains(DefaultCatalogKey) && hasOwnSessionCatalog(spark))
+      throw SparkSettings.refusal(
+        SessionCatalogKey,
+        "without a Hive metastore, short names mean the pool's tables, and not that catalog's. " +
+          s"Give the catalog another name, and make that the $DefaultCatalogKey"
+      )
     val default = spark.getOption(DefaultCatalogKey).filterNot(_.equalsIgnoreCase("carpool"))
     // Spark's own catalog would lose its tables when the program ends.
     if (default.exists(_.equalsIgnoreCase("spark_catalog"))) throw noMetastore(DefaultCatalogKey)
@@ -129,7 +135,8 @@ private object CatalogChoice {
   private val Hive = "hive"
   private val WarehouseKey = "spark.sql.warehouse.dir"
   private val DefaultCatalogKey = "spark.sql.defaultCatalog"
-  private val SessionCatalogUri = "spark.sql.catalog.spark_catalog.uri"
+  private val SessionCatalogKey = "spark.sql.catalog.spark_catalog"
+  private val SessionCatalogUri = s"$SessionCatalogKey.uri"
   private val EmbeddedDerby = "jdbc:derby:(?!//).*".r
 
   /** What Spark would give Hive's client. None if the program asks for no metastore. */
@@ -138,6 +145,16 @@ private object CatalogChoice {
       val settings = Internals.hadoopSettingsOf(spark)
       spark.getAll.foreach { case (key, value) => settings.set(key, value) }
       settings
+    }
+
+  /** Whether `spark_catalog` is a plug-in that may keep tables in another place than a metastore. */
+  private def hasOwnSessionCatalog(spark: SparkConf): Boolean =
+    spark.getOption(SessionCatalogKey).map(_.trim).exists {
+      case "org.apache.spark.sql.delta.catalog.DeltaCatalog" => false
+      case "org.apache.iceberg.spark.SparkSessionCatalog" =>
+        spark.contains(s"$SessionCatalogKey.catalog-impl") ||
+        !spark.get(s"$SessionCatalogKey.type", Hive).equalsIgnoreCase(Hive)
+      case _ => true
     }
 
   /** Whether they name a metastore outside the pool, even if only in a way that Spark ignores. */

@@ -281,6 +281,10 @@ object BytecodePatch {
   val PipeFolder: BytecodePatch = patch("org.apache.spark.rdd.PipedRDD", "compute")(
     "The command of pipe would not start among the program's files."
   )
+  val TransformVariables: BytecodePatch =
+    patch(s"$Sql.execution.BaseScriptTransformationExec", "initProc")(
+      "The command of TRANSFORM would not have the program's spark.executorEnv."
+    )
   val JavaCalls: BytecodePatch =
     patch(s"$Sql.catalyst.expressions.CallMethodViaReflection", "evalInternal")(
       "A setter that an SQL job calls would change the driver for all jobs."

@@ -8,7 +8,7 @@ import carpool.spark.operators.StableSortExec
 import carpool.spark.plan.StoredTable
 import carpool.spark.plan.jobs.PlanRules
 import carpool.spark.program.client.reads.{DeltaLogExec, Locally}
-import carpool.spark.program.compat.{ProgramSettings, PythonCalls}
+import carpool.spark.program.compat.{JvmZone, ProgramSettings, PythonCalls}
 import carpool.spark.program.sinks.RecordedCommandExec
 import carpool.spark.security.JobLogin
 import carpool.spark.tables.ShowTablesAndViewsExec
@@ -40,6 +40,7 @@ final class Extensions extends (SparkSessionExtensions => Unit) {
       new Rule[LogicalPlan] {
         override def apply(plan: LogicalPlan) = {
           Application.current.catalogChoice.checkSession(session, session.conf.get(_, null))
+          JvmZone.settleIn(session.sessionState.conf)
           if (Metastore.isInUse) NeededOutputs.refuseNamesakes(plan, isNeededOutput)
           plan
         }

@@ -133,6 +133,10 @@ private object Plugin {
       "spark.sql.shuffle.partitions" -> s"${application.launch.partitions}",
       "spark.sql.runSQLOnFiles" -> "true"
     )
-    Settings.Sql ++ defaults ++ application.job.settings.asScala ++ fixedFor(application.job)
+    // A jar may set its JVM's zone, which Spark then takes: see JvmZone.
+    val unset = Option.when(application.spec.form == ApplicationSpec.Form.JAR)(Settings.TimeZoneKey)
+    Settings.Sql -- unset ++ defaults ++ application.job.settings.asScala ++ fixedFor(
+      application.job
+    )
   }
 }

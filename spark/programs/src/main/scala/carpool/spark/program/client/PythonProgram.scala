@@ -12,6 +12,7 @@ import scala.util.Using
 import carpool.metadata.common.UserError
 import carpool.spark.commit.WriteRecorder
 import carpool.spark.common.Settings
+import carpool.spark.process.OwnVariables
 import carpool.spark.program.compat.TryLease
 import carpool.spark.program.protocol.{Interpreter, NodeFault, Workspace}
 import carpool.spark.security.PythonGateway
@@ -41,6 +42,8 @@ private final class PythonProgram(workspace: Workspace, variables: Map[String, S
     command.environment.put("SCRIPT_ARGUMENTS_CRC", s"${checksum.getValue}")
     // This waits for ZooKeeper, and the gateway's port should not stand open without its script.
     WriteRecorder.current.foreach(_.beginProgram())
+    // As in Spark, its JVM has them too: for ${env:NAME} in SQL, and for Hadoop's settings.
+    val inJvm = OwnVariables.add(variables - "TZ")
     val gateway = PythonGateway.open()
     command.environment.putAll(gateway.environment.asJava)
     val process = command.redirectError(Redirect.INHERIT).start()
@@ -55,6 +58,7 @@ private final class PythonProgram(workspace: Workspace, variables: Map[String, S
       if (printing.getState == Thread.State.RUNNABLE) millisLeft -= PythonProgram.StepMillis
     }
     gateway.close()
+    inJvm.close()
     Files.deleteIfExists(argumentFile)
     PythonZone.forget()
     process.exitValue

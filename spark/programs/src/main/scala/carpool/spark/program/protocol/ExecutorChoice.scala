@@ -93,7 +93,7 @@ private[spark] object ExecutorChoice {
   def factsOf(spec: StageSpec): Facts =
     Facts(spec.jvmState, spec.addedFiles.keySet, spec.nodeJars, spec.settings, spec.context)
 
-  private val OfOneJob = """spark\.(app|carpool|executorEnv|python)\..*""".r
+  private val OfOneJob = """spark\.(app|carpool|python)\..*""".r
 
   /** It becomes the default of the tasks' JVM. */
   private def zoneOf(stage: Facts) = stage.settings.filter(_._1 == SparkSettings.JVM_TIME_ZONE)

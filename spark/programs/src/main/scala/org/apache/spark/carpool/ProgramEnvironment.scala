@@ -8,7 +8,9 @@ import scala.collection.concurrent.TrieMap
 import scala.jdk.OptionConverters._
 
 import carpool.metadata.jobs.SparkSettings
+import carpool.node.process.Jvm
 import carpool.spark.patch.{BytecodePatch, Interception}
+import carpool.spark.process.OwnVariables
 import carpool.spark.program.compat.ProgramClassLoader
 import org.apache.spark.internal.config.SERIALIZER
 import org.apache.spark.serializer.Serializer
@@ -43,6 +45,19 @@ final class ProgramEnvironment(
   /** Such a program shares an executor only with those that have the same zone. */
   private lazy val timeZoneIsSet: Unit = if (runsTasks) setTimeZone(settings)
 
+  private val variables = settings.collect { case (s"spark.executorEnv.$name", value) =>
+    name -> value
+  }.toMap
+
+  /** The same holds for its variables, except in a resident executor, which runs no library. */
+  private lazy val variablesAreSet: Unit =
+    if (sys.props.contains(Jvm.PROGRAM_EXECUTOR_PROPERTY)) OwnVariables.add(variables)
+
+  /** Gives them to a command that one of its tasks is about to start. */
+  private[carpool] def addVariables(command: ProcessBuilder): Unit =
+    for ((name, value) <- variables)
+      command.environment.put(name, if (name == "PATH") s"$value:$folder" else value)
+
   def within[T](body: => T): T = choosing(Some(this))(Utils.withContextClassLoader(loader)(body))
 
   /** This thread, and any other that works for the task, is the program's until the task ends. */
@@ -51,6 +66,7 @@ final class ProgramEnvironment(
     task.addTaskCompletionListener[Unit](_ => chosen.set(before))
     chosen.set(Some(this))
     timeZoneIsSet
+    variablesAreSet
     val id = task.taskAttemptId()
     if (ofTask.putIfAbsent(id, this).isEmpty)
       task.addTaskCompletionListener[Unit](_ => ofTask -= id)

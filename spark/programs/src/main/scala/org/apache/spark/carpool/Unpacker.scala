@@ -70,7 +70,8 @@ final class Unpacker(
         metPython = true
         // Spark keeps a daemon for each environment, so no worker serves two applications.
         val environment = new java.util.HashMap(function.envVars)
-        environment.put("PYTHONPATH", workspace.pythonPath)
+        val folders = workspace.pythonPath +: Option(environment.get("PYTHONPATH")).toSeq
+        environment.put("PYTHONPATH", folders.mkString(":"))
         // A script's functions bring one, but a notebook's don't, and each node would draw its own.
         environment.putIfAbsent("PYTHONHASHSEED", "0")
         environment.putIfAbsent("LC_ALL", "C.UTF-8")

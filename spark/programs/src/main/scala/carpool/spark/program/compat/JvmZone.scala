@@ -1,0 +1,32 @@
+package carpool.spark.program.compat
+
+import java.util.TimeZone
+
+import carpool.metadata.common.UserError
+import carpool.spark.common.Settings.TimeZoneKey
+import com.google.common.collect.MapMaker
+import org.apache.spark.sql.internal.SQLConf
+
+/**
+ * A session without a time zone has that of its JVM, which a jar may have set. Its tasks run in other
+ * JVMs, so that zone must be among the settings that go with them.
+ */
+private[program] object JvmZone {
+
+  /** The values that were entered here, by identity: one that the program sets is another object. */
+  private val entered = new MapMaker().weakKeys.makeMap[String, TimeZone]()
+
+  /** Call it as a query is analysed. */
+  def settleIn(session: SQLConf): Unit =
+    if (!session.contains(TimeZoneKey)) {
+      val zone = TimeZone.getDefault
+      val id = new String(zone.getID)
+      entered.put(id, zone)
+      session.setConfString(TimeZoneKey, id)
+    } else
+      for (zone <- Option(entered.get(session.getConfString(TimeZoneKey))))
+        if (!zone.hasSameRules(TimeZone.getDefault))
+          throw new UserError(
+            s"the program has changed its JVM's time zone since its first query. Do that first, or set $TimeZoneKey"
+          )
+}
