@@ -1,6 +1,6 @@
 # Bugs
 
-One page for each bug. [The known issues](../../known-bugs/README.md) say how to avoid the open ones.
+One page for each bug. [The known issues](../../README.md#known-issues) say how to avoid the open ones.
 
 ## Open
 
