@@ -2,17 +2,24 @@ package carpool.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import carpool.system.harness.FileTree;
 import carpool.system.harness.Host;
 import carpool.system.harness.Jars;
 import carpool.system.harness.Outcome;
 import carpool.system.harness.Python;
 import carpool.system.harness.TestPool;
+import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.zip.ZipFile;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 
-/** The task of a foreach is lost with its executor after it has sent a mail. */
+/**
+ * What tasks do besides computing rows. A foreach is lost with its executor after it has sent a
+ * mail, a jar sets static fields, and a sink leaves files.
+ */
 class ForeachTest {
   private static final Path PROGRAMS = Path.of("src/test/resources/programs").toAbsolutePath();
   private static final Path MAILER = PROGRAMS.resolve("mailer.py");
@@ -65,6 +72,44 @@ class ForeachTest {
 
     assertThat(run.succeeds().out().lines())
         .containsExactly("rows failed 1", "partitions failed 1");
+  }
+
+  @Test
+  void aJarKeepsItsStaticFieldsThroughASessionAChangedFileAndACancellation() {
+    assertThat(runStatics("changes").succeeds().out()).isEqualTo("[final]\n[7]\n");
+    assertThat(runStatics("cancel").succeeds().out()).isEqualTo("[7]\n");
+  }
+
+  @Test
+  void aJarThatStartsAgainRunsTheMapsThatSetItsStaticFields() {
+    assertThat(runStatics("kill", "--restartable").succeeds().out()).isEqualTo("[7]\n");
+  }
+
+  @Test
+  void aJarGoesOnInANewExecutorOnlyIfItKeptNothingInTheOld() {
+    runStatics("crash").failsSaying("static fields", "--restartable");
+    assertThat(runStatics("crash-and-restart", "--restartable").succeeds().out())
+        .isEqualTo("[7]\n");
+    assertThat(runStatics("crash-without-state").succeeds().out()).isEqualTo("[7]\n");
+  }
+
+  @Test
+  void aSinksLogIsKeptInTheOutputIfTheWorkingFolderIsTemporary() throws IOException {
+    List<String> elsewhere = List.of("env", "JAVA_TOOL_OPTIONS=-Duser.dir=/no/such/laptop");
+
+    pool.carpoolUnder(elsewhere, "run", PROGRAMS.resolve("logging_sink.py")).succeeds();
+
+    Path archive = pool.get("logging_sink").root().resolve("_task-files-1.zip");
+    try (var zip = new ZipFile(archive.toFile())) {
+      assertThat(zip.getEntry("client.log").getSize()).isEqualTo(4);
+      assertThat(zip.getEntry("trace.log").getSize()).isEqualTo(100 << 20);
+    }
+  }
+
+  private Outcome runStatics(String event, String... options) {
+    FileTree folder = pool.folder().resolve(event);
+    Path jar = Jars.build(PROGRAMS.resolve("Statics.java"), folder);
+    return pool.carpool("run", options, "--name", event, jar, "--", folder.root(), event);
   }
 
   private Path path(String name) {

@@ -89,6 +89,10 @@ class LaterShufflesTest {
         .isEqualTo("grouped 6000 1\nlate 6000 1\nsorted 6000 2\njoined 6000 1\nranked 6000 1\n");
     String reason = "would repeat the side effects";
     assertThat(pool.report().job("alerts").json().toString()).contains(reason);
+    assertThat(pool.report().job("alerts").json().required("stages").valueStream())
+        .as("the window's shuffle, after which the function can run")
+        .filteredOn(stage -> stage.get("description").asText().matches("scans to hash.*seal.*"))
+        .anyMatch(stage -> !stage.toString().contains(reason));
 
     pool.carpool(run, "--restartable", "--", folder.resolve("often"), "grouped").succeeds();
     assertThat(pool.report().job("alerts").json().toString()).doesNotContain(reason);

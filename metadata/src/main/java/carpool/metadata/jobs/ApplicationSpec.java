@@ -53,6 +53,9 @@ public record ApplicationSpec(
   /** The file in its output that holds what it printed. Readers of Parquet skip such a name. */
   public static final String PRINTED = "_stdout";
 
+  /** Begins the names of the archives in a program's output that hold what its tasks have left. */
+  public static final String TASK_FILES = "_task-files-";
+
   public enum Form {
     PYTHON,
     JAR,

@@ -94,7 +94,10 @@ public record Output(
   }
 
   private List<StoredFile> parts() {
-    return files.stream().filter(file -> !file.name().equals(ApplicationSpec.PRINTED)).toList();
+    return files.stream()
+        .filter(file -> !file.name().equals(ApplicationSpec.PRINTED))
+        .filter(file -> !file.name().startsWith(ApplicationSpec.TASK_FILES))
+        .toList();
   }
 
   public Output withProgramRevision(int revision) {

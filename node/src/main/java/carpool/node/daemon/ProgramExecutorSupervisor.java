@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BinaryOperator;
 import org.slf4j.Logger;
@@ -37,6 +38,7 @@ final class ProgramExecutorSupervisor implements CallHandler {
   }
 
   private final Launcher launcher;
+  private final long incarnation = ThreadLocalRandom.current().nextLong();
   private final AtomicReference<ExecutorOrders> latest =
       new AtomicReference<>(new ExecutorOrders(-1, 0, Map.of()));
 
@@ -56,7 +58,8 @@ final class ProgramExecutorSupervisor implements CallHandler {
     executors.forEach(
         (id, its) ->
             report.put(id, its.map(ProgramExecutor::status).orElse(new Status(State.LOST, 0))));
-    return CompletableFuture.completedFuture(Json.toBytes(new ExecutorOrders.Report(report)));
+    return CompletableFuture.completedFuture(
+        Json.toBytes(new ExecutorOrders.Report(report, incarnation)));
   }
 
   /**

@@ -40,8 +40,11 @@ public record ExecutorOrders(long epoch, long number, Map<String, Order> orders)
    */
   public record Status(State state, int killedCommands) {}
 
-  /** By the executor's id. */
-  public record Report(Map<String, Status> executors) {}
+  /**
+   * @param executors by their ids
+   * @param daemon is another number once the daemon has been restarted
+   */
+  public record Report(Map<String, Status> executors, long daemon) {}
 
   public ExecutorOrders {
     orders = Map.copyOf(orders);

@@ -6,8 +6,11 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.List;
+import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -25,11 +28,15 @@ public final class SubstituteFolder {
 
   private final Path root;
 
+  /** Lists the files that the job's output has too, each followed by a NUL. */
+  private final Path keptList;
+
   /**
    * @param temp the program's folder for temporary files
    */
   public SubstituteFolder(Path temp) throws IOException {
     root = temp.toRealPath().resolve("working-folder");
+    keptList = root.resolveSibling("kept-files");
   }
 
   /** It is as deep as the original, so that a path that begins with ".." stays within the root. */
@@ -41,15 +48,25 @@ public final class SubstituteFolder {
     return path.startsWith(root);
   }
 
+  /** These files are safe elsewhere, so the program may leave them. */
+  public void allowToStay(List<Path> files) throws IOException {
+    String names = files.stream().map(file -> file + "\0").collect(Collectors.joining());
+    Files.writeString(keptList, names, StandardOpenOption.CREATE, StandardOpenOption.APPEND);
+  }
+
   /** For when the program has ended. One that asked for a temporary folder may leave anything. */
   public void requireNothingLeft(String original) throws IOException {
     if (original.equals(ApplicationSpec.TEMPORARY_FOLDER) || !Files.exists(root)) {
       return;
     }
+    Set<String> kept =
+        Files.exists(keptList)
+            ? Set.copyOf(List.of(Files.readString(keptList).split("\0")))
+            : Set.of();
     List<String> left;
     try (Stream<Path> all = Files.walk(root)) {
       left =
-          all.filter(SubstituteFolder::matters)
+          all.filter(file -> matters(file) && !kept.contains(file.toString()))
               .limit(3)
               .map(file -> at(original).relativize(file).toString())
               .toList();

@@ -157,6 +157,8 @@ public final class ReferenceCommand extends PoolCommand {
           System.err.println("The job is not complete, so there are no files to compare with.");
         }
         folder.publish();
+        // The reference skips the writes whose tasks have left these.
+        differing.removeIf(name -> name.startsWith(ApplicationSpec.TASK_FILES));
         // A program may well print the time, or where it ran.
         if (differing.remove(ApplicationSpec.PRINTED)) {
           System.err.println("The program printed something other than the job did.");

@@ -22,6 +22,7 @@ import carpool.spark.night.{CrashLoopGuard, NightContext}
 import carpool.spark.stage.context.{StageFiles, StageJournal, TaskLauncher}
 import org.apache.spark.scheduler.carpool.{CoreSharing, PinnedCluster}
 import org.apache.spark.internal.Logging
+import org.apache.spark.scheduler.carpool.ExecutorNeed
 import org.apache.spark.sql.SparkSession
 
 /** Connects one pod's jobs and stages to the real Spark, ZooKeeper and nodes. */
@@ -79,6 +80,7 @@ final class PodContext(val driver: Driver, val podId: Int, val attempt: Attempt)
 
   override private[spark] def endExecutorsOf(run: Long, awaited: Set[String]) =
     driver.executorSets.end(run, awaited)
+  override private[spark] def stateOf(need: ExecutorNeed) = driver.executorSets.stateOf(need)
   override private[spark] def waitsForExecutors(run: Long) = driver.executorSets.isWaiting(run)
   override def background[T](body: => T): Future[T] = driver.background(body)
 

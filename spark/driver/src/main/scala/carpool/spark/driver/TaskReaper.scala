@@ -8,8 +8,8 @@ import org.slf4j.LoggerFactory
 /**
  * Frees the cores of tasks that were killed and do not end. A kill only sets a flag, which a long
  * join or a function that loops never looks at. So the task's thread is interrupted next, and then
- * its executor is replaced. That waits for any other task there that must not be run again. Used on
- * the pod's loop.
+ * its executor is replaced. That waits for any other task there that must not be run again. One that
+ * holds a jar's static fields stays until its program ends. Used on the pod's loop.
  */
 private final class TaskReaper(podContext: PodContext, executors: ExecutorMonitor) {
   import TaskReaper._

@@ -29,7 +29,7 @@ import org.slf4j.LoggerFactory
  *
  * A jar's executors hold its static fields, so an idle jar keeps them, and only stops counting against
  * the room. A pod thus has up to twice as many sets. If all of those stay idle while another waits,
- * one is ended, and its program's later stages fail. See journal/program-executors.md. Thread-safe.
+ * one is ended, and its program fails if it held any. See journal/program-executors.md. Thread-safe.
  *
  * A queue that has no set gets one within that same bound, or its share of the cores would be of no use.
  *
@@ -72,9 +72,6 @@ final class ExecutorSets private[executors] (
   private val latestSet = mutable.Map.empty[User, ExecutorSet]
   private val endedRuns = mutable.Set.empty[Long]
 
-  /** The runs whose executors were ended although they held state. */
-  private val oustedRuns = mutable.Set.empty[Long]
-
   /** By run, all the launches that end with it. */
   private val launchesByRun = mutable.Map.empty[Long, mutable.Buffer[Launch]]
   @volatile private var waitingRuns = Set.empty[Long]
@@ -82,8 +79,7 @@ final class ExecutorSets private[executors] (
   def add(demand: ExecutorDemand): demand.type = synchronized {
     val need = demand.need
     if (need.kind.endsWithProgram && endedRuns(need.run)) demand.refuse(ProgramEnded)
-    else if (oustedRuns(need.run)) demand.refuse(Ousted)
-    else {
+    else if (!refuseIfStateIsLost(demand)) {
       val set = sets.getOrElseUpdate(need.set, new ExecutorSet(need.set, need.kind))
       set.demands += demand
       set.queues += demand.queue
@@ -119,7 +115,6 @@ final class ExecutorSets private[executors] (
    */
   def end(run: Long, awaited: Set[String]): Future[Map[String, Status]] = synchronized {
     endedRuns += run
-    oustedRuns -= run
     latestSet.filterInPlace((user, _) => user.run != run)
     for (set <- sets.values) {
       if (set.kind.endsWithProgram && set.users.exists(_.run == run)) {
@@ -133,6 +128,26 @@ final class ExecutorSets private[executors] (
     own.foreach(launch => launch.isAwaited = awaited(launch.id))
     Future.traverse(own)(launch => launch.ending.future.map(launch.id -> _)).map(_.toMap)
   }
+
+  /**
+   * A jar's state is lost whenever an executor that held some has ended, whatever ended it. The one
+   * exception is a node that has gone down, which takes its executor's fields along on Spark too.
+   */
+  def stateOf(need: ExecutorNeed): ExecutorNeed.State = synchronized {
+    val holders = launchesByRun
+      .getOrElse(need.run, Nil)
+      .filter(launch => launch.set == need.set && launches.holdsState(launch))
+    holders.find(_.hasEndedAlone) match {
+      case Some(lost) => ExecutorNeed.Lost(lost.cause.getOrElse(endedByItself(lost.id)))
+      case None => if (holders.isEmpty) ExecutorNeed.Stateless else ExecutorNeed.Held
+    }
+  }
+
+  private def refuseIfStateIsLost(demand: ExecutorDemand): Boolean =
+    demand.need.kind.keepsState && (stateOf(demand.need) match {
+      case lost: ExecutorNeed.Lost => demand.refuse(lost.message); true
+      case _ => false
+    })
 
   /** Does not block. */
   def isWaiting(run: Long): Boolean = waitingRuns(run)
@@ -153,7 +168,7 @@ final class ExecutorSets private[executors] (
 
   private def review(set: ExecutorSet): Unit = {
     if (set.demands.nonEmpty) set.idleSinceMillis = nowMillis()
-    set.demands.filterInPlace(!_.isClosed)
+    set.demands.filterInPlace(demand => !demand.isClosed && !refuseIfStateIsLost(demand))
     for ((site, launch) <- set.bySite.toSeq if launch.ending.isCompleted) {
       set.bySite -= site
       if (!launch.hasRegistered && !set.isLeaving)
@@ -196,7 +211,7 @@ final class ExecutorSets private[executors] (
     if (isStuck && !sets.values.exists(_.isLeaving))
       for (set <- staying.minByOption(_.idleSinceMillis)) {
         log.warn(s"The idle executors of ${set.name} are ended, since no other job could run")
-        oustedRuns ++= set.users.map(_.run)
+        set.bySite.values.foreach(_.cause = Some(Ousted))
         dismiss(set)
       }
   }
@@ -234,9 +249,11 @@ object ExecutorSets {
   private val MaxStandstill = 10.minutes
   private val ProgramEnded = "the task's program has ended"
   private val Ousted =
-    s"the program's executors had no task for ${MaxStandstill.toMinutes} minutes while another job " +
-      "waited for their memory, and were ended. New ones would lack what its tasks have kept in " +
-      "static fields. Run fewer jars at once, or give the smallest node more memory"
+    s"its executors had no task for ${MaxStandstill.toMinutes} minutes while another job waited for " +
+      "their memory, so they were ended (run fewer jars at once, or give the smallest node more memory)"
+
+  private def endedByItself(id: String) =
+    s"its executor $id has ended while its node was up (the node's executor.log may say why)"
 
   private val log = LoggerFactory.getLogger(classOf[ExecutorSets])
   private implicit val atOnce: ExecutionContext = ExecutionContext.parasitic
@@ -274,6 +291,7 @@ object ExecutorSets {
 
   /** For a node that has left the pool. */
   private def allLost(orders: ExecutorOrders) = new Report(
-    orders.orders.asScala.keys.map(_ -> new Status(ExecutorOrders.State.LOST, 0)).toMap.asJava
+    orders.orders.asScala.keys.map(_ -> new Status(ExecutorOrders.State.LOST, 0)).toMap.asJava,
+    0
   )
 }

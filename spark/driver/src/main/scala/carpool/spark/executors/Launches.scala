@@ -11,13 +11,25 @@ import org.apache.spark.scheduler.carpool.{ExecutorRoster, PinnedCluster}
 import org.slf4j.LoggerFactory
 
 /** One executor of a program, from the order to start it until its end. */
-private final class Launch(val id: String, val startedAtMillis: Long) {
+private final class Launch(val id: String, val set: String, val startedAtMillis: Long) {
   var order: Order = Order.START
   var hasRegistered = false
 
   /** Whether its end is worth waiting for even while its node is silent. */
   var isAwaited = false
   val ending: Promise[Status] = Promise()
+
+  /** The daemon that started it, and the first that answered once it had ended. */
+  var daemon, daemonAtEnd = Option.empty[Long]
+
+  /** Final once it has ended. */
+  var heldState = false
+
+  /** Why it was ended, if the pool chose to. */
+  var cause = Option.empty[String]
+
+  /** Whether it has ended although its node, which may have been slow or cut off, never went down. */
+  def hasEndedAlone: Boolean = daemonAtEnd.nonEmpty && daemonAtEnd == daemon
 
   def isWorking: Boolean = hasRegistered && !isLeaving
   def isLeaving: Boolean = order == Order.STOP || ending.isCompleted
@@ -40,6 +52,9 @@ private final class Launches(
   private final class Site {
     val launches = mutable.ArrayBuffer.empty[Launch]
 
+    /** Those that have ended, until their daemon or its successor answers. */
+    val ended = mutable.ArrayBuffer.empty[Launch]
+
     /** With the ids that it named. */
     var call = Option.empty[(Future[Report], Set[String])]
 
@@ -55,7 +70,7 @@ private final class Launches(
   def start(site: Option[Int], set: String, nowMillis: Long): Launch = {
     val its = sites.getOrElseUpdate(site, new Site)
     val ids = Iterator.continually(PinnedCluster.executorId(site, isResident = false))
-    val launch = new Launch(ids.filterNot(its.named).next(), nowMillis)
+    val launch = new Launch(ids.filterNot(its.named).next(), set, nowMillis)
     roster.enrol(launch.id, set)
     its.launches += launch
     launch
@@ -65,6 +80,16 @@ private final class Launches(
     roster.dismiss(launch.id)
     launch.order = Order.STOP
   }
+
+  def holdsState(launch: Launch): Boolean =
+    if (launch.ending.isCompleted) launch.heldState else roster.holdsState(launch.id)
+
+  private def end(site: Site, launch: Launch, status: Status): Unit =
+    if (!launch.ending.isCompleted) {
+      launch.heldState = roster.holdsState(launch.id)
+      site.ended += launch
+      launch.ending.success(status)
+    }
 
   def tick(nowMillis: Long): Unit = if (sites.nonEmpty) {
     val connected = roster.connected
@@ -82,7 +107,7 @@ private final class Launches(
               launch.startedAtMillis
             ) > limitMillis && !(isAlive && launch.isAwaited)
           )
-            launch.ending.trySuccess(new Status(State.LOST, 0))
+            end(its, launch, new Status(State.LOST, 0))
         }
       }
       its.launches.filter(_.ending.isCompleted).foreach(launch => roster.forget(launch.id))
@@ -103,10 +128,14 @@ private final class Launches(
         case Success(report) =>
           site.failingSinceMillis = None
           site.named = named
+          for (launch <- site.launches if named(launch.id) && launch.daemon.isEmpty)
+            launch.daemon = Some(report.daemon)
           for (launch <- site.launches; status <- Option(report.executors.get(launch.id))) {
             if (launch.order == Order.START) launch.order = Order.KEEP
-            if (status.state != State.RUNNING) launch.ending.trySuccess(status)
+            if (status.state != State.RUNNING) end(site, launch, status)
           }
+          site.ended.foreach(_.daemonAtEnd = Some(report.daemon))
+          site.ended.clear()
       }
     }
 

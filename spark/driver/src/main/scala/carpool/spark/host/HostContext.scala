@@ -13,6 +13,7 @@ import carpool.metadata.spec.PoolSpec
 import carpool.node.process.ExecutorOrders.Status
 import carpool.node.store.StoreClient
 import carpool.spark.stage.context.StageContext
+import org.apache.spark.scheduler.carpool.ExecutorNeed
 
 /** What hosting a program needs, besides running its stages: the pool's journal and its store. */
 trait HostContext extends StageContext {
@@ -33,6 +34,9 @@ trait HostContext extends StageContext {
   /** See `ExecutorSets.end`. */
   private[spark] def endExecutorsOf(run: Long, awaited: Set[String]): Future[Map[String, Status]] =
     Future.successful(Map.empty)
+
+  /** See `ExecutorSets.stateOf`. */
+  private[spark] def stateOf(need: ExecutorNeed): ExecutorNeed.State = ExecutorNeed.Stateless
 
   /** Whether a stage of that run waits until the nodes have room for its executors. */
   private[spark] def waitsForExecutors(run: Long): Boolean = false

@@ -33,6 +33,7 @@ import carpool.spark.stage.{
 }
 import carpool.spark.stage.job.JobRun
 import carpool.spark.task.{BlockSource, ChunkSource}
+import org.apache.spark.scheduler.carpool.ExecutorNeed
 
 /**
  * Runs the stages of one application, or recursive query, on the pod. The methods of [[Host]] are
@@ -99,6 +100,11 @@ private[spark] final class PodHost(
     Future.unit
   }
 
+  override def mayCode(tableBytes: Long): Boolean = await(Future.successful {
+    stageOptions.coding == 0 && podContext.hasMulticast &&
+    !stageOptions.pricesOn(podContext.pod).isTooSmallToCode(tableBytes.toDouble)
+  })
+
   override def demote(stage: Stage): Unit = await {
     if (claimed(stage) && demoted.add(stage)) runs.countDemotions(stage, 1)
     Future.unit
@@ -156,6 +162,8 @@ private[spark] final class PodHost(
 
   override def abandon(why: String): Unit =
     await(Future.failed(new StageFailure(FailureKind.IRREPRODUCIBLE, why)))
+
+  override def stateOf(need: ExecutorNeed): ExecutorNeed.State = podContext.stateOf(need)
 
   override def requireInCharge(): Unit =
     Await.result(podContext.background(podContext.attempt.requireCurrent()), Duration.Inf)

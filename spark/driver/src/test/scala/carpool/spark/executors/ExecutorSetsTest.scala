@@ -28,6 +28,8 @@ class ExecutorSetsTest {
   private val processes = mutable.LinkedHashMap.empty[String, Process]
   private val setOf = mutable.Map.empty[String, String]
   private val dismissed = mutable.Set.empty[String]
+  private val withState = mutable.Set.empty[String]
+  private val restarts = mutable.Map.empty[Int, Long].withDefaultValue(0)
   private var calls = 0
 
   private val roster = new ExecutorRoster {
@@ -38,6 +40,7 @@ class ExecutorSetsTest {
       setOf(executorId) = set
     }
     override def connected: Map[String, Boolean] = running.transform((id, _) => !dismissed(id))
+    override def holdsState(executorId: String): Boolean = withState(executorId)
     override def dismiss(executorId: String): Unit = dismissed += executorId
     override def forget(executorId: String): Unit = ()
   }
@@ -55,7 +58,7 @@ class ExecutorSetsTest {
         if (order == Order.STOP && its.state == State.RUNNING) its.state = State.STOPPED
       }
       val report = orders.keys.map(id => id -> new Status(processes(id).state, 0))
-      Future.successful(new Report(report.toMap.asJava))
+      Future.successful(new Report(report.toMap.asJava, restarts(node.get)))
     }
 
   private val sets =
@@ -148,6 +151,7 @@ class ExecutorSetsTest {
       pass(1.minute)
       tasks.close()
     }
+    withState ++= running.keys
     val third = new Tasks(program(3), 0)
     pass(9.minutes)
     assertFalse(third.canRun)
@@ -211,6 +215,38 @@ class ExecutorSetsTest {
 
     assertEquals(processes.keys.zip(Seq(State.LOST, State.STOPPED)).toMap, end(1))
     assertEquals(2, processes.size)
+  }
+
+  @Test def aJarGoesOnWithoutAnExecutorOnlyIfThatHeldNoStateOrItsNodeWentDown(): Unit = {
+    room = 9
+    val ends = Map[String, String => Unit](
+      "it died" -> (processes(_).state = State.LOST),
+      "it was dropped or retired" -> (dismissed += _),
+      "its lease ran out while its node was silent" -> { id =>
+        silentNodes += 0
+        processes(id).state = State.LOST
+        pass(1.minute)
+        silentNodes -= 0
+      },
+      "its node went down" -> { id =>
+        processes(id).state = State.LOST
+        restarts(0) += 1
+      }
+    )
+    val cases = for (hasState <- Seq(false, true); end <- ends) yield hasState -> end
+    for (((hasState, (how, end)), run) <- cases.zipWithIndex) {
+      val early = new Tasks(program(run), 0)
+      pass(1.second)
+      val id = running.keys.find(setOf(_) == early.need.set).get
+      if (hasState) withState += id
+      end(id)
+      pass(3.seconds)
+
+      val isLost = hasState && how != "its node went down"
+      assertEquals(isLost, sets.stateOf(early.need).isInstanceOf[ExecutorNeed.Lost], how)
+      assertEquals((isLost, isLost), (early.isRefused, new Tasks(early.need, 0).isRefused), how)
+      this.end(run)
+    }
   }
 
   @Test def theTasksOfANodeThatCannotStartAnExecutorFail(): Unit = {

@@ -64,7 +64,11 @@ class PortableStageTest {
       val demand = Indexes.demands("job", physical).head
       val columns = java.util.List.copyOf(demand.widths.keySet)
       val index = TableIndex.founded(demand.table, demand.key, demand.routing, columns, 0)
-      JobPlan.stagesOf(query, sql, Indexes.shortcuts(physical, Seq(index), sql))
+      JobPlan.stagesOf(
+        query,
+        sql,
+        Indexes.shortcutsOfProgram(physical, Seq(index), runsOnce = true)(_ => false)
+      )
     }
   }
 

@@ -15,6 +15,7 @@ import carpool.spark.plan.{
   TableCuts
 }
 import carpool.spark.plan.jobs.JobPlan
+import carpool.spark.plan.rules.OwnFunctions
 import org.apache.spark.sql.catalyst.expressions.{
   BoundReference,
   EqualNullSafe,
@@ -88,10 +89,27 @@ object Indexes {
     }.distinct
   }
 
-  /** Has each exchange that one of these indexes serves read it. */
-  def shortcuts(physical: SparkPlan, indexes: Seq[TableIndex], salt: String): Shortcuts =
-    new SharedScans(Seq(SharedScans.Query(salt, physical, riders = Nil)), indexes)
-      .shortcutsOf(physical)
+  /**
+   * Has each exchange of a program's query that one of these indexes serves read it. Coding may not
+   * repeat the program's own functions, so they also run after any other exchange, if they can.
+   *
+   * @param runsOnce whether the query's last stage does, as in a write
+   * @param mayBeCoded whether a shuffle of that table would be worth a trial, but for such functions
+   */
+  def shortcutsOfProgram(physical: SparkPlan, indexes: Seq[TableIndex], runsOnce: Boolean)(
+      mayBeCoded: Snapshot => Boolean
+  ): Shortcuts = {
+    val bare =
+      if (!OwnFunctions.areIn(physical)) Nil
+      else
+        candidatesIn(physical).filter { use =>
+          MovedFunctions.payAlone(physical, use, runsOnce) && mayBeCoded(use.scan.snapshot)
+        }
+    // No setting or function changes an index's stage, so all the program's queries have the same one.
+    val query = SharedScans.Query(salt = "", physical, riders = Nil, bare)
+    if (indexes.isEmpty && bare.isEmpty) Shortcuts.Absent
+    else new SharedScans(Seq(query), indexes).shortcutsOf(physical)
+  }
 
   /** Gives the job the cuts of the indexes that it reads, in place of any that it chose on its last night. */
   def withTheirCuts(job: JobPlan, indexes: Seq[TableIndex]): JobPlan =

@@ -6,7 +6,7 @@ import java.nio.charset.StandardCharsets.ISO_8859_1
 import scala.util.Try
 
 import carpool.spark.plan.{CanonicalPlans, ScanUse}
-import carpool.spark.plan.rules.UserFunctions
+import carpool.spark.plan.rules.{OwnFunctions, UserFunctions}
 import org.apache.spark.sql.catalyst.expressions.{Expression, PythonUDF}
 import org.apache.spark.sql.catalyst.plans.physical.RangePartitioning
 import org.apache.spark.sql.execution.SparkPlan
@@ -15,7 +15,7 @@ import org.apache.spark.util.AccumulatorV2
 
 /**
  * Says whether a user's deterministic functions of one row may run above an index, and not beneath the
- * query's own shuffle. There they run once for each row, where a coded map would repeat them.
+ * query's own shuffle. There they run once for each row, and the shuffle can be coded.
  */
 private[sharing] object MovedFunctions {
 
@@ -29,16 +29,31 @@ private[sharing] object MovedFunctions {
         "a user's function would then run twice"
       }
 
+  /**
+   * Whether to move them although there is no index, so that the shuffle can be coded. That must not
+   * send far more, and a second action on the same query must not call them again.
+   */
+  def payAlone(query: SparkPlan, use: ScanUse, lastStageRunsOnce: Boolean): Boolean = {
+    val table = use.scan.snapshot
+    val widths = table.measuredWidths.getOrElse(table.schema.map(_.dataType.defaultSize.toDouble))
+    val (sent, onlyRead) =
+      use.scan.output.zip(use.scan.columns).partition(it => use.exchange.outputSet.contains(it._1))
+    use.isPlain && OwnFunctions.areIn(use.steps) &&
+    onlyRead.map(it => widths(it._2)).sum <= sent.map(it => widths(it._2)).sum &&
+    (lastStageRunsOnce || !reads(query, use))
+  }
+
+  /** Whether the stage that ends with this step reads the exchange. */
+  private def reads(step: SparkPlan, use: ScanUse): Boolean =
+    (step eq use.exchange) || !step.isInstanceOf[Exchange] && step.children.exists(reads(_, use))
+
   /** Whether its reader's rows go to a sort, whose sample computes them too. */
-  private def isSampled(query: SparkPlan, use: ScanUse): Boolean = {
-    def reads(step: SparkPlan): Boolean =
-      (step eq use.exchange) || !step.isInstanceOf[Exchange] && step.children.exists(reads)
+  private def isSampled(query: SparkPlan, use: ScanUse): Boolean =
     query.exists {
       case sort: ShuffleExchangeExec =>
-        sort.outputPartitioning.isInstanceOf[RangePartitioning] && reads(sort.child)
+        sort.outputPartitioning.isInstanceOf[RangePartitioning] && reads(sort.child, use)
       case _ => false
     }
-  }
 
   /** A reader may stop early, or run again for the next action, so counts would differ above it. */
   private def mayCount(value: Expression): Boolean = value match {

@@ -101,6 +101,8 @@ final class SharedScans private[plan] (queries: Seq[SharedScans.Query], indexes:
           for ((at, use) <- uses if riders.exists(_ eq use)) note(at, use, ride)
         }
       }
+    for ((query, at) <- queries.zipWithIndex; use <- query.bare if !scans.contains(keyOf(at, use)))
+      note(at, use, use.exchange.session.withActive(rideOf(Seq(use), query.salt)))
   }
 
   /**
@@ -169,8 +171,16 @@ final class SharedScans private[plan] (queries: Seq[SharedScans.Query], indexes:
 
 private[plan] object SharedScans {
 
-  /** @param riders its uses that may share a shuffle which is no index */
-  final case class Query(salt: String, physical: SparkPlan, riders: Seq[ScanUse])
+  /**
+   * @param riders its uses that may share a shuffle which is no index
+   * @param bare those that shuffle the table's own columns even alone, and take their steps afterwards
+   */
+  final case class Query(
+      salt: String,
+      physical: SparkPlan,
+      riders: Seq[ScanUse],
+      bare: Seq[ScanUse] = Nil
+  )
 
   /** Only uses of the same group can share a stage. */
   private final case class Group(

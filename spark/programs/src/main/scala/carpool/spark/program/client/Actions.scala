@@ -19,13 +19,15 @@ import carpool.spark.program.client.Actions.Query
 import carpool.spark.program.client.FileTables.Changes
 import carpool.spark.program.client.reads.{Locally, PartialReads}
 import carpool.spark.program.compat.{LocalProperties, ProgramSettings, SideEffects}
-import carpool.spark.program.protocol.{Done, Records, Request}
+import carpool.spark.program.protocol.{Done, Records, Request, StageNews, Update}
 import carpool.spark.task.{BlockSource, Router, RowsBroadcast, Sampler}
 import org.apache.spark.{SparkContext, TaskContext}
 import org.apache.spark.carpool.AddedFiles
 import org.apache.spark.carpool.core.Internals
 import org.apache.spark.rdd.RDD
 import org.apache.spark.scheduler.carpool.RunningAction
+import org.apache.spark.sql.classic.SparkSession
+import org.apache.spark.sql.internal.SQLConf
 
 /** Has the host run what the program asks for. Thread-safe. */
 private final class Actions(application: Application) extends Internals.Elsewhere {
@@ -133,12 +135,21 @@ private final class Actions(application: Application) extends Internals.Elsewher
   /** What the program has read from its own files must not be written if they are damaged. */
   private def requireIntactFiles(): Unit = workspace.verify()
 
-  /** Holds a query's rows, once something reads them. */
-  def keep(last: Stage, isWhole: () => Boolean): Cache = {
+  /**
+   * Holds a query's rows, once something reads them.
+   *
+   * @param hasOwnSettings or else, as in Spark, its tasks get those of the action that first reads them
+   */
+  def keep(last: Stage, hasOwnSettings: Boolean, isWhole: () => Boolean): Cache = {
     val title = s"$last".replaceFirst("files$", "cache")
-    val rows = bind(last).rows
+    def session =
+      SparkSession.getActiveSession.filterNot(_ => hasOwnSettings).getOrElse(last.plan.session)
+    // Generated code reads some settings as it is made.
+    val rows =
+      if (hasOwnSettings) bind(last).rows
+      else SQLConf.withExistingConf(session.sessionState.conf)(bind(last).rows)
     val withOneVersion = new shipper.OneVersionOfFiles
-    def ship(chosen: Seq[Int]) = last.plan.session.withActive {
+    def ship(chosen: Seq[Int]) = session.withActive {
       val some = Cache.only(rows, chosen)
       withOneVersion {
         shipper.keep(title, some, last.schema, last.isDeterministic, UserFunctions.areIn(last))
@@ -273,17 +284,23 @@ private final class Actions(application: Application) extends Internals.Elsewher
   ): A = {
     val pending = last.pending
     action.announce(pending.map(_.shown))
-    val done = application.fileTables.refills.during(host.cancellable(request, action))
+    val byNumber = pending.map(stage => stage.number -> stage.shown).toMap
+    def accumulate(number: Long, updates: Seq[Update]): Unit =
+      if (!(number == last.number && isRehearsal))
+        updates.foreach(added => Internals.accumulate(added.ids, added.values))
+    def passOn(news: StageNews): Unit = {
+      accumulate(news.number, news.updates)
+      val isWritten = news.number == last.number && isOutput
+      byNumber.get(news.number).foreach(action.stageEnded(_, news.metrics, isWritten))
+    }
+    val done = application.fileTables.refills.during(host.cancellable(request, action) { refusal =>
+      refusal.news.foreach(passOn)
+      refusal.updates.foreach((accumulate _).tupled)
+    })
     application.listener.foreach(
       _.noteCost(action.jobId, Json.fromBytes(done.cost, classOf[ActionCost]))
     )
-    val byNumber = pending.map(stage => stage.number -> stage.shown).toMap
-    for (news <- done.news) {
-      val isLast = news.number == last.number
-      if (!(isLast && isRehearsal))
-        news.updates.foreach(added => Internals.accumulate(added.ids, added.values))
-      byNumber.get(news.number).foreach(action.stageEnded(_, news.metrics, isLast && isOutput))
-    }
+    done.news.foreach(passOn)
     done.value
   }
 }

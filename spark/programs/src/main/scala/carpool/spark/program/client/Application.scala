@@ -116,6 +116,8 @@ private final class Application(inherited: Option[(Job, Workspace)]) {
   TodaysDate.setRun(launch.functionSalt, job.name, ApplicationSpec.isServer(job))
 
   KeptFiles.note = text => host(Request.Note(text))
+  KeptFiles.fetch = (executor, path, from) => host(Request.ReadTaskFile(executor, path, from))
+  KeptFiles.addToOutput = zip => host(Request.KeepTaskFiles(KeptFiles.store(zip, pool)))
   KeptFiles.countNodes = () => pool.spec.nodes.size
   StagedCommitProtocol.onSent = countSent
   LocalSaves.current = Some(

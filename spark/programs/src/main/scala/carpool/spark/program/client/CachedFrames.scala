@@ -103,7 +103,8 @@ private final class CachedFrame(val plan: PoolExec) {
   @volatile private var isWhole = false
 
   lazy val cache: Cache = {
-    val kept = Application.current.actions.keep(plan.lastStageToCache, () => isWhole)
+    val kept =
+      Application.current.actions.keep(plan.lastStageToCache, plan.isAdaptiveInSpark, () => isWhole)
     isBound = true
     kept
   }

@@ -35,14 +35,17 @@ private final class HostLine {
   /**
    * Like [[apply]], but the host is told to give up if the action is cancelled or this thread is
    * interrupted. Its answer is awaited even so, for it may have finished, and published files.
+   *
+   * @param onRefusal is called before the action throws
    */
-  def cancellable[A](request: Request[A], action: RunningAction): A = {
+  def cancellable[A](request: Request[A], action: RunningAction)(onRefusal: Refusal => Unit): A = {
     action.throwIfCancelled()
     val (number, reply) = send(request)
     val isInterrupted =
       try { CompletableFuture.anyOf(reply, action.cancellation).get(); false }
       catch { case _: InterruptedException => true }
     if (!reply.isDone) send(Request.Cancel(number))
+    reply.join().asInstanceOf[Either[Refusal, A]].left.foreach(onRefusal)
     reply.join() match {
       case Left(_) if isInterrupted => throw new InterruptedException
       case Left(_) => action.throwIfCancelled()

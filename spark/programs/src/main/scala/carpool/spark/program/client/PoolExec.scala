@@ -50,7 +50,7 @@ private final case class PoolExec(@transient query: SparkPlan, isWritten: Boolea
    * Whether Spark would by default run this query with adaptive execution, which computes the whole of
    * each cache that it reads. These are the rules of its `InsertAdaptiveSparkPlan`.
    */
-  @transient private lazy val isAdaptiveInSpark: Boolean = query.exists {
+  @transient lazy val isAdaptiveInSpark: Boolean = query.exists {
     case _: Exchange => true
     case cached: CachedScanExec => cached.frame.plan.isAdaptiveInSpark
     case step =>
@@ -104,7 +104,16 @@ private final case class PoolExec(@transient query: SparkPlan, isWritten: Boolea
         mayAsk && application.host(Request.MayFoundAnIndex(demand))
     }
     if (!application.launch.takesPlans) Shortcuts.Absent
-    else IndexReads.of(application.job.name, withExchanges, source, application.actions.fetch)
+    else
+      IndexReads.of(
+        application.job.name,
+        withExchanges,
+        source,
+        application.actions.fetch,
+        isWritten
+      ) { table =>
+        application.host(Request.MayCodeWithoutFunctions(table.bytes))
+      }
   }
 
   private def hasChangedFiles: Boolean = Application.current.fileTables

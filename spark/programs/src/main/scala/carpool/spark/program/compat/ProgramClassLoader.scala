@@ -39,11 +39,10 @@ final class ProgramClassLoader(
 
   override protected def findClass(name: String): Class[_] = {
     // A class file names its own methods.
-    val classFile = Option(getResourceAsStream(name.replace('.', '/') + ".class")).fold("") {
-      stream => new String(Using.resource(stream)(_.readAllBytes()), ISO_8859_1)
-    }
+    val classFile = Option(getResourceAsStream(name.replace('.', '/') + ".class"))
+      .fold(Array.emptyByteArray)(Using.resource(_)(_.readAllBytes()))
     val found = super.findClass(name)
-    if (classFile.contains("<clinit>")) constants.watch(found)
+    if (new String(classFile, ISO_8859_1).contains("<clinit>")) constants.watch(found)
     staticVariables.watch(found, classFile)
     found
   }

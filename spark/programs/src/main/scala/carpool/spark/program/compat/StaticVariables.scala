@@ -5,8 +5,11 @@ import java.util.concurrent.ConcurrentHashMap
 
 import scala.collection.immutable
 import scala.jdk.CollectionConverters._
+import scala.util.Try
 
 import carpool.spark.common.KnownLibraries
+import org.apache.xbean.asm9.{ClassReader, Handle, Opcodes}
+import org.apache.xbean.asm9.tree.{ClassNode, InvokeDynamicInsnNode, MethodInsnNode}
 
 /**
  * Tells whether the classes of one loader may hold state that another JVM would lack. They hold none
@@ -18,11 +21,11 @@ private final class StaticVariables {
   @volatile private var hasFound = false
 
   /** A library is known by its jar, since a job's classes may be in one of Spark's packages. */
-  def watch(loaded: Class[_], classFile: String): Unit = if (!hasFound) {
+  def watch(loaded: Class[_], classFile: Array[Byte]): Unit = if (!hasFound) {
     val source = Option(loaded.getProtectionDomain.getCodeSource).fold("")(_.getLocation.getPath)
     if (!KnownLibraries.haveJar(source.substring(source.lastIndexOf('/') + 1))) {
       unread.add(loaded)
-      if (StaticVariables.SettersOfTheJvm.exists(_.forall(classFile.contains))) hasFound = true
+      if (StaticVariables.setsFieldsOfTheJvm(classFile)) hasFound = true
     }
   }
 
@@ -40,13 +43,37 @@ private final class StaticVariables {
 private object StaticVariables {
   private val MaxDepth = 4
 
-  /** A class file that has both of two such names may change the JDK's own static fields. */
-  private val SettersOfTheJvm = Seq(
-    Seq("java/lang/System", "setPropert"),
-    Seq("java/lang/System", "getProperties"),
-    Seq("java/util/TimeZone", "setDefault"),
-    Seq("java/util/Locale", "setDefault")
-  )
+  /** Their own static fields cannot be listed, so the calls that set them are looked for. */
+  private val SharedClass = "(java|javax|org/apache/(spark|hadoop))/.*".r
+  private val Setter =
+    "(set|add|insert|remove|clear|install|login|(de|un)?register)([A-Z].*)?|getProperties".r
+
+  /** Their methods of such names change only their arguments. */
+  private val Stateless =
+    "java/(nio/file/Files|util/(Arrays|Collections)|lang/((Strict)?Math|reflect/Array))".r
+
+  /** Whether a task could call a static setter of the JDK, Spark or Hadoop. None runs `main`. */
+  def setsFieldsOfTheJvm(classFile: Array[Byte]): Boolean = Try {
+    def isSetter(owner: String, name: String) =
+      SharedClass.matches(owner) && Setter.matches(name) && !Stateless.matches(owner) ||
+        owner == "scala/sys/package$" && name == "props"
+    val code = new ClassNode
+    new ClassReader(classFile).accept(code, ClassReader.SKIP_DEBUG | ClassReader.SKIP_FRAMES)
+    code.methods.asScala.exists { method =>
+      method.instructions.asScala.exists {
+        case call: MethodInsnNode =>
+          val isStatic = call.getOpcode == Opcodes.INVOKESTATIC || call.owner.endsWith("$")
+          isStatic && method.name != "main" && isSetter(call.owner, call.name)
+        case lambda: InvokeDynamicInsnNode =>
+          lambda.bsmArgs.exists {
+            case it: Handle =>
+              it.getTag == Opcodes.H_INVOKESTATIC && isSetter(it.getOwner, it.getName)
+            case _ => false
+          }
+        case _ => false
+      }
+    }
+  }.getOrElse(true)
 
   /** Their state, if they have any, decides no row. */
   private val FixedTypes = Seq(

@@ -178,7 +178,11 @@ final class ApplicationProcess(val child: ProgramChild, val isInherited: Boolean
   }
 
   private def reply(current: Turn, number: Long, outcome: Either[Refusal, Answer]): Unit = {
-    val bytes = Channel.encode(outcome.map(_.value)).orElse(Channel.encode(Left(Refusal(TooLarge))))
+    val value = outcome.map(_.value).flatMap {
+      case refusal: Refusal => Left(refusal)
+      case other => Right(other)
+    }
+    val bytes = Channel.encode(value).orElse(Channel.encode(Left(Refusal(TooLarge))))
     child.write(number, REPLY, bytes.get)
     commit(current, number, outcome.getOrElse(Answer(())))
   }

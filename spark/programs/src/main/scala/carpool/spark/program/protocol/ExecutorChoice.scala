@@ -25,7 +25,6 @@ private final class ExecutorChoice(job: Job, run: Long) {
   import ExecutorChoice._
 
   private val classPath = job.files.asScala.toSeq.filter(file => Workspace.isOnClassPath(file.name))
-  private val form = ApplicationSpec.of(job).form
 
   /** Hadoop keeps a user in static fields, so an executor serves only one. A resident has no tokens. */
   private val login = TokenStore.loginOf(job).toScala
@@ -45,8 +44,7 @@ private final class ExecutorChoice(job: Job, run: Long) {
       withOwnExecutors += workspace
     val hasLibraries = classPath.map(_.name).exists(holdsClasses) || stage.nodeJars.jars.nonEmpty
     if (withOwnExecutors(workspace)) {
-      val keepsState = bringsCode(job) && !isServer && form != ApplicationSpec.Form.SQL
-      val kind = if (keepsState) ExecutorNeed.Jar else ExecutorNeed.Script
+      val kind = if (keepsState(job)) ExecutorNeed.Jar else ExecutorNeed.Script
       Some(ExecutorNeed(s"job ${job.name} ($run.$workspace)", kind, run, session))
     } else
       Option.when(
@@ -80,6 +78,10 @@ private[spark] object ExecutorChoice {
     job.files.asScala
       .map(_.name)
       .exists(name => holdsClasses(name) && !KnownLibraries.haveJar(name))
+
+  /** Whether its tasks may count on static fields from one action to the next. */
+  def keepsState(job: Job): Boolean = bringsCode(job) && !ApplicationSpec.isServer(job) &&
+    ApplicationSpec.of(job).form != ApplicationSpec.Form.SQL
 
   /** What the choice needs of a [[StageSpec]]. */
   final case class Facts(

@@ -45,6 +45,9 @@ object Handover {
   /** The program has had the stage's news, and so has added them to its accumulators. */
   final case class Told(number: Long) extends Record
 
+  /** The same for some inputs of a stage that has not finished. */
+  final case class Counted(number: Long, inputs: Seq[Int]) extends Record
+
   /** The program has had results that were made from these rows of the stage. */
   final case class Finished(number: Long, rows: FinishedRows) extends Record
 
@@ -63,9 +66,10 @@ object Handover {
     val demoted = s"demoted $number"
     val forgotten = s"forgotten $number"
     val told = s"told $number"
+    val counted = s"counted $number"
     val finished = s"finished $number"
 
-    def all: Seq[String] = Seq(definition, demoted, forgotten, told, finished)
+    def all: Seq[String] = Seq(definition, demoted, forgotten, told, counted, finished)
   }
 }
 
@@ -80,6 +84,7 @@ final case class FinishedRows(contents: Digest, names: Seq[Digest])
 /**
  * What a request has led to.
  *
+ * @param value a [[Refusal]] if it has failed, and has left records all the same
  * @param keepAs the key under which the request itself becomes a record
  * @param records by key, those that must be kept if and only if the program gets this answer
  */

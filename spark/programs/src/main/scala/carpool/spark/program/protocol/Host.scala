@@ -8,6 +8,7 @@ import carpool.metadata.metrics.ActionCost
 import carpool.metadata.spec.StoredFile
 import carpool.spark.plan.Stage
 import carpool.spark.task.BlockSource
+import org.apache.spark.scheduler.carpool.ExecutorNeed
 
 /** Runs an application's stages. Every method may block, and is called from many threads. */
 trait Host {
@@ -27,6 +28,9 @@ trait Host {
     claim(stage)
     false
   }
+
+  /** Whether it would try coding for a shuffle of a table of that size. */
+  def mayCode(tableBytes: Long): Boolean = false
 
   /** Lets the nodes evict the rows of a claimed stage. They are made again if they are needed. */
   def demote(stage: Stage): Unit
@@ -70,6 +74,9 @@ trait Host {
    * @param mayDiffer whether it could give other rows if they are lost. All work is then void.
    */
   def inherit(stage: Stage, rows: FinishedRows, mayDiffer: Boolean): Unit = ()
+
+  /** What has become of the static fields in those executors of a jar. */
+  def stateOf(need: ExecutorNeed): ExecutorNeed.State = ExecutorNeed.Stateless
 
   /** Ends this try, with a failure that the program cannot catch. A restartable one starts again. */
   def abandon(why: String): Unit = ()

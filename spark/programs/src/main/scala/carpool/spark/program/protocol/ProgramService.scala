@@ -1,6 +1,6 @@
 package carpool.spark.program.protocol
 
-import java.io.ByteArrayInputStream
+import java.io.{ByteArrayInputStream, FileInputStream}
 import java.util.UUID
 import java.util.concurrent.ConcurrentHashMap
 import java.util.concurrent.atomic.AtomicLong
@@ -8,10 +8,11 @@ import java.util.concurrent.atomic.AtomicLong
 import scala.collection.concurrent.TrieMap
 import scala.collection.immutable.BitSet
 import scala.collection.mutable
-import scala.concurrent.Future
+import scala.concurrent.{Await, Future}
+import scala.concurrent.duration.Duration
 import scala.jdk.CollectionConverters._
 import scala.reflect.ClassTag
-import scala.util.Try
+import scala.util.{Try, Using}
 
 import carpool.link.Digest
 import carpool.metadata.catalog.Table
@@ -37,7 +38,7 @@ import com.google.common.cache.CacheBuilder
 import org.apache.spark.broadcast.Broadcast
 import org.apache.spark.carpool.{AttachedBroadcast, PackedValue}
 import org.apache.spark.carpool.core.Internals
-import org.apache.spark.scheduler.carpool.InputMetrics
+import org.apache.spark.scheduler.carpool.{ExecutorCall, InputMetrics}
 import org.apache.spark.sql.SparkSession
 import org.apache.spark.util.CollectionAccumulator
 
@@ -69,6 +70,7 @@ final class ProgramService(
   private val stowedSizes = TrieMap.empty[Digest, Long]
   private val written = mutable.SortedMap.empty[String, Published]
   private val saves = mutable.SortedMap.empty[String, Save]
+  private val taskFiles = mutable.Buffer.empty[StoredFile]
   private val said = mutable.LinkedHashSet.empty[String]
   private val read = mutable.Map.empty[String, Seq[String]]
   private val ownSegmentsRead = mutable.Set.empty[String]
@@ -78,6 +80,7 @@ final class ProgramService(
   val handover = new Handover
   private val history = new StageHistory(host, handover, stages.asScala)
   private val keyPrefix = UUID.randomUUID
+  private val tenure = keyPrefix.getLeastSignificantBits
   private val recordNumbers = new AtomicLong
 
   /** By digest, where earlier drivers have put the output's files when they repaired them. */
@@ -90,6 +93,7 @@ final class ProgramService(
 
   private val workspaces = new SentWorkspaces(
     job.files.asScala.map(_.name).toSet,
+    ExecutorChoice.keepsState(job),
     spec => send(newWorkspace(spec)),
     files => send(sourcesOf(files))
   )
@@ -113,9 +117,10 @@ final class ProgramService(
       Answer(defined, defined.map(_ => KeysOf(plan.number).definition))
     case AskForIndexes(demands) => Answer(indexes.serving(demands))
     case MayFoundAnIndex(demand) => Answer(indexes.mayFound(demand))
+    case MayCodeWithoutFunctions(bytes) => Answer(!mayRepeatFunctions && host.mayCode(bytes))
     case Run(number, mostBytes) =>
       history.guardSideEffects(stages.get(number), call)
-      telling(done(stages.get(number))(host.run(_, mostBytes, call.cancelled)))
+      action(stages.get(number))(host.run(_, mostBytes, call.cancelled))(_ => Nil)
     case Stretch(number, from) =>
       history.requireReadable(number)
       Answer(host.stretch(stages.get(number), from))
@@ -127,12 +132,19 @@ final class ProgramService(
       Answer((), records = record.map(s"stowed $digest" -> _).toSeq)
     case Publish(number, name) =>
       val stage = stages.get(number)
-      val published = done(stage)(host.publish(_, call.cancelled))
-      val record = Option.unless(ApplicationSpec.isServer(job)) {
-        Published(name, stage.schema.json, published.value.toList)
+      action(stage)(host.publish(_, call.cancelled)) { files =>
+        val record = Option.unless(ApplicationSpec.isServer(job)) {
+          Published(name, stage.schema.json, files.toList)
+        }
+        record.foreach(it => synchronized(written(name) = it))
+        record.map(s"output $name" -> _).toSeq
       }
-      record.foreach(it => synchronized(written(name) = it))
-      telling(published, record.map(s"output $name" -> _).toSeq)
+    case KeepTaskFiles(zip) =>
+      synchronized(taskFiles += zip)
+      Answer((), Some(nextKey()))
+    case ReadTaskFile(executor, path, from) =>
+      val stretch = ExecutorCall.to(sc, executor).run(ProgramService.stretchOf(path, from))
+      Answer(Await.result(stretch, Duration.Inf))
     case MissingChunks => Answer(host.missingChunks)
     case Cancel(_) | Finish => Answer(())
     case ListSave(json) =>
@@ -177,7 +189,6 @@ final class ProgramService(
 
   /** Takes one of an earlier driver's records. Give it all, in order, before any request. */
   def restore(record: AnyRef): Unit = {
-    history.noteResumed()
     record match {
       case Print(bytes) => transcript.recallOutput(bytes)
       case plan: DefinePlan =>
@@ -206,14 +217,6 @@ final class ProgramService(
 
   /** The keys of different drivers never meet. */
   private def nextKey() = s"$keyPrefix ${recordNumbers.incrementAndGet()}"
-
-  private def telling(done: Done[_], records: Seq[(String, AnyRef)] = Nil): Answer = {
-    noteHooks()
-    Answer(
-      done,
-      records = records ++ done.news.map(it => KeysOf(it.number).told -> Told(it.number))
-    )
-  }
 
   private def noteHooks(): Unit = if (!executorsWithHooks.isZero) handover.put("hooks", HadHooks)
 
@@ -250,12 +253,14 @@ final class ProgramService(
   /** Its files have their final names: if it wrote more than once, each write has a folder. */
   def output: Output = synchronized {
     val hasFolders = written.size + saves.size > 1
+    def named(name: String, file: StoredFile) = {
+      val holders = laterHolders.get(file.digest).fold(file.holders)(_.map(Int.box).asJava)
+      new StoredFile(name, file.digest, file.bytes, file.rows, holders)
+    }
     val files = written.values.toSeq.flatMap { case Published(name, _, parts) =>
-      val folder = if (hasFolders) s"$name/" else ""
-      parts.map { part =>
-        val holders = laterHolders.get(part.digest).fold(part.holders)(_.map(Int.box).asJava)
-        new StoredFile(folder + part.name, part.digest, part.bytes, part.rows, holders)
-      }
+      parts.map(part => named((if (hasFolders) s"$name/" else "") + part.name, part))
+    } ++ taskFiles.zipWithIndex.map { case (zip, at) =>
+      named(s"${ApplicationSpec.TASK_FILES}${at + 1}.zip", zip)
     }
     val schema = written.values.headOption.filterNot(_ => hasFolders).map(_.schemaJson)
     new Output(launch.run, files.asJava, schema.orNull, java.util.Map.of())
@@ -283,22 +288,54 @@ final class ProgramService(
       Some(stage).collect { case code: ShippedStage => localData.release(code.shippedId) }
     }
 
-  private def done[A](stage: Stage)(run: Stage => A): Done[A] = {
+  /** @param recordsOf gives those that go with the action's result */
+  private def action[A](stage: Stage)(run: Stage => A)(
+      recordsOf: A => Seq[(String, AnyRef)]
+  ): Answer = {
     history.requireStatics(stage)
-    val value =
-      try run(stage)
-      catch { case failure: Throwable => history.noteFailed(stage); throw failure }
-    val news = stage.lineage.flatMap {
+    val outcome = Try(run(stage))
+    history.requireStatics(stage)
+    outcome.fold(
+      failedAction(stage, _),
+      { value =>
+        val news = takeNews(stage.lineage)
+        val done = Done(value, news, Json.toBytes(host.takeCost(stage)))
+        noteHooks()
+        Answer(done, records = recordsOf(value) ++ told(news))
+      }
+    )
+  }
+
+  /** As in Spark, what the tasks that had finished have added to accumulators counts. */
+  private def failedAction(last: Stage, failure: Throwable): Answer = {
+    val refusal = refuse(failure)
+    // A host whose job has ended answers nothing more, and that must not hide the failure.
+    Try {
+      val (finished, others) = last.lineage.partition(host.finishedRows(last.lineage).contains)
+      val partial = others.collect {
+        case code: ShippedStage if !history.wasTold(code.number) => code
+      }
+      val news = takeNews(finished)
+      noteHooks()
+      val updates = partial.map(it => it.number -> it.takeUpdatesSoFar()).filter(_._2.nonEmpty)
+      val counted = partial.filter(_.countedInputs.nonEmpty).map { it =>
+        KeysOf(it.number).counted -> Counted(it.number, it.countedInputs.toList)
+      }
+      Answer(refusal.copy(news = news, updates = updates), records = told(news) ++ counted)
+    }.getOrElse(Answer(refusal))
+  }
+
+  /** Of stages that have finished, as far as the program has not had them. */
+  private def takeNews(finished: Seq[Stage]): Seq[StageNews] = {
+    val news = finished.flatMap {
       case code: ShippedStage => code.takeNews(host.memos(code))
       case plan => untoldPlans.remove(plan).map(StageNews(_, metricsOf(plan), updates = Nil))
     }
-    history.noteFinished(stage.lineage)
-    Done(
-      value,
-      news.filterNot(it => history.wasTold(it.number)),
-      Json.toBytes(host.takeCost(stage))
-    )
+    history.noteFinished(finished)
+    news.filterNot(it => history.wasTold(it.number))
   }
+
+  private def told(news: Seq[StageNews]) = news.map(it => KeysOf(it.number).told -> Told(it.number))
 
   /**
    * Another job or an earlier night may have run the tasks of a plan. So each input is said to have
@@ -391,6 +428,7 @@ final class ProgramService(
         costs,
         saltOf(spec),
         Option.when(spec.mayReadTheDate)(Digest.of(launch.functionSalt.getBytes).low),
+        tenure,
         spec.reply.map { reply =>
           val tables = reply.tables.map { case (json, places) =>
             tableOf(json).only(places.to(BitSet))
@@ -480,6 +518,12 @@ object ProgramService {
   /** In the cache of the node that opens it. */
   private def cached(file: StoredFile, origin: BlockSource): BlockSource =
     () => ShippedFileCache.ofThisNode.source(file, origin).open()
+
+  private def stretchOf(path: String, from: Long): () => Array[Byte] = () =>
+    Using.resource(new FileInputStream(path)) { in =>
+      in.skipNBytes(from)
+      in.readNBytes(StretchBytes)
+    }
 
   private def sourceOf(bytes: Array[Byte]): BlockSource = () => new ByteArrayInputStream(bytes)
 }

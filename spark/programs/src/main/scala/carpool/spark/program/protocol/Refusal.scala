@@ -11,8 +11,15 @@ import org.apache.spark.carpool.core.Internals
  * Why a request failed.
  *
  * @param thrown what a task's code threw, serialised, or empty. Only the program has its class.
+ * @param news of the stages that a failed action has finished
+ * @param updates what the finished tasks of its other stages have added to accumulators, by stage
  */
-final case class Refusal(why: String, thrown: Array[Byte] = Array.emptyByteArray) {
+final case class Refusal(
+    why: String,
+    thrown: Array[Byte] = Array.emptyByteArray,
+    news: Seq[StageNews] = Nil,
+    updates: Seq[(Long, Seq[Update])] = Nil
+) {
 
   /** The program may catch it by its class, so it is the one that Spark's scheduler would throw. */
   def toException: Exception = Try(Internals.deserialise[Throwable](thrown)).toOption match {

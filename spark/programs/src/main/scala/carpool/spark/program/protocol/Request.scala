@@ -52,6 +52,9 @@ object Request {
   /** Whether it could matter how many rows that demand sends: its table is large, and no index serves it. */
   final case class MayFoundAnIndex(demand: Demand) extends Request[Boolean]
 
+  /** Whether only the program's own functions would keep a shuffle of so large a table from a trial of coding. */
+  final case class MayCodeWithoutFunctions(tableBytes: Long) extends Request[Boolean]
+
   /**
    * Runs a stage that has one partition, and gives the size of its blocks.
    *
@@ -70,6 +73,13 @@ object Request {
 
   /** Makes a `Save`, as JSON, a part of the job's output. It replaces an earlier one of its name. */
   final case class ListSave(save: Array[Byte]) extends Request[Unit]
+
+  /** Gives the next [[StretchBytes]] of a file that a sink's task has left in that executor, or the rest. */
+  final case class ReadTaskFile(executor: String, path: String, from: Long)
+      extends Request[Array[Byte]]
+
+  /** Makes an archive of such files, which the program has stored, a part of the job's output. */
+  final case class KeepTaskFiles(zip: StoredFile) extends Request[Unit]
 
   /** How many bytes its saves have put on the link so far, beside the copies of the job's output. */
   final case class SavesSent(totalBytes: Long) extends Request[Unit]

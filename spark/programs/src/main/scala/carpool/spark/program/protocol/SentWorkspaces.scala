@@ -10,9 +10,12 @@ import org.apache.spark.broadcast.Broadcast
  * Thread-safe.
  *
  * @param shippedNames those of the job's own files
+ * @param keepsState whether a Spark context must keep its first workspace whatever changes. As on Spark,
+ *   its tasks then see the settings and the jars that they saw first. Other files are written over.
  */
 private final class SentWorkspaces(
     shippedNames: Set[String],
+    keepsState: Boolean,
     sendWorkspace: StageSpec => Broadcast[Workspace],
     sendFiles: Map[String, Value] => Broadcast[Workspace.Added]
 ) {
@@ -25,15 +28,27 @@ private final class SentWorkspaces(
     .build[(String, Set[(String, String)]), Sent]()
 
   def of(spec: StageSpec): Sent = synchronized {
-    val key = (spec.context, spec.settings.toSet)
+    val key = (spec.context, spec.settings.filterNot(_ => keepsState).toSet)
     val sent = Option(latest.getIfPresent(key))
-      .flatMap(extended(_, spec.addedFiles))
+      .flatMap(it =>
+        if (keepsState) Some(updated(it, spec.addedFiles)) else extended(it, spec.addedFiles)
+      )
       .getOrElse(Sent(sendWorkspace(spec), Vector.empty, versionsOf(spec.addedFiles)))
     latest.put(key, sent)
     sent
   }
 
   def clear(): Unit = latest.invalidateAll()
+
+  private def updated(sent: Sent, files: Map[String, Value]): Sent = {
+    val present = shippedNames ++ sent.versions.map(_._1)
+    val changed = files.filterNot { case (name, value) =>
+      sent.versions(name -> value.digests) || name.endsWith(".jar") && present(name)
+    }
+    val versions = sent.versions.filterNot(it => changed.contains(it._1)) ++ versionsOf(changed)
+    if (changed.isEmpty) sent
+    else Sent(sent.workspace, sent.additions :+ sendFiles(changed), versions)
+  }
 
   private def extended(sent: Sent, files: Map[String, Value]): Option[Sent] = {
     val (versions, more) = (versionsOf(files), files -- sent.versions.map(_._1))

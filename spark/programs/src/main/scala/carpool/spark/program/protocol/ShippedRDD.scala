@@ -37,7 +37,13 @@ import org.apache.spark.carpool.core.Internals
 import org.apache.spark.carpool.hooks.{ProgramEnd, ShutdownHooks}
 import org.apache.spark.carpool.task.EnterFile
 import org.apache.spark.rdd.RDD
-import org.apache.spark.scheduler.carpool.{ExecutorLease, IdleTasks, InputMetrics, Subtask}
+import org.apache.spark.scheduler.carpool.{
+  ExecutorLease,
+  HoldsState,
+  IdleTasks,
+  InputMetrics,
+  Subtask
+}
 import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.util.CollectionAccumulator
 
@@ -106,7 +112,11 @@ final case class ShippedInput(index: Int, split: HeldBytes, sources: Map[String,
   }
 }
 
-/** Unpacks the code anew for each input, so that its accumulators count that input alone. */
+/**
+ * Unpacks the code anew for each input, so that its accumulators count that input alone.
+ *
+ * @param tenure present if its code may keep state in its executor for later tasks
+ */
 private final class ShippedRDD(
     sc: SparkContext,
     code: HeldBytes,
@@ -116,6 +126,7 @@ private final class ShippedRDD(
     mayHaveSideEffects: Boolean,
     mayBeDuplicated: Boolean,
     datedRun: Option[Long],
+    tenure: Option[Long],
     @transient private val inputs: Seq[ShippedInput]
 ) extends RDD[InternalRow](sc, Nil) {
   override protected def getPartitions: Array[Partition] = inputs.toArray
@@ -139,6 +150,8 @@ private final class ShippedRDD(
     val program = cargo.executorsWithHooks.id
     RemoteConstants.enter(task, program, cargo.current.classLoader, input.mergesACache)
     EnterFile.reset()
+    def hasStatics = tenure.nonEmpty && cargo.current.classLoader.hasStaticVariables
+    task.addTaskCompletionListener[Unit](_ => if (hasStatics) HoldsState.announce())
     // The program's listeners may add to accumulators, or fail, so they run before the rows are kept.
     val own = Subtask.within(task)
     def blamingTheJob[T](step: => T): T = ShippedRDD.blamingTheJob(cargo.current)(own.run(step))
@@ -172,9 +185,11 @@ private final class ShippedRDD(
       /** See [[ShippedStage.MemoHeaderBytes]]. */
       override lazy val memo: Option[Array[Byte]] = {
         val metrics = meter.finish(count, TaskNotes.cpuNanos - startCpuNanos)
-        val mark = ShippedStage.dateMark(datedRun.filter(_ => hasReadTheDate()))
-        val hasStatics = cargo.place == Cargo.Alone && cargo.current.classLoader.hasStaticVariables
-        val header = metrics.encoded ++ mark ++ ShippedStage.jvmMark(hooksMayHoldRows, hasStatics)
+        val header = metrics.encoded ++ ShippedStage.marks(
+          datedRun.filter(_ => hasReadTheDate()),
+          tenure.filter(_ => hasStatics),
+          hooksMayHoldRows
+        )
         Some(header ++ unpack.updates.getOrElse(Array.emptyByteArray))
       }
 

@@ -2,6 +2,7 @@ package carpool.spark.program.protocol
 
 import java.nio.ByteBuffer
 
+import scala.collection.immutable.BitSet
 import scala.jdk.CollectionConverters._
 
 import carpool.link.Digest
@@ -27,10 +28,11 @@ import org.apache.spark.sql.execution.SparkPlan
  *
  * @param earlier by the application's numbers
  * @param datedRun present if it may read the date. It is the same for the tries that may share a date.
+ * @param tenure names the program's executors, which end with its try and with their driver. It is not 0.
  */
 final class ShippedStage(
     sc: SparkContext,
-    number: Long,
+    val number: Long,
     spec: StageSpec,
     packed: ShippedStage.Packed,
     tables: Seq[Snapshot],
@@ -40,6 +42,7 @@ final class ShippedStage(
     broadcasts: Seq[BroadcastCost],
     salt: String,
     datedRun: Option[Long],
+    tenure: Long,
     reply: Option[ToHolders],
     allowed: ShippedStage.Repeats
 ) extends Stage(
@@ -52,11 +55,17 @@ final class ShippedStage(
   private val reported = sc.collectionAccumulator[(Int, Array[Byte])]
   private var isCounted = false
 
-  /** Known once its news have been taken. The second is true if such a task's rows were reused. */
-  @volatile private[protocol] var mayHaveSetStatics, wereStaticsSetElsewhere = false
+  /** The inputs whose updates the program has had, when an action failed before the stage's end. */
+  @volatile private[protocol] var countedInputs = BitSet.empty
 
-  /** Whether its tasks may count on what earlier ones have put in static fields. */
-  private[protocol] def keepsStatics: Boolean = executors.exists(_.kind.keepsState)
+  /** Whether the program has had results from it under an earlier driver. */
+  @volatile private[protocol] var isInherited = false
+
+  /** Known once its news have been taken: whether it has reused a task that set static fields. */
+  @volatile private[protocol] var wereStaticsSetElsewhere = false
+
+  /** Its executors, if its tasks may count on what earlier ones have put in static fields. */
+  private[protocol] def keeperOfStatics: Option[ExecutorNeed] = executors.filter(_.kind.keepsState)
 
   def shippedId: Digest = spec.id
 
@@ -97,10 +106,21 @@ final class ShippedStage(
   override def isReusable: Boolean =
     !spec.isAction && !(spec.partitions == 0 && (spec.hasOwnAccumulators || spec.holdsFunctions))
 
-  override def saltIfOutdated(memos: => Seq[Array[Byte]]): Option[Long] = datedRun.filter { own =>
-    val current = Seq(None, Some(own)).map(ShippedStage.dateMark)
-    !memos.forall(memo => current.exists(memo.startsWith(_, InputMetrics.Bytes)))
+  /** A map that has set static fields must run again in new executors, for the tasks after it. */
+  override def saltIfOutdated(memos: => Seq[Array[Byte]]): Option[Long] = {
+    lazy val all = memos
+    val ofDate = datedRun.filter { own =>
+      val current = Seq(None, Some(own)).map(ShippedStage.mark)
+      !all.forall(memo => current.exists(memo.startsWith(_, InputMetrics.Bytes)))
+    }
+    if (keeperOfStatics.isEmpty || spec.isAction || isInherited) ofDate
+    else Option.when(ofDate.nonEmpty || all.exists(hasSetStaticsElsewhere))(tenure)
   }
+
+  private def hasSetStaticsElsewhere(memo: Array[Byte]) = memo.nonEmpty &&
+    !Seq(None, Some(tenure))
+      .map(ShippedStage.mark)
+      .exists(memo.startsWith(_, ShippedStage.TenureAt))
 
   override def keepsPartitions: Boolean = spec.keepsPartitions
 
@@ -154,6 +174,7 @@ final class ShippedStage(
         reruns != Reruns.FREELY,
         mayBeDuplicated,
         datedRun,
+        keeperOfStatics.filter(_ => spec.runsUserCode || spec.callsOwnFunctions).map(_ => tenure),
         inputs
       ),
       ShippedRDD.router(partitions, packed.router, cargo),
@@ -174,48 +195,59 @@ final class ShippedStage(
       val all = (kept ++ reported.value.asScala).distinctBy(_._1).sortBy(_._1)
       val ranHere = reported.value.asScala.map(_._1).toSet
       val reused = kept.collect { case (input, memo) if !ranHere(input) => memo }
-      if (reused.exists(ShippedStage.hasMark(ShippedStage.HookBit)))
+      if (reused.exists(ShippedStage.hadHooks))
         cargo.executorsWithHooks.add(ShippedStage.EarlierExecutors)
-      if (keepsStatics) {
-        val hasStatics = ShippedStage.hasMark(ShippedStage.StaticsBit) _
-        mayHaveSetStatics = all.map(_._2).exists(hasStatics)
-        wereStaticsSetElsewhere = reused.exists(hasStatics)
-      }
+      wereStaticsSetElsewhere = reused.exists(hasSetStaticsElsewhere)
       isCounted = true
-      val updates = all.map(_._2.drop(ShippedStage.MemoHeaderBytes)).filter(_.nonEmpty)
       StageNews(
         number,
         all.map { case (input, memo) => input -> memo.take(InputMetrics.Bytes) },
-        updates.map(Update(spec.accumulators, _))
+        uncounted(all)
       )
     }
+  }
+
+  /** For a stage that has not finished: what its finished tasks have added since the last call. */
+  def takeUpdatesSoFar(): Seq[Update] = synchronized {
+    val finished =
+      if (isCounted) Nil else reported.value.asScala.toSeq.distinctBy(_._1).sortBy(_._1)
+    val updates = uncounted(finished)
+    countedInputs ++= finished.map(_._1)
+    updates
+  }
+
+  private def uncounted(memos: Seq[(Int, Array[Byte])]): Seq[Update] = memos.collect {
+    case (input, memo) if !countedInputs(input) && memo.length > ShippedStage.MemoHeaderBytes =>
+      Update(spec.accumulators, memo.drop(ShippedStage.MemoHeaderBytes))
   }
 }
 
 object ShippedStage {
 
-  /** A memo has its input's metrics, a [[dateMark]], a [[jvmMark]] and any updates to accumulators. */
-  val MemoHeaderBytes: Int = InputMetrics.Bytes + java.lang.Long.BYTES + 1
+  private val TenureAt = InputMetrics.Bytes + java.lang.Long.BYTES
+
+  /** A memo has its input's metrics, the [[marks]] of its task, and any updates to accumulators. */
+  val MemoHeaderBytes: Int = TenureAt + java.lang.Long.BYTES + 1
 
   /** Stands for the executors of earlier drivers, among those with shutdown hooks. */
   private[protocol] val EarlierExecutors = "(an earlier driver's)"
 
-  private val HookBit = 1
-  private val StaticsBit = 2
-
   /**
-   * What a task may have left in its executor.
+   * What stands in the way of reusing a task's rows.
    *
+   * @param datedRun the run whose date the rows may hold, if any
+   * @param tenure that of its executor, if the task may have set static fields
    * @param hasHooks whether a shutdown hook may have yet to send its rows
-   * @param hasStatics whether the program's classes have static fields that may change
    */
-  private[protocol] def jvmMark(hasHooks: Boolean, hasStatics: Boolean): Array[Byte] =
-    Array(((if (hasHooks) HookBit else 0) | (if (hasStatics) StaticsBit else 0)).toByte)
+  private[protocol] def marks(
+      datedRun: Option[Long],
+      tenure: Option[Long],
+      hasHooks: Boolean
+  ): Array[Byte] = mark(datedRun) ++ mark(tenure) :+ (if (hasHooks) 1 else 0).toByte
 
-  private def hasMark(bit: Int)(memo: Array[Byte]) = (memo(MemoHeaderBytes - 1) & bit) != 0
+  private def hadHooks(memo: Array[Byte]) = memo(MemoHeaderBytes - 1) != 0
 
-  /** @param run the one whose date the rows may hold, if any */
-  private[protocol] def dateMark(run: Option[Long]): Array[Byte] =
+  private def mark(run: Option[Long]): Array[Byte] =
     ByteBuffer.allocate(java.lang.Long.BYTES).putLong(run.getOrElse(0L)).array
 
   /**

@@ -2,12 +2,11 @@ package carpool.spark.program.protocol
 
 import java.util.concurrent.ConcurrentHashMap
 
-import scala.jdk.CollectionConverters._
-
 import carpool.metadata.common.UserError
 import carpool.shuffle.tasks.Reruns
 import carpool.spark.plan.Stage
-import carpool.spark.program.protocol.Handover.{Finished, HadStatics, KeysOf, Told, Varied}
+import carpool.spark.program.protocol.Handover.{Counted, Finished, HadStatics, KeysOf, Told, Varied}
+import org.apache.spark.scheduler.carpool.ExecutorNeed
 
 /**
  * What has become of a program's stages, across drivers. It keeps a later driver from counting a
@@ -22,23 +21,22 @@ private final class StageHistory(
     stages: collection.Map[Long, Stage]
 ) {
   private val toldEarlier, finishedEarlier, finishedHere = ConcurrentHashMap.newKeySet[Long]
-  @volatile private var wasVaried, isResumed, areStaticsLost = false
+  @volatile private var wasVaried, areStaticsLost = false
 
   def variedEarlier: Boolean = wasVaried
 
   /** Whether an earlier driver has given the program that stage's news. */
   def wasTold(number: Long): Boolean = toldEarlier.contains(number)
 
-  /** An earlier driver has had this try of the program. */
-  def noteResumed(): Unit = isResumed = true
-
   def restore(record: AnyRef): Unit = record match {
     case Told(number) => toldEarlier.add(number)
+    case Counted(number, inputs) => codeOf(stages.get(number)).foreach(_.countedInputs ++= inputs)
     case Varied => wasVaried = true
     case HadStatics => areStaticsLost = true
     case Finished(number, rows) =>
       for (stage <- stages.get(number)) {
         finishedEarlier.add(number)
+        codeOf(Some(stage)).foreach(_.isInherited = true)
         host.inherit(stage, rows, mayDiffer(stage))
       }
     case other => throw new IllegalArgumentException(s"not a record: ${other.getClass}")
@@ -56,29 +54,26 @@ private final class StageHistory(
       finishedHere.add(number)
     }
     if (host.hasVaried) handover.put("varied", Varied)
-    val code = lineage.collect { case it: ShippedStage => it }
-    if (code.exists(_.mayHaveSetStatics)) handover.put("statics", HadStatics)
-    if (isResumed && code.exists(_.wereStaticsSetElsewhere)) areStaticsLost = true
-  }
-
-  /** The tasks of an action that has failed do not tell what they have set. */
-  def noteFailed(last: Stage): Unit =
-    if (last.lineage.collect { case code: ShippedStage => code }.exists(_.keepsStatics))
+    if (codeOf(lineage).exists(_.wereStaticsSetElsewhere)) {
+      areStaticsLost = true
       handover.put("statics", HadStatics)
-
-  /** Call it before an action is run. */
-  def requireStatics(last: Stage): Unit = if (areStaticsLost) {
-    val finished = finishedEarlier.asScala.flatMap(stages.get)
-    val mayRead = last.lineage.exists {
-      case code: ShippedStage => code.keepsStatics && !finished(code)
-      case _ => false
     }
-    if (mayRead)
-      host.abandon(
-        "its executors ended with the pod's driver, and new ones would lack what its tasks may have " +
-          "kept in static fields. Make those fields constants, or run it with --restartable"
-      )
   }
+
+  /** Call it before an action is run, and again before the program hears how it has ended. */
+  def requireStatics(last: Stage): Unit = {
+    val needs = codeOf(last.lineage).filterNot(_.isInherited).flatMap(_.keeperOfStatics).distinct
+    val state = needs.map(host.stateOf)
+    if (state.exists(_ != ExecutorNeed.Stateless)) handover.put("statics", HadStatics)
+    val withTheDriver = ExecutorNeed.Lost("its executors ended with the pod's driver")
+    state
+      .collectFirst { case lost: ExecutorNeed.Lost => lost }
+      .orElse(Option.when(areStaticsLost && needs.nonEmpty)(withTheDriver))
+      .foreach(lost => host.abandon(lost.message))
+  }
+
+  private def codeOf(some: Iterable[Stage]): Seq[ShippedStage] =
+    some.toSeq.collect { case code: ShippedStage => code }
 
   def forget(number: Long): Unit = {
     Seq(toldEarlier, finishedEarlier, finishedHere).foreach(_.remove(number))

@@ -57,7 +57,8 @@ final class LeftFiles(
             told.reserveBytes -= (version.bytes - shareBytes).max(0)
             shareBytes = (shareBytes - version.bytes).max(0)
           }
-          Found(name, version, if (hasRoom) Try(Files.readAllBytes(file.toPath)).toOption else None)
+          val content = if (hasRoom) Try(Files.readAllBytes(file.toPath)).toOption else None
+          Found(name, version, content, file.getAbsolutePath)
         }
         val gone = told.names.filterNot(now.contains).toSeq
         told.names ++= found.map(_.name)
@@ -89,8 +90,8 @@ object LeftFiles {
 
   final case class Version(bytes: Long, modifiedAtMillis: Long)
 
-  /** @param content none if the task had no room for it */
-  final case class Found(name: String, version: Version, content: Option[Array[Byte]])
+  /** @param content none if the task had no room for it. It is then fetched from `path` after the write. */
+  final case class Found(name: String, version: Version, content: Option[Array[Byte]], path: String)
 
   /**
    * @param found what changed in the working folder while the task ran, also through its neighbours

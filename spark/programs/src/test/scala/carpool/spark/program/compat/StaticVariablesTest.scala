@@ -15,7 +15,9 @@ class StaticVariablesTest {
     "static final Object RATES = Map.of(\"oslo\", List.of(1, 2));",
     "enum Kind { A } static final Kind FIRST = Kind.values()[0];",
     "record Rate(String name) {} static final Object RATE = new Rate(\"a\");",
-    "static final Runnable STEP = () -> {};"
+    "static final Runnable STEP = () -> {};",
+    "void fill(List<Integer> all) { Collections.addAll(all, 1); }",
+    "public static void main(String[] all) { System.setProperty(\"rate\", \"7\"); }"
   )
 
   private val Variable = Seq(
@@ -27,6 +29,8 @@ class StaticVariablesTest {
     "static final Object TOTALS = Map.of(\"a\", new java.util.concurrent.atomic.AtomicLong());",
     "enum One { IT; int count; } static final Object ONE = One.IT;",
     "void set() { System.setProperty(\"rate\", \"7\"); }",
+    "void set() { java.sql.DriverManager.setLoginTimeout(7); }",
+    "java.util.function.Consumer<Locale> set = Locale::setDefault;",
     "static final Object OWN = new ArrayList<String>() {};"
   )
 

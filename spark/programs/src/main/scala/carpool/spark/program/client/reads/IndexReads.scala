@@ -2,7 +2,7 @@ package carpool.spark.program.client.reads
 
 import carpool.link.Digest
 import carpool.spark.adaptive.ChunkSample
-import carpool.spark.plan.{ChunkScan, Shortcuts, Stage}
+import carpool.spark.plan.{ChunkScan, Shortcuts, Snapshot, Stage}
 import carpool.spark.plan.jobs.PlanRules
 import carpool.spark.plan.sharing.Indexes
 import carpool.spark.program.protocol.IndexSource
@@ -20,13 +20,15 @@ private[client] object IndexReads {
    *
    * @param query with Carpool's exchanges
    * @param fetch runs a stage of one partition, and gives its blocks
+   * @param runsOnce see `Indexes.shortcutsOfProgram`, also for `mayBeCoded`
    */
   def of(
       job: String,
       query: SparkPlan,
       source: IndexSource,
-      fetch: Stage => Array[Byte]
-  ): Shortcuts =
+      fetch: Stage => Array[Byte],
+      runsOnce: Boolean
+  )(mayBeCoded: Snapshot => Boolean): Shortcuts =
     if (
       !query.exists(_.isInstanceOf[ShuffleExchangeExec]) || !query.exists(_.isInstanceOf[ChunkScan])
     )
@@ -41,8 +43,7 @@ private[client] object IndexReads {
             .map(partPassing(_, test, fetch))
       }
       val indexes = if (demands.isEmpty) Nil else source.serving(demands.toList)
-      // No setting or function changes an index's stage, so all the program's queries have the same one.
-      if (indexes.isEmpty) Shortcuts.Absent else Indexes.shortcuts(physical, indexes, salt = "")
+      Indexes.shortcutsOfProgram(physical, indexes, runsOnce)(mayBeCoded)
     }
 
   private def partPassing(

@@ -42,6 +42,18 @@ object ExecutorNeed {
   /** For the Java methods that one SQL job calls. */
   case object JavaCalls extends Kind(false, 2.seconds, 10.seconds)
 
+  /** What has become of the static fields that a jar's tasks have set in its executors. */
+  sealed trait State
+  case object Stateless extends State
+  case object Held extends State
+
+  /** @param cause a clause about the program, such as "one of its executors has ended" */
+  final case class Lost(cause: String) extends State {
+    def message: String =
+      s"$cause, and a new executor would lack what its tasks may have kept in " +
+        "static fields. Make those fields constants, or run it with --restartable"
+  }
+
   /** @param caller names one run of an SQL job */
   def forJavaCalls(caller: String): ExecutorNeed = ExecutorNeed(caller, JavaCalls, -1, caller)
 }

@@ -11,6 +11,9 @@ trait ExecutorRoster {
   /** Those that are connected, each with whether it runs tasks or may yet be given some. */
   def connected: Map[String, Boolean]
 
+  /** See [[HoldsState]]. */
+  def holdsState(executorId: String): Boolean
+
   /** It is about to be stopped. It gets no more tasks, and those that it has count as preempted. */
   def dismiss(executorId: String): Unit
 
@@ -31,6 +34,8 @@ object ExecutorRoster {
         registered.map(id => id -> (!scheduler.closed(id) || scheduler.isExecutorBusy(id))).toMap
       }
     }
+
+    override def holdsState(executorId: String): Boolean = scheduler.withState.contains(executorId)
 
     override def dismiss(executorId: String): Unit = {
       scheduler.recordExit(ExitingTasks(executorId, Set.empty))

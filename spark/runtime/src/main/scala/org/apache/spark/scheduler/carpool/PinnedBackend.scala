@@ -77,6 +77,9 @@ private class PinnedBackend(scheduler: TaskSchedulerImpl, env: RpcEnv)
         case Retiring(executorId) =>
           scheduler.synchronized(scheduler.asInstanceOf[PinnedScheduler].closed += executorId)
           context.reply(true)
+        case HoldsState(executorId) =>
+          scheduler.asInstanceOf[PinnedScheduler].withState.add(executorId)
+          context.reply(true)
         case FullHeap(executorId) =>
           scheduler.asInstanceOf[PinnedScheduler].recordFullHeap(executorId)
           context.reply(true)

@@ -1,5 +1,7 @@
 package org.apache.spark.scheduler.carpool
 
+import java.util.concurrent.ConcurrentHashMap
+
 import scala.collection.mutable
 import scala.jdk.CollectionConverters._
 
@@ -27,6 +29,9 @@ private class PinnedScheduler(context: SparkContext) extends TaskSchedulerImpl(c
   /** The executors that are being replaced, and must be given no task. */
   val closed = mutable.Set.empty[String]
 
+  /** The executors that have said [[HoldsState]]. It needs no lock. */
+  val withState: java.util.Set[String] = ConcurrentHashMap.newKeySet[String]
+
   /** The set of each executor that a program has asked for, by its id. */
   private val sets = mutable.Map.empty[String, String]
 
@@ -35,11 +40,13 @@ private class PinnedScheduler(context: SparkContext) extends TaskSchedulerImpl(c
 
   def enrol(executorId: String, set: String): Unit = {
     closed -= executorId // Ids are drawn at random, so an earlier executor may have had this one.
+    withState.remove(executorId)
     sets(executorId) = set
     programExecutors.updateWith(PinnedCluster.nodeOf(executorId))(it => Some(it.fold(1)(_ + 1)))
   }
 
   def forget(executorId: String): Unit = for (_ <- sets.remove(executorId)) {
+    withState.remove(executorId)
     programExecutors.updateWith(PinnedCluster.nodeOf(executorId))(_.map(_ - 1).filter(_ > 0))
     backend.reviveOffers()
   }
@@ -129,7 +136,9 @@ private class PinnedScheduler(context: SparkContext) extends TaskSchedulerImpl(c
 
   def replace(executorId: String): Boolean = synchronized {
     val others = wantedOn(executorId)
-    val mayEnd = others.forall { case (pins, task) => pins.isPreemptible(task.index) }
+    val mayEnd = !withState.contains(executorId) && others.forall { case (pins, task) =>
+      pins.isPreemptible(task.index)
+    }
     if (mayEnd && closed.add(executorId)) {
       others.foreach { case (pins, task) => pins.preempted(task.index) }
       backend.asInstanceOf[PinnedBackend].drop(executorId, "a task that was killed did not end")
@@ -189,7 +198,7 @@ final class KilledTask private[carpool] (
 
   /**
    * Ends its executor, whose other tasks are run again. Does nothing and returns false if this task
-   * has ended after all, or if one of the others must not be run again.
+   * has ended after all, if one of the others must not be run again, or if it holds a jar's state.
    */
   def replaceExecutor(): Boolean =
     scheduler.synchronized(scheduler.killed.contains(id) && scheduler.replace(executorId))
