@@ -5,6 +5,7 @@ import pathlib
 import sys
 import time
 
+from pyspark import TaskContext
 from pyspark.sql import SparkSession, functions as F
 
 spark = SparkSession.builder.config("spark.sql.ansi.enabled", "false").getOrCreate()
@@ -26,7 +27,7 @@ def send(part, rows):
     elif not mended.exists():
         while not marker.exists():
             time.sleep(0.1)
-        time.sleep(3)
+        time.sleep(0 if TaskContext.get().attemptNumber() else 15)
         raise OSError("the service refused this batch")
     sent.add(sum(1 for _ in rows))
     return [(part, 1)]
