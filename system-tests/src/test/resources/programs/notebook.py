@@ -10,9 +10,10 @@ from pyspark.sql import SparkSession, functions as F
 from pyspark.sql.connect.proto import ReattachExecuteRequest
 
 
-def answer_after_a_restart(client):
-    """Asks after the first statement of a session that the server does not know. Spark's answer would have it sent again."""
-    request = ReattachExecuteRequest(session_id=str(uuid.uuid4()), operation_id=str(uuid.uuid4()))
+def answer_after_a_restart(client, session):
+    """Asks after a first statement that the server has never had. Spark's answer would have it sent again."""
+    request = ReattachExecuteRequest(session_id=session, operation_id=str(uuid.uuid4()))
+    request.user_context.user_id = client._user_id or ""
     try:
         return str(next(client._stub.ReattachExecute(request, metadata=client._builder.metadata())))
     except Exception as refusal:
@@ -38,7 +39,8 @@ with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as connect:
         spark = SparkSession.builder.remote(address).getOrCreate()
         odd = F.udf(lambda row: row % 2 == 1, "boolean")
         print(len(spark.table("parcels").where(odd("id")).toPandas()), "odd rows")
-        assert "may or may not have run" in answer_after_a_restart(spark.client)
+        for session in str(uuid.uuid4()), spark.session_id:
+            assert "may or may not have run" in answer_after_a_restart(spark.client, session)
         spark.stop()
         print(answer_to_another_setting())
         try:

@@ -3,12 +3,14 @@ package carpool.metadata;
 import static carpool.metadata.journal.SimulatedNights.edited;
 import static carpool.metadata.journal.SimulatedNights.needing;
 import static carpool.metadata.journal.SimulatedNights.programIn;
+import static carpool.metadata.journal.SimulatedNights.sqlTask;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import carpool.metadata.common.UserError;
 import carpool.metadata.jobs.Job;
 import carpool.metadata.jobs.JobRecord;
 import carpool.metadata.jobs.JobRecord.State;
+import carpool.metadata.journal.AlreadyComplete;
 import carpool.metadata.journal.SimulatedNights;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -22,7 +24,7 @@ import org.junit.jupiter.api.Test;
  * query, the program `p`, which needs it, and the program `q`, which needs `p`. Submissions edit
  * jobs, leave some out, change parameters, detach, and come from several folders. Between nights, a
  * person may add rows to the programs' table, and a restartable `p` may lose its output. These
- * rules must hold:
+ * rules must hold, also after a new release, and after an accepted backup that lacks a write:
  *
  * <ol>
  *   <li>No program writes twice under one run id, unless it is restartable.
@@ -32,6 +34,8 @@ import org.junit.jupiter.api.Test;
  *   <li>Without ids, no program writes twice between two nights that succeed, unless it is
  *       restartable. After a success every program starts.
  *   <li>Making a lost output again writes nothing, and leaves the run that a retry may keep.
+ *   <li>Only a new run, or {@code --replace}, takes the place of another run's output.
+ *   <li>A release that gives the query's rows in other bytes repeats no write.
  * </ol>
  */
 class RetryHistoriesTest extends OneKeeper {
@@ -61,12 +65,65 @@ class RetryHistoriesTest extends OneKeeper {
     }
   }
 
+  /**
+   * Commands of spark-sql and spark-submit share run ids and take turns at a few names. A task
+   * writes once, unless it is restartable and has not completed.
+   */
+  @Test
+  void norDoNamedTasksThatShareARunId() throws InterruptedException {
+    var nights = new SimulatedNights(pool);
+    var random = new Random(FIRST_SEED);
+    Set<String> submitted = new HashSet<>();
+    Set<String> written = new HashSet<>();
+    Set<String> finished = new HashSet<>();
+    int keptLate = 0;
+    for (int step = 0; step < 15 * HISTORIES; step++) {
+      String runId = "run " + Math.max(0, step / 8 - random.nextInt(5));
+      String name = List.of("check", "load", "merge", "program").get(random.nextInt(4));
+      String task = runId + " " + name;
+      boolean isRestartable = name.equals("merge");
+      Job command = name.equals("program") ? programIn("/", "sql") : sqlTask(name);
+      List<JobRecord> before = pool.journal().jobs();
+      boolean isNew = submitted.add(task);
+      Job job;
+      try {
+        job = nights.sparkSubmit(command, runId, isRestartable, step);
+      } catch (AlreadyComplete | UserError end) {
+        assertThat(pool.journal().jobs()).as(task).isEqualTo(before);
+        assertThat(end instanceof UserError ? written : finished).as("%s", end).contains(task);
+        keptLate += end instanceof AlreadyComplete ? 1 : 0;
+        continue;
+      }
+      State state = nights.record(job).state();
+      assertThat(state == State.QUEUED || !isNew).as(task).isTrue();
+      if (state != State.QUEUED) {
+        assertThat(state == State.COMPLETE ? finished : written).contains(task);
+        continue;
+      }
+      int luck = random.nextInt(6);
+      if (luck > 0 && !name.equals("check")) {
+        assertThat(written.add(task) || isRestartable && !finished.contains(task))
+            .as(task)
+            .isTrue();
+        nights.write(job);
+      }
+      if (luck > 1) {
+        nights.complete(job);
+        finished.add(task);
+      } else {
+        nights.fail(job);
+      }
+    }
+    assertThat(keptLate).isPositive();
+  }
+
   private final class Play {
     private final int submissionsPerEdit;
     private final int seed;
     private final Random random;
     private final Random person;
     private final Random disks;
+    private final Random operator;
     private final SimulatedNights nights;
     private final boolean hasIds;
     private final boolean pIsRestartable;
@@ -76,9 +133,13 @@ class RetryHistoriesTest extends OneKeeper {
     private final Set<List<Object>> written = new HashSet<>();
 
     private final Set<List<Object>> completed = new HashSet<>();
+    private final Set<List<Object>> hadJob = new HashSet<>();
 
-    /** The runs whose complete `p` has had its table changed by a person. */
+    /** The runs whose complete `p` has had its table changed by a person, or is not on record. */
     private final Set<Integer> corrected = new HashSet<>();
+
+    /** The runs whose complete `p` was made by an earlier release. */
+    private final Set<Integer> upgraded = new HashSet<>();
 
     private List<Job> jobs = List.of();
     private int runs;
@@ -91,6 +152,7 @@ class RetryHistoriesTest extends OneKeeper {
       random = new Random(seed * 7919L);
       person = new Random(seed);
       disks = new Random(~seed);
+      operator = new Random(seed * 104_729L);
       hasIds = seed % 3 > 0;
       pIsRestartable = seed % 2 == 1;
     }
@@ -106,6 +168,9 @@ class RetryHistoriesTest extends OneKeeper {
         if (disks.nextInt(3) == 0) {
           loseOutput();
         }
+        if (hasIds && !jobs.isEmpty() && operator.nextInt(12) == 0) {
+          upgradeOrRestore();
+        }
       }
       return written.size();
     }
@@ -117,6 +182,24 @@ class RetryHistoriesTest extends OneKeeper {
         var segment = Samples.segment("by hand %d %d".formatted(seed, story.size()), 1);
         pool.catalog().append("ledger", Samples.SCHEMA, segment);
         corrected.add(currentRun);
+      }
+    }
+
+    private void upgradeOrRestore() {
+      Job p = jobs.get(1);
+      JobRecord record = nights.record(p);
+      if (!record.identity().runIds().contains("run " + currentRun)) {
+        return;
+      }
+      if (record.hasCompleted()) {
+        story.add("a new release");
+        nights.ageByARelease(p);
+        upgraded.add(currentRun);
+      } else {
+        story.add("p writes, and a backup from before that is accepted");
+        written.add(List.of(p.name(), currentRun));
+        corrected.add(currentRun);
+        nights.acceptCatalog();
       }
     }
 
@@ -159,6 +242,17 @@ class RetryHistoriesTest extends OneKeeper {
               .run(hasIds ? "run " + run : null)
               .detached(random.nextInt(5) == 0)
               .parameters(random.nextInt(3) == 0 ? "tuesday" : "monday");
+      boolean replaces = hasIds && !isNew && operator.nextBoolean();
+      if (replaces) {
+        story.add("with --replace");
+        command.replace();
+      }
+      List<JobRecord> others =
+          pool.journal().jobs().stream()
+              .filter(it -> it.state() == State.COMPLETE && !it.output().files().isEmpty())
+              .filter(it -> hasIds && !it.identity().runIds().contains("run " + run))
+              .filter(it -> hadJob.contains(List.<Object>of(it.job().name(), run)))
+              .toList();
       try {
         if ((pIsRestartable ? command.restartable(p.name()) : command)
             .submit(next.toArray(Job[]::new))
@@ -166,11 +260,13 @@ class RetryHistoriesTest extends OneKeeper {
           story.add("it waits");
           return;
         }
-      } catch (UserError refusal) {
+      } catch (UserError | AlreadyComplete refusal) {
         story.add(refusal.getMessage());
         check(!isNew);
         return;
       }
+      check(replaces || pool.journal().jobs().containsAll(others));
+      next.forEach(job -> hadJob.add(List.of(job.name(), run)));
       jobs = next;
       currentRun = run;
       if (isNew) {
@@ -214,7 +310,7 @@ class RetryHistoriesTest extends OneKeeper {
       check(written.add(List.of(program.name(), currentRun)) || isP && pIsRestartable);
       if (isP) {
         check(!completed.contains(List.<Object>of("q" + seed, currentRun)));
-        check(!corrected.contains(currentRun));
+        check(!corrected.contains(currentRun) && !upgraded.contains(currentRun));
       }
       nights.write(program);
     }

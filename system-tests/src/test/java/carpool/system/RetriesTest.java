@@ -264,12 +264,31 @@ class RetriesTest {
     pool.carpool("run", "--run-id", "tuesday", "--keep", "charge", edited).succeeds();
     pool.get("charge");
 
+    pool.carpool("run", "--run-id", "monday", night).failsSaying("copy (run tuesday)", "--replace");
+    pool.carpool("get", "charge", pool.folder().root().resolve("kept"), "--night", "tuesday")
+        .succeeds();
+
     for (String day : List.of("monday", "tuesday")) {
-      pool.carpool("run", "--run-id", day, night).succeeds();
+      pool.carpool("run", "--run-id", day, "--replace", night).succeeds();
       assertThat(List.of(rowsOf("charges"), rowsOf("copies"))).containsExactly(4L, 2L);
     }
     pool.carpool("show", "charge").failsSaying("a later run has replaced its output");
     pool.carpool("report").succeeds();
+  }
+
+  @Test
+  void theCommandOfAnEarlierCompleteNightLeavesTheLaterOutput() {
+    Path program = pool.folder().write("bills.py", APPEND);
+    for (String day : List.of("monday", "tuesday")) {
+      pool.carpool("run", "--run-id", day, program, "--", "grams", "bills").succeeds();
+    }
+
+    pool.carpool("run", "--run-id", "monday", program, "--", "grams", "bills")
+        .failsSaying("bills (run tuesday)", "nothing to run");
+
+    assertThat(rowsOf("bills")).isEqualTo(4);
+    pool.carpool("get", "bills", pool.folder().root().resolve("bills"), "--night", "tuesday")
+        .succeeds();
   }
 
   @Test

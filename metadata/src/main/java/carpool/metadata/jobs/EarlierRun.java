@@ -1,5 +1,7 @@
 package carpool.metadata.jobs;
 
+import carpool.link.Digest;
+import carpool.metadata.common.Json;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,6 +18,7 @@ import java.util.stream.Collectors;
  * @param tables names the state of the tables that it changed, if a retry found them as it had left
  *     them. Otherwise it is null.
  * @param receipt null unless it completed, and if a release up to 0.5.0 remembered the run
+ * @param task see {@link #taskOf}. Null if a release up to 0.6.0 remembered the run.
  */
 public record EarlierRun(
     RunIdentity identity,
@@ -26,7 +29,8 @@ public record EarlierRun(
     boolean settled,
     String retryId,
     String tables,
-    @JsonInclude(JsonInclude.Include.NON_NULL) RunReceipt receipt) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) RunReceipt receipt,
+    @JsonInclude(JsonInclude.Include.NON_NULL) String task) {
 
   /** The runs under one job name that have written or completed, oldest first. */
   public record Log(List<EarlierRun> runs) {
@@ -59,7 +63,18 @@ public record EarlierRun(
         completed && retryId == null,
         retryId,
         null,
-        completed ? RunReceipt.of(program) : null);
+        completed ? RunReceipt.of(program) : null,
+        taskOf(program.job()));
+  }
+
+  /**
+   * Tells apart the commands of {@code spark-submit} that share a run id and a file name. It is a
+   * digest of their arguments and their application's name.
+   */
+  public static String taskOf(Job program) {
+    String name = program.settings().getOrDefault(SparkSettings.APP_NAME, "");
+    return Digest.of(Json.toBytes(List.of(ApplicationSpec.of(program).argumentsDigest(), name)))
+        .hex();
   }
 
   public boolean hasRunId(String id) {
@@ -68,11 +83,20 @@ public record EarlierRun(
 
   public EarlierRun asSettled() {
     return new EarlierRun(
-        identity, arguments, writes, completed, restartable, true, null, tables, receipt);
+        identity, arguments, writes, completed, restartable, true, null, tables, receipt, task);
   }
 
   public EarlierRun withTables(String state) {
     return new EarlierRun(
-        identity, arguments, writes, completed, restartable, settled, retryId, state, receipt);
+        identity,
+        arguments,
+        writes,
+        completed,
+        restartable,
+        settled,
+        retryId,
+        state,
+        receipt,
+        task);
   }
 }

@@ -158,6 +158,15 @@ public record ProgramState(
    * @param run the run that a retry must name
    */
   public String explain(String reason, String job, RunIdentity run) {
+    if (writes.mayBeIncomplete() && pendingKeep == PendingKeep.NONE) {
+      return """
+          %s
+          A catalog was accepted that may be a backup, so it may have written more, or completed:
+          %s
+          Look at its targets. If it has completed, give --done %s with its --run-id. If you have \
+          undone its writes, or it made none, give %s."""
+          .formatted(reason, writes.describe(), job, run.redoOption(job));
+    }
     if (script != null && !writes.isEmpty() && pendingKeep == PendingKeep.NONE) {
       return """
           %s

@@ -32,8 +32,8 @@ public record RunIdentity(
     @JsonInclude(JsonInclude.Include.NON_NULL) Map<String, String> acceptedOutputs,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Verdict> verdicts,
     @JsonInclude(JsonInclude.Include.NON_NULL) ClockChoice clock) {
-  /** Raise it in a release whose jobs may give the same rows in other bytes. */
-  private static final int GENERATION = 1;
+  /** It rises whenever jobs may give the same rows in other bytes. Up to release 0.6.0 it was 1. */
+  private static final int GENERATION = PlanRevisions.OF_JOBS + PlanRevisions.OF_PROGRAMS;
 
   /** The record is sent with every progress update, so its lists must stay short. */
   private static final int MAX_IDS = 20;
@@ -167,7 +167,7 @@ public record RunIdentity(
 
   /** If so, an output that it needed may now differ only because of the upgrade. */
   public boolean ranInAnEarlierRelease() {
-    return generation < GENERATION;
+    return generation != GENERATION;
   }
 
   /** The latest of its run ids, quoted if a shell needs that. */

@@ -16,6 +16,8 @@ public record WriteLog(List<Entry> entries, boolean truncated) {
 
   static final int MAX_ENTRIES = 50;
 
+  private static final Write UNRECORDED = new Write("any write", "that the accepted catalog lacks");
+
   /**
    * One change to something outside the job's own output.
    *
@@ -46,6 +48,17 @@ public record WriteLog(List<Entry> entries, boolean truncated) {
   @JsonIgnore
   public boolean isEmpty() {
     return entries.isEmpty() && !truncated;
+  }
+
+  /** For a log from a backup: the program may have gone on, or run again, since that was made. */
+  public WriteLog withUnrecordedWrites() {
+    List<Entry> longer = new ArrayList<>(entries);
+    longer.add(new Entry(UNRECORDED, 0, 1));
+    return mayBeIncomplete() ? this : new WriteLog(longer, truncated);
+  }
+
+  public boolean mayBeIncomplete() {
+    return indexOf(UNRECORDED) >= 0;
   }
 
   public WriteLog begin(Write write) {

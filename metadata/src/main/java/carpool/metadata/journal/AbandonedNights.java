@@ -5,10 +5,13 @@ import carpool.metadata.jobs.Night;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * Cancels the {@link Night#attended attended} nights whose client has died without doing so, as
- * when its machine was lost. For one thread at a time.
+ * when its machine was lost. A job goes on while any night that shares its run is wanted. For one
+ * thread at a time.
  */
 public final class AbandonedNights {
   /** A client that has only lost its session, as when ZooKeeper fails over, is back by then. */
@@ -37,9 +40,17 @@ public final class AbandonedNights {
     ids.forEach(id -> nights.computeIfAbsent(id, any -> journal.night(id).orElse(null)));
     List<Night> attended = nights.values().stream().filter(Night::attended).toList();
     List<String> claimed = attended.isEmpty() ? List.of() : journal.claimedNames();
-    unclaimedSinceMillis.keySet().removeIf(id -> claimed.contains(id) || !ids.contains(id));
+    Set<String> wanted =
+        open.stream()
+            .filter(job -> attended.stream().anyMatch(it -> it.id().equals(job.night())))
+            .filter(
+                job ->
+                    Journal.sharersOf(job).stream().anyMatch(id -> journal.isWanted(id, claimed)))
+            .map(JobRecord::night)
+            .collect(Collectors.toSet());
+    unclaimedSinceMillis.keySet().removeIf(id -> wanted.contains(id) || !ids.contains(id));
     for (Night night : attended) {
-      if (!claimed.contains(night.id())
+      if (!wanted.contains(night.id())
           && nowMillis - unclaimedSinceMillis.computeIfAbsent(night.id(), any -> nowMillis)
               >= GRACE_MILLIS) {
         journal.abandon(night);

@@ -16,7 +16,7 @@ final class ForgetWrites {
     }
     return switch (RetryTable.rowOf(job, all)) {
       case UNFINISHED, NOTHING_WRITTEN -> false;
-      case STOPPED, FORGOTTEN -> true;
+      case STOPPED, UNRECORDED, FORGOTTEN -> true;
       case STOPPED_SCRIPT -> rivalsOf(job).isEmpty();
       case COMPLETE -> !all.hasAnotherStoppedHalfway(job) && followsARefusal(job);
       case CHANGED, ROWS_REPLACED, WITHOUT_ID, SUPERSEDED -> !all.hasAnotherStoppedHalfway(job);

@@ -11,14 +11,18 @@ import carpool.metadata.client.Watches;
 import carpool.metadata.common.Names;
 import carpool.metadata.common.Subscription;
 import carpool.metadata.common.ZnodePaths;
+import carpool.metadata.jobs.ApplicationSpec;
 import carpool.metadata.jobs.FencingToken;
+import carpool.metadata.jobs.Job;
 import carpool.metadata.jobs.JobAssignment;
 import carpool.metadata.jobs.JobRecord;
 import carpool.metadata.jobs.JobStore;
 import carpool.metadata.jobs.NeededRun;
 import carpool.metadata.jobs.Night;
+import carpool.metadata.jobs.ProgramState;
 import carpool.metadata.jobs.ProgramTry;
 import carpool.metadata.jobs.RestartOptions;
+import carpool.metadata.jobs.WriteLog;
 import carpool.metadata.membership.DriverAddress;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -28,6 +32,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** The nights that were submitted and what became of their jobs. Thread-safe. */
 public final class Journal {
@@ -181,14 +186,34 @@ public final class Journal {
     return stopped;
   }
 
-  /** Cancels an {@link Night#attended attended} night's jobs, unless a retry has joined them. */
+  /**
+   * For an {@link Night#attended attended} night whose client has gone. Cancels its jobs, except
+   * those that another night {@link #sharersOf shares} and still wants.
+   */
   public void abandon(Night night) {
+    List<String> claimed = claims.nights();
     end(
-        night.jobs().stream().map(job -> job.name()).toList(),
-        record -> record.night().equals(night.id()) && !record.state().finished(),
+        night.jobs().stream().map(Job::name).toList(),
+        record ->
+            !record.state().finished()
+                && sharersOf(record).contains(night.id())
+                && sharersOf(record).stream()
+                    .noneMatch(id -> !id.equals(night.id()) && isWanted(id, claimed)),
         JobRecord.State.CANCELLED,
         "the command that submitted it has ended, or has lost touch with the pool");
     documents.witnesses().confirm();
+  }
+
+  /** The ids of the night that started the record's run, and of those that have joined it. */
+  static List<String> sharersOf(JobRecord record) {
+    List<String> all = record.identity().nights();
+    List<String> since = all.subList(Math.max(0, all.indexOf(record.firstNight())), all.size());
+    return Stream.concat(since.stream(), Stream.of(record.night())).distinct().toList();
+  }
+
+  /** Whether a client waits for the night, or it is meant to outlive its client. */
+  boolean isWanted(String night, List<String> claimed) {
+    return claimed.contains(night) || night(night).filter(it -> !it.attended()).isPresent();
   }
 
   /**
@@ -231,14 +256,27 @@ public final class Journal {
         reason);
   }
 
-  /** For a catalog that has gone back in time, and so cannot tell which programs have run. */
+  /**
+   * For a catalog that has gone back in time, and so cannot tell which programs have run. One that
+   * it lists as failed may have been retried since, so that is in doubt too.
+   */
   void failUnfinishedPrograms() {
-    end(
-        jobs().stream().map(record -> record.job().name()).toList(),
-        record -> record.job().isProgram(),
-        JobRecord.State.FAILED,
-        "the catalog was accepted, and may be a backup. So it may have run, or written more than is on record."
-            + " Check what it wrote before you run it again");
+    List<String> programs =
+        jobs().stream().map(JobRecord::job).filter(Job::isProgram).map(Job::name).toList();
+    for (String name : programs) {
+      documents.transact(
+          null,
+          transaction -> {
+            JobStore.Entry entry = store.read(name);
+            JobRecord now = entry.record();
+            if (!now.hasCompleted() && !ApplicationSpec.isServer(now.job())) {
+              ProgramState state = now.program().withWrites(WriteLog::withUnrecordedWrites);
+              store.put(transaction, entry, now.withProgram(state.withScript(null)));
+            }
+            return null;
+          });
+    }
+    end(programs, record -> true, JobRecord.State.FAILED, "the catalog was accepted.");
   }
 
   private List<JobRecord> end(

@@ -67,10 +67,11 @@ public final class KeptProgram {
       var accepted = NeededRun.versionsFor(pending.job(), jobs);
       return kept(pending.withIdentity(pending.identity().withAcceptedOutputs(accepted)));
     }
-    if (state.pendingKeep() == PendingKeep.OR_REFUSE) {
+    if (state.pendingKeep() == PendingKeep.OR_REFUSE
+        || pending.identity().ranInAnEarlierRelease()) {
       return pending
           .withState(State.FAILED)
-          .withProgram(state.withRefused(true))
+          .withProgram(state.withRefused(true).withPendingKeep(PendingKeep.OR_REFUSE))
           .withError(RetryMessages.inputChangedAfterWriting(pending));
     }
     RunIdentity identity = pending.identity();

@@ -22,8 +22,8 @@ import java.util.function.Predicate;
 /**
  * Lets a retry keep the programs that had completed in its run, although later runs have had their
  * names since. It restores each one's record from its {@link RunReceipt}, without its output, and
- * {@link RetryRules} then decide as for any retry. That replaces the later runs' records, so it is
- * done only if the whole retry can then go on.
+ * {@link RetryRules} then decide as for any retry. That would replace the later runs' records, so
+ * it is done only if the whole retry can then go on, and {@link LaterOutputs} has the last word.
  */
 final class LateRetry {
   /**
@@ -59,7 +59,11 @@ final class LateRetry {
   }
 
   private boolean mayRestore(SubmittedJob job) {
-    if (RetryTable.rowOf(job, all) != RetryTable.SUPERSEDED) {
+    RetryTable row = RetryTable.rowOf(job, all);
+    if (row == RetryTable.UNRECORDED) {
+      return isDone(job) && all.night().runId() != null && job.earlier().state().finished();
+    }
+    if (row != RetryTable.SUPERSEDED) {
       return false;
     }
     JobRecord later = job.earlier();
@@ -75,12 +79,11 @@ final class LateRetry {
     }
     EarlierRun run = runOf(job);
     boolean mayJustRun = run.writes().isEmpty() && (all.isRestartable(job) || job.isScript());
-    // A stopped script's record has its progress. Without a write, its output is all that a run
-    // made.
+    // A stopped script's record has its progress.
     boolean laterNeedsItsRecord =
-        later.hasCompleted()
-            ? later.program().writes().isEmpty() && !later.output().files().isEmpty()
-            : later.program().script() != null && !later.program().writes().isEmpty();
+        !later.hasCompleted()
+            && later.program().script() != null
+            && !later.program().writes().isEmpty();
     return !mayJustRun
         && !laterNeedsItsRecord
         && run.receipt() != null

@@ -60,10 +60,11 @@ final class NightSubmitter {
    * cancels the unfinished jobs of other nights that need a job which it runs again.
    *
    * @param lease under which its files were shipped, or null. It must still be held.
-   * @param replace whether to go ahead even if another night is in the way, or if another person
-   *     owns one of the names
+   * @param replace whether to go ahead even if another night is in the way, if another person owns
+   *     one of the names, or if a retry replaces a later run's outputs
    * @return false if another night is in the way
    * @throws UserError if the submission is refused as a whole
+   * @throws AlreadyComplete if it is a late retry that has nothing to run
    */
   boolean submit(Night night, Lease lease, boolean replace, RestartOptions restarts) {
     return documents.transactAndConfirm(
@@ -86,7 +87,7 @@ final class NightSubmitter {
           if (lease != null) {
             lease.guard(transaction);
           }
-          queue(transaction, night, restarts);
+          queue(transaction, night, restarts, replace);
           transaction.put(document, night);
           transaction.put(last, night.id());
           return true;
@@ -140,7 +141,8 @@ final class NightSubmitter {
     }
   }
 
-  private void queue(Transaction transaction, Night night, RestartOptions restarts) {
+  private void queue(
+      Transaction transaction, Night night, RestartOptions restarts, boolean replace) {
     List<JobRecord> before = journal.jobs();
     Set<String> upset = NightConflicts.upsetBy(night, before);
     List<String> names = night.jobs().stream().map(Job::name).toList();
@@ -201,10 +203,15 @@ final class NightSubmitter {
 
     var forgotten = new ForgottenRuns(journal.history(), documents);
     Set<String> ranLongAgo = night.runId() == null ? Set.of() : forgotten.programsOf(night.runId());
-    RetryRules.Outcome outcome =
-        new LateRetry(documents, new Submitted(night, restarts, jobs, ranLongAgo)).decide();
+    var all = new Submitted(night, restarts, jobs, ranLongAgo);
+    RetryRules.Outcome outcome = new LateRetry(documents, all).decide();
     Map<String, JobRecord> records = new HashMap<>(outcome.records());
-    restoreClocks(night, jobs, records);
+    List<AttemptTimes> attempts =
+        night.runId() == null || jobs.stream().allMatch(SubmittedJob::joins)
+            ? List.of()
+            : journal.history().attemptsAt(night.runId(), names);
+    LaterOutputs.protect(all, records, attempts, replace);
+    restoreClocks(night, jobs, records, attempts);
     ConnectedClocks.choose(night, restarts.clock(), jobs, records);
     for (int i = 0; i < names.size(); i++) {
       store.put(transaction, entries.get(i), records.get(names.get(i)));
@@ -234,7 +241,11 @@ final class NightSubmitter {
    * since, only the history still knows them. A job that the retry adds to the run gets its time
    * too.
    */
-  private void restoreClocks(Night night, List<SubmittedJob> jobs, Map<String, JobRecord> records) {
+  private static void restoreClocks(
+      Night night,
+      List<SubmittedJob> jobs,
+      Map<String, JobRecord> records,
+      List<AttemptTimes> attempts) {
     List<String> names =
         jobs.stream()
             .filter(job -> !job.joins())
@@ -242,11 +253,6 @@ final class NightSubmitter {
             .filter(name -> records.get(name).state() == JobRecord.State.QUEUED)
             .filter(name -> records.get(name).clockFor(night).isEmpty())
             .toList();
-    if (night.runId() == null || names.isEmpty()) {
-      return;
-    }
-    List<AttemptTimes> attempts =
-        journal.history().attemptsAt(night.runId(), List.copyOf(records.keySet()));
     for (String name : names) {
       List<AttemptTimes> own = attempts.stream().filter(it -> it.jobs().contains(name)).toList();
       if (own.isEmpty()) {

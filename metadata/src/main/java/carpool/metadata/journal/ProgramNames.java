@@ -1,7 +1,5 @@
 package carpool.metadata.journal;
 
-import static carpool.metadata.jobs.SparkSettings.APP_NAME;
-
 import carpool.link.Digest;
 import carpool.metadata.client.Documents;
 import carpool.metadata.common.Json;
@@ -11,11 +9,12 @@ import carpool.metadata.jobs.ApplicationSpec;
 import carpool.metadata.jobs.EarlierRun;
 import carpool.metadata.jobs.Job;
 import carpool.metadata.jobs.JobRecord;
+import carpool.metadata.jobs.RestartOptions;
 import carpool.metadata.jobs.RunIdentity;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Objects;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
@@ -58,8 +57,10 @@ public final class ProgramNames {
    *
    * @param program named without a number
    * @param runId null for new work
+   * @param options for the program under that name
    */
-  public Reservation reserve(Job program, String submitter, String runId, long nowMillis)
+  public Reservation reserve(
+      Job program, String submitter, String runId, RestartOptions options, long nowMillis)
       throws InterruptedException {
     // Two attempts that start together must not both find that they are the first.
     Subscription turn = runId == null ? () -> {} : awaitTurn(program.name(), runId);
@@ -77,10 +78,9 @@ public final class ProgramNames {
               : own.stream()
                   .filter(it -> knows(it, runId) || forgotten.contains(nameOf(it)))
                   .toList();
-      for (JobRecord record : withId) {
-        if (forgotten.contains(nameOf(record)) || hasAttempt(record, program, runId)) {
-          return new Reservation(nameOf(record), List.of(turn));
-        }
+      Optional<String> earlier = nameOfAttempt(withId, program, runId, options, forgotten);
+      if (earlier.isPresent()) {
+        return new Reservation(earlier.get(), List.of(turn));
       }
       List<String> claimed = journal.claimedNames();
       List<JobRecord> idle =
@@ -126,15 +126,54 @@ public final class ProgramNames {
         || earlierRuns(record, runId).findAny().isPresent();
   }
 
-  private boolean hasAttempt(JobRecord record, Job program, String runId) {
-    String arguments = ApplicationSpec.of(program).argumentsDigest();
-    Job latest = record.job();
-    if (latest.isProgram()
-        && record.identity().runIds().contains(runId)
-        && ApplicationSpec.of(latest).argumentsDigest().equals(arguments)) {
-      return Objects.equals(latest.settings().get(APP_NAME), program.settings().get(APP_NAME));
+  /**
+   * Looks at all the names that know the run id, since any of them may have another task's run.
+   * Empty if the program starts from its beginning, and a later run has its earlier name.
+   */
+  private Optional<String> nameOfAttempt(
+      List<JobRecord> withId,
+      Job program,
+      String runId,
+      RestartOptions options,
+      Set<String> forgotten) {
+    String task = EarlierRun.taskOf(program);
+    for (JobRecord record : withId) {
+      if (record.job().isProgram()
+          && record.identity().runIds().contains(runId)
+          && EarlierRun.taskOf(record.job()).equals(task)) {
+        return Optional.of(nameOf(record));
+      }
     }
-    return earlierRuns(record, runId).anyMatch(run -> run.arguments().equals(arguments));
+    // A run that is remembered without its task may be this one, and matters most if it wrote.
+    String arguments = ApplicationSpec.of(program).argumentsDigest();
+    Comparator<EarlierRun> byWeight =
+        Comparator.comparing((EarlierRun run) -> run.task() != null)
+            .thenComparing(run -> !run.writes().isEmpty())
+            .thenComparing(EarlierRun::completed);
+    var remembered =
+        withId.stream()
+            .flatMap(it -> earlierRuns(it, runId).map(run -> Map.entry(nameOf(it), run)))
+            .filter(it -> it.getValue().arguments().equals(arguments))
+            .filter(it -> it.getValue().task() == null || it.getValue().task().equals(task))
+            .max(Map.Entry.comparingByValue(byWeight));
+    return remembered.isPresent()
+        ? remembered
+            .filter(it -> !startsAnew(it.getValue(), program, options))
+            .map(Map.Entry::getKey)
+        : withId.stream().map(ProgramNames::nameOf).filter(forgotten::contains).findFirst();
+  }
+
+  /** Whether {@link RetryRules} would run the program again in a late retry of that run. */
+  private static boolean startsAnew(EarlierRun run, Job program, RestartOptions options) {
+    boolean isRestartable = options.restartable().contains(program.name());
+    boolean isScript = ApplicationSpec.of(program).form() == ApplicationSpec.Form.SQL;
+    return run.completed()
+        ? run.writes().isEmpty() && (isScript || isRestartable)
+        : options.forgetWrites() || isRestartable && !run.writes().mayBeIncomplete();
+  }
+
+  static boolean isNumbered(String name) {
+    return name.matches(".*@\\d+");
   }
 
   private Stream<EarlierRun> earlierRuns(JobRecord record, String runId) {

@@ -14,6 +14,7 @@ import carpool.metadata.jobs.WriteLog;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Collectors;
 
 /** What a user is told when {@link RetryRules} refuse a program. Each message says how to go on. */
 final class RetryMessages {
@@ -54,7 +55,9 @@ final class RetryMessages {
         .withWrites(none -> run.writes())
         .withScript(job.progressOf(run))
         .explain(
-            "it was not started, because an earlier attempt wrote and did not complete.",
+            run.writes().mayBeIncomplete()
+                ? "it was not started, because its record may be out of date."
+                : "it was not started, because an earlier attempt wrote and did not complete.",
             job.name(),
             Objects.requireNonNullElse(run.identity(), job.earlier().identity()));
   }
@@ -112,6 +115,35 @@ final class RetryMessages {
     return new UserError(
         "nothing was submitted, because an earlier retry has given %s the real time, and with --clock run other jobs would miss the rows that it stamps. Give --clock real, or %s."
             .formatted(name, remedy));
+  }
+
+  static AlreadyComplete alreadyComplete(List<SubmittedJob> jobs) {
+    return new AlreadyComplete(
+        "nothing was run, because all had completed under this run id. Their outputs are gone, since a later run has taken the place of %s."
+            .formatted(jobs.stream().map(SubmittedJob::name).collect(Collectors.joining(", "))));
+  }
+
+  static UserError wouldReplace(
+      List<SubmittedJob> jobs, Map<String, JobRecord> records, boolean runsNothing) {
+    String outputs =
+        jobs.stream()
+            .map(it -> "%s (run %s)".formatted(it.name(), it.earlier().identity().idForShell()))
+            .collect(Collectors.joining(", "));
+    String remedy =
+        ProgramNames.isNumbered(jobs.get(0).name())
+            ? "To run it as new work, which repeats its writes, give another --run-id."
+            : runsNothing
+                ? "Its own jobs had all completed, but their outputs are gone. There is nothing to run, so mark it as done in your scheduler, or give --replace."
+                : "Fetch what is still needed with `carpool get`, and retry with --replace.";
+    String refusals =
+        records.values().stream()
+            .filter(it -> it.program().refused())
+            .map(it -> "\n" + it.job().name() + ": " + it.error())
+            .sorted()
+            .collect(Collectors.joining());
+    return new UserError(
+        "nothing was submitted, because this retry would replace the output of a later run: %s. %s%s"
+            .formatted(outputs, remedy, refusals));
   }
 
   static UserError stillNeeded(String job, String dependent) {

@@ -4,6 +4,7 @@ import static carpool.metadata.journal.RetryTable.COMPLETE;
 import static carpool.metadata.journal.RetryTable.ROWS_REPLACED;
 import static carpool.metadata.journal.RetryTable.STOPPED;
 import static carpool.metadata.journal.RetryTable.SUPERSEDED;
+import static carpool.metadata.journal.RetryTable.UNRECORDED;
 import static carpool.metadata.journal.RetryTable.WITHOUT_ID;
 
 import carpool.metadata.catalog.CatalogWrites;
@@ -129,10 +130,13 @@ final class RetryRules {
       case COMPLETE ->
           !job.earlier().identity().ranInAnEarlierRelease()
               && (wroteNothing ? isRestartable || job.isScript() : isRestartable && undoesNothing);
+      // Another release may have described the same program in other words.
       case CHANGED ->
           wroteNothing
               ? isRestartable || job.isScript() || night.again()
-              : isRestartable && undoesNothing;
+              : isRestartable
+                  && undoesNothing
+                  && (night.again() || !job.earlier().identity().ranInAnEarlierRelease());
       case WITHOUT_ID ->
           night.again()
               || wroteNothing && !job.isSameCommand(all.options().parameters())
@@ -190,7 +194,7 @@ final class RetryRules {
   }
 
   private JobRecord refused(SubmittedJob job, RetryTable row, EarlierRun run) {
-    if (row == STOPPED || row == SUPERSEDED) {
+    if (row == STOPPED || row == UNRECORDED || row == SUPERSEDED) {
       return next.refused(job, run, RetryMessages.notStarted(job, run));
     }
     refusals.add(job, row, run);

@@ -17,6 +17,7 @@ enum RetryTable {
   NOTHING_WRITTEN(RUNS, RUNS, RUNS, REFUSES, "Has neither written nor completed"),
   STOPPED_SCRIPT(RESUMES, RESUMES, RUNS, REFUSES, "Is an SQL script that stopped halfway"),
   STOPPED(REFUSES, RUNS, RUNS, REFUSES, "Wrote, and did not complete"),
+  UNRECORDED(REFUSES, REFUSES, RUNS, KEEPS, "Was not complete in a backup that has been accepted"),
   COMPLETE(KEEPS, KEEPS, RUNS, KEEPS, "Is complete"),
   CHANGED(REFUSES, RUNS, RUNS, KEEPS, "Is complete, but has changed since"),
   ROWS_REPLACED(
@@ -79,6 +80,9 @@ enum RetryTable {
         return FORGOTTEN;
       }
       return night.runId() == null && job.hasCompleted() ? WITHOUT_ID : NOTHING_WRITTEN;
+    }
+    if (!run.completed() && run.writes().mayBeIncomplete()) {
+      return UNRECORDED;
     }
     if (!run.completed()) {
       // Without a run id, the next night's command could not be told from a retry.

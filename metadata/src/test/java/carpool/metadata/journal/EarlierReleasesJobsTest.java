@@ -98,6 +98,23 @@ class EarlierReleasesJobsTest extends OneKeeper {
     assertThat(afterRetryWhoseQueryGives("other bytes")).isEqualTo(FAILED);
   }
 
+  @Test
+  void norIsARestartableProgramOfTheLastTwoReleases() {
+    var nights = new SimulatedNights(pool);
+    Job sender = SimulatedNights.needing(billing, query);
+    var command = nights.run("old").restartable("billing");
+    command.submit(query, sender);
+    nights.complete(query, "rows");
+    nights.writeAndComplete(sender);
+    nights.ageByARelease(sender);
+
+    command.submit(query, sender);
+    nights.complete(query, "other bytes");
+
+    assertThat(nights.resolve(sender)).isEqualTo(FAILED);
+    assertThat(nights.record(sender).error()).contains("since the upgrade", "--done billing");
+  }
+
   private JobRecord.State afterRetryWhoseQueryGives(String rows) {
     var nights = new SimulatedNights(pool);
     Job sender = SimulatedNights.needing(billing, query);

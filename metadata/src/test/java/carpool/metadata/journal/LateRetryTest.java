@@ -30,18 +30,60 @@ class LateRetryTest extends OneKeeper {
   }
 
   @Test
-  void itKeepsItsCompleteProgramAndRunsTheRestAndSoDoesTuesdaysRetry() {
+  void itReplacesTuesdaysOutputsOnlyOnRequest() {
+    Job query = Samples.job("query", 10);
+    for (String day : List.of("monday", "tuesday")) {
+      nights.run(day).submit(query, billing);
+      nights.complete(query, day);
+      nights.writeAndComplete(billing);
+    }
+    List<JobRecord> tuesdays = pool.journal().jobs();
+
+    assertThatThrownBy(() -> nights.run("monday").submit(billing))
+        .hasMessageContainingAll("billing (run tuesday)", "nothing to run", "--replace");
+    assertThatThrownBy(() -> nights.run("monday").submit(query))
+        .hasMessageContainingAll("query (run tuesday)", "--replace");
+    assertThatThrownBy(() -> nights.run("monday").redo("billing").submit(billing))
+        .hasMessageContainingAll("billing (run tuesday)", "--replace");
+    assertThatThrownBy(() -> nights.run("monday").submit(query, edited(billing)))
+        .hasMessageContainingAll("billing (run tuesday)", "--replace", "--redo billing");
+
+    assertThat(pool.journal().jobs()).isEqualTo(tuesdays);
+    assertThat(nights.run("monday").replace().submit(query)).containsExactly(QUEUED);
+    nights.complete(query, "monday");
+    assertThat(nights.run("backfill").submit(query, billing)).containsOnly(QUEUED);
+  }
+
+  @Test
+  void itKeepsItsCompleteProgramAndRunsTheRestAndTuesdaysRetryThenRunsNothing() {
     failMondayAndRunTuesday();
 
-    assertThat(nights.run("monday").submit(billing, after)).containsExactly(COMPLETE, QUEUED);
+    assertThat(nights.run("monday").replace().submit(billing, after))
+        .containsExactly(COMPLETE, QUEUED);
     assertThatThrownBy(() -> nights.record(billing).completeOutput())
         .hasMessageContainingAll("replaced its output", "--redo billing");
     nights.writeAndComplete(after);
 
-    for (String day : List.of("monday", "tuesday", "monday", "tuesday")) {
-      assertThat(nights.run(day).submit(billing, after)).containsOnly(COMPLETE);
+    for (int round = 0; round < 2; round++) {
+      assertThat(nights.run("monday").submit(billing, after)).containsOnly(COMPLETE);
+      assertThatThrownBy(() -> nights.run("tuesday").submit(billing, after))
+          .hasMessageContainingAll("after (run monday)", "nothing to run");
     }
     assertThat(nights.run("wednesday").submit(billing, after)).containsOnly(QUEUED);
+  }
+
+  @Test
+  void withNothingToRunItLeavesTheRecordOfALaterRunThatFailed() {
+    nights.run("monday").submit(billing);
+    nights.writeAndComplete(billing);
+    nights.run("tuesday").submit(billing);
+    nights.fail(billing);
+    JobRecord tuesdays = nights.record(billing);
+
+    assertThatThrownBy(() -> nights.run("monday").submit(billing))
+        .isInstanceOf(AlreadyComplete.class);
+
+    assertThat(nights.record(billing)).isEqualTo(tuesdays);
   }
 
   @Test
@@ -50,7 +92,7 @@ class LateRetryTest extends OneKeeper {
     pool.catalog().commit(Samples.table("ledger", 1));
 
     assertIsInDoubt(billing, after);
-    assertThat(nights.run("monday").done("billing").submit(billing, after))
+    assertThat(nights.run("monday").replace().done("billing").submit(billing, after))
         .containsExactly(COMPLETE, QUEUED);
     nights.fail(after);
     assertThatThrownBy(() -> nights.run("monday").submit(billing, after))
@@ -77,7 +119,7 @@ class LateRetryTest extends OneKeeper {
     assertIsInDoubt(billing, reader);
 
     var save = new Write("write to", "file:/staging");
-    nights.run("monday").redo("billing").submit(billing, after);
+    nights.run("monday").replace().redo("billing").submit(billing, after);
     nights.write(billing);
     nights.update(billing, now -> now.withProgram(now.program().withWrites(it -> it.begin(save))));
     nights.complete(billing);
@@ -85,7 +127,7 @@ class LateRetryTest extends OneKeeper {
     nights.run("wednesday").submit(billing, after);
     List.of(billing, after).forEach(nights::writeAndComplete);
     assertIsInDoubt(billing, after);
-    assertThat(nights.run("monday").submit(billing)).containsExactly(COMPLETE);
+    assertThat(nights.run("monday").replace().submit(billing)).containsExactly(COMPLETE);
   }
 
   @Test
@@ -99,7 +141,7 @@ class LateRetryTest extends OneKeeper {
     }
 
     for (String rows : List.of("monday", "corrected")) {
-      nights.run("monday").restartable("billing").submit(query, writer);
+      nights.run("monday").replace().restartable("billing").submit(query, writer);
       nights.complete(query, rows);
       assertThat(nights.resolve(writer)).isEqualTo(rows.equals("monday") ? COMPLETE : FAILED);
     }
@@ -133,7 +175,7 @@ class LateRetryTest extends OneKeeper {
     }
 
     assertIsInDoubt(billing, after);
-    assertThat(nights.run("monday").done("billing").submit(billing, after))
+    assertThat(nights.run("monday").replace().done("billing").submit(billing, after))
         .containsExactly(COMPLETE, QUEUED);
   }
 

@@ -92,10 +92,11 @@ class RunIdTest extends OneKeeper {
     }
 
     for (String id : List.of("hour 0", "hour 0", "hour 38")) {
-      assertThat(nights.run(id).submit(billing, query)).containsExactly(COMPLETE, QUEUED);
+      assertThat(nights.run(id).replace().submit(billing, query)).containsExactly(COMPLETE, QUEUED);
       nights.complete(query);
     }
-    assertThat(nights.run("hour 39").submit(billing)).containsExactly(COMPLETE);
+    assertThatThrownBy(() -> nights.run("hour 39").submit(billing))
+        .isInstanceOf(AlreadyComplete.class);
     assertThat(nights.run("hour 40").submit(billing)).containsExactly(QUEUED);
   }
 
@@ -126,7 +127,8 @@ class RunIdTest extends OneKeeper {
     assertThatThrownBy(() -> nights.run("monday").restartable("billing").submit(billing))
         .hasMessageContainingAll("what billing wrote", "--redo billing");
     assertThat(nights.run("monday").submit(program("other"))).containsExactly(QUEUED);
-    assertThat(nights.run("monday").forgetWrites().submit(billing)).containsExactly(QUEUED);
+    assertThat(nights.run("monday").replace().forgetWrites().submit(billing))
+        .containsExactly(QUEUED);
     nights.writeAndComplete(billing);
     assertThat(nights.run("monday").submit(billing)).containsExactly(COMPLETE);
   }
@@ -143,7 +145,8 @@ class RunIdTest extends OneKeeper {
     nights.writeAndComplete(billing);
     assertThatThrownBy(() -> nights.run("monday").submit(billing))
         .hasMessageContaining("--forget-writes");
-    assertThat(nights.run("monday").forgetWrites().submit(billing)).containsExactly(QUEUED);
+    assertThat(nights.run("monday").replace().forgetWrites().submit(billing))
+        .containsExactly(QUEUED);
   }
 
   @Test
@@ -289,7 +292,8 @@ class RunIdTest extends OneKeeper {
     assertThatThrownBy(() -> nights.run("monday").restartable("billing").submit(edited(billing)))
         .hasMessageContaining("a later run has taken");
     assertThat(nights.record(billing)).isEqualTo(tuesday);
-    assertThat(nights.run("monday").forgetWrites().submit(edited(billing))).containsExactly(QUEUED);
+    assertThat(nights.run("monday").replace().forgetWrites().submit(edited(billing)))
+        .containsExactly(QUEUED);
   }
 
   @Test
@@ -300,8 +304,9 @@ class RunIdTest extends OneKeeper {
     }
 
     assertThatThrownBy(() -> nights.run("monday").submit(billing))
-        .hasMessageContainingAll("a later run has taken", "--restartable");
-    assertThat(nights.run("monday").restartable("billing").submit(billing)).containsExactly(QUEUED);
+        .hasMessageContainingAll("a later run", "nothing to run");
+    assertThat(nights.run("monday").replace().restartable("billing").submit(billing))
+        .containsExactly(QUEUED);
   }
 
   @Test
@@ -407,7 +412,7 @@ class RunIdTest extends OneKeeper {
     nights.writeAndComplete(billing);
     nights.writeAndComplete(after);
 
-    assertThat(nights.run("monday").submit(edited(billing), after, query))
+    assertThat(nights.run("monday").replace().submit(edited(billing), after, query))
         .containsExactly(FAILED, FAILED, QUEUED);
     nights.complete(query);
     assertThat(nights.run("tuesday").submit(billing, after)).containsOnly(COMPLETE);
@@ -457,7 +462,8 @@ class RunIdTest extends OneKeeper {
         .hasMessageContainingAll(
             "append to table ledger", "carpool run --run-id " + first, "as new work");
 
-    assertThat(nights.run(first).submit(billing, query)).containsExactly(COMPLETE, QUEUED);
+    assertThat(nights.run(first).replace().submit(billing, query))
+        .containsExactly(COMPLETE, QUEUED);
     nights.complete(query);
     assertThat(nights.run().submit(billing, query)).containsExactly(QUEUED, QUEUED);
   }
@@ -755,7 +761,7 @@ class RunIdTest extends OneKeeper {
   }
 
   private void assertRetryHas(Decisions.Clock clock) {
-    nights.run("monday").submit(query);
+    nights.run("monday").replace().submit(query);
     JobRecord retry = nights.record(query);
     assertThat(retry.decisions().clock()).isEqualTo(clock);
     assertThat(retry.identity().firstAttemptOf(pool.journal().lastNight().orElseThrow()))

@@ -6,6 +6,8 @@ import static carpool.metadata.Samples.files;
 import carpool.metadata.Pool;
 import carpool.metadata.Samples;
 import carpool.metadata.catalog.Catalog;
+import carpool.metadata.client.Documents;
+import carpool.metadata.common.Json;
 import carpool.metadata.jobs.ApplicationSpec;
 import carpool.metadata.jobs.ClockChoice;
 import carpool.metadata.jobs.Decisions;
@@ -13,12 +15,16 @@ import carpool.metadata.jobs.Job;
 import carpool.metadata.jobs.JobAssignment;
 import carpool.metadata.jobs.JobRecord;
 import carpool.metadata.jobs.JobRecord.State;
+import carpool.metadata.jobs.JobStore;
 import carpool.metadata.jobs.Night;
 import carpool.metadata.jobs.Output;
 import carpool.metadata.jobs.ProgramReads;
 import carpool.metadata.jobs.RestartOptions;
+import carpool.metadata.jobs.RunIdentity;
+import carpool.metadata.jobs.SparkSettings;
 import carpool.metadata.jobs.Verdict;
 import carpool.metadata.jobs.WriteLog.Write;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -34,10 +40,14 @@ public final class SimulatedNights {
   private final Journal journal;
   private final Catalog catalog;
   private final Attempt driver;
+  private final Documents documents;
+  private final JobStore store;
 
   public SimulatedNights(Pool pool) {
     journal = pool.journal();
     catalog = pool.catalog();
+    documents = pool.documents();
+    store = new JobStore(documents);
     driver = journal.takeOver(0);
   }
 
@@ -49,6 +59,12 @@ public final class SimulatedNights {
     return new ApplicationSpec(
             ApplicationSpec.Form.PYTHON, "p.py", List.of(arguments), "python", folder)
         .toJob(name, Map.of());
+  }
+
+  /** A command of {@code spark-sql --name}. */
+  public static Job sqlTask(String name) {
+    return new ApplicationSpec(ApplicationSpec.Form.SQL, "-e", List.of(), "", "/", "-- " + name)
+        .toJob("sql", Map.of(SparkSettings.APP_NAME, name));
   }
 
   public static Job edited(Job job) {
@@ -86,7 +102,7 @@ public final class SimulatedNights {
       return this;
     }
 
-    Command replace() {
+    public Command replace() {
       replace = true;
       return this;
     }
@@ -120,7 +136,7 @@ public final class SimulatedNights {
       return withVerdicts(false, values);
     }
 
-    Command done(String... values) {
+    public Command done(String... values) {
       return withVerdicts(true, values);
     }
 
@@ -209,6 +225,61 @@ public final class SimulatedNights {
   public void failThroughAFault(Job job) {
     update(
         job, now -> now.withState(State.FAILED).withProgram(now.program().withInterrupted(true)));
+  }
+
+  /** Gives the job's record the generation that releases 0.5.0 and 0.6.0 stored. */
+  public void ageByARelease(Job job) {
+    ObjectNode json = Json.MAPPER.valueToTree(record(job).identity());
+    RunIdentity old = Json.MAPPER.convertValue(json.put("generation", 1), RunIdentity.class);
+    documents.transact(
+        null,
+        transaction -> {
+          JobStore.Entry entry = store.read(job.name());
+          store.put(transaction, entry, entry.record().withIdentity(old));
+          return null;
+        });
+  }
+
+  /** What {@code up --accept-catalog} does to the jobs. */
+  public void acceptCatalog() {
+    journal.acceptance().accept(0, List.of(0));
+  }
+
+  /** As {@code spark-submit} does. Gives the job under the name that it has got. */
+  public Job sparkSubmit(Job program, String runId, boolean isRestartable, long nowMillis)
+      throws InterruptedException {
+    var options = new RestartOptions(isRestartable ? Set.of(program.name()) : Set.of(), false);
+    try (var reserved = journal.programNames().reserve(program, "ann", runId, options, nowMillis)) {
+      Job job = ApplicationSpec.of(program).toJob(reserved.name(), program.settings());
+      String id = UUID.randomUUID().toString();
+      var night =
+          new Night(
+              id,
+              List.of(job),
+              0,
+              true,
+              false,
+              nowMillis,
+              "",
+              0,
+              Map.of(),
+              false,
+              runId,
+              "ann",
+              true,
+              null);
+      journal.submit(
+          night,
+          null,
+          false,
+          new RestartOptions(isRestartable ? Set.of(job.name()) : Set.of(), false));
+      return job;
+    } finally {
+      // Claims are given up in the background.
+      while (!journal.claimedNames().isEmpty()) {
+        Thread.sleep(2);
+      }
+    }
   }
 
   /** What the leader does for a queued job whose needs are complete. */

@@ -4,11 +4,15 @@ import static carpool.metadata.jobs.JobRecord.State.CANCELLED;
 import static carpool.metadata.jobs.JobRecord.State.COMPLETE;
 import static carpool.metadata.jobs.JobRecord.State.QUEUED;
 import static carpool.metadata.journal.SimulatedNights.program;
+import static carpool.metadata.journal.SimulatedNights.sqlTask;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import carpool.metadata.OneKeeper;
 import carpool.metadata.jobs.Job;
+import carpool.metadata.jobs.JobRecord;
 import carpool.metadata.jobs.Night;
+import carpool.metadata.jobs.RestartOptions;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -58,9 +62,63 @@ class SparkSubmissionsTest extends OneKeeper {
     }
     assertThat(pool.journal().jobs()).hasSize(ProgramNames.MAX_KEPT_FOR_RETRIES);
 
-    Job retry = submit("ann", "night-0", "day 0");
-    assertThat(retry.name()).isEqualTo("main@1");
-    assertThat(nights.record(retry).state()).isEqualTo(COMPLETE);
+    List<JobRecord> before = pool.journal().jobs();
+    assertThatThrownBy(() -> submit("ann", "night-0", "day 0")).isInstanceOf(AlreadyComplete.class);
+    assertThat(pool.journal().jobs()).isEqualTo(before);
+  }
+
+  @Test
+  void aRetryIsNotTakenForAnotherTaskOfItsRunThatHasLostItsName() throws InterruptedException {
+    nights.complete(sparkSql("night-1", "check"));
+    Job load = sparkSql("night-1", "load");
+    nights.writeAndComplete(load);
+    for (int i = 1; i < ProgramNames.MAX_KEPT_FOR_RETRIES; i++) {
+      nights.complete(sparkSql("report-" + i, "report"));
+    }
+
+    assertThat(sparkSql("night-1", "load")).isEqualTo(load);
+    assertThat(nights.record(load).state()).isEqualTo(COMPLETE);
+
+    // It only prints, so it runs again, but leaves the run that has its earlier name alone.
+    JobRecord later = pool.journal().job("sql@1").orElseThrow();
+    assertThat(nights.record(sparkSql("night-1", "check")).state()).isEqualTo(QUEUED);
+    assertThat(pool.journal().job("sql@1")).contains(later);
+  }
+
+  @Test
+  void aSharedJobIsCancelledWhenTheLastOfItsClientsLeaves() throws InterruptedException {
+    for (int leaver = 0; leaver < 2; leaver++) {
+      Job job = submit("ann", "night-" + leaver, "shared");
+      Night first = pool.journal().lastNight().orElseThrow();
+      submit("ann", "night-" + leaver, "shared");
+      List<Night> both = List.of(first, pool.journal().lastNight().orElseThrow());
+      Night staying = both.get(1 - leaver);
+      try (var claim = pool.journal().claim(staying.id())) {
+        pool.journal().abandon(both.get(leaver));
+        var abandoned = new AbandonedNights(pool.journal());
+        for (long millis = 0; millis <= 2 * AbandonedNights.GRACE_MILLIS; millis += 5000) {
+          abandoned.look(pool.journal().jobs(), millis);
+        }
+        assertThat(nights.record(job).state()).isEqualTo(QUEUED);
+
+        pool.journal().abandon(staying);
+        assertThat(nights.record(job).state()).isEqualTo(CANCELLED);
+      }
+    }
+  }
+
+  @Test
+  void aRetryThatLeavesDoesNotCancelAJobThatNeedsNoClient() throws InterruptedException {
+    Job job = program("main@1", "detached");
+    nights.run("night-1").detached(true).submit(job);
+    submit("ann", "night-1", "detached");
+    pool.journal().abandon(pool.journal().lastNight().orElseThrow());
+    assertThat(nights.record(job).state()).isEqualTo(QUEUED);
+
+    nights.fail(job);
+    submit("ann", "night-1", "detached");
+    pool.journal().abandon(pool.journal().lastNight().orElseThrow());
+    assertThat(nights.record(job).state()).isEqualTo(CANCELLED);
   }
 
   @Test
@@ -90,10 +148,15 @@ class SparkSubmissionsTest extends OneKeeper {
         .containsExactly(QUEUED, CANCELLED, QUEUED);
   }
 
+  private Job sparkSql(String runId, String name) throws InterruptedException {
+    return nights.sparkSubmit(sqlTask(name), runId, false, ++nowMillis);
+  }
+
   private Job submit(String user, String runId, String argument) throws InterruptedException {
     var names = pool.journal().programNames();
     Job job;
-    try (var reserved = names.reserve(program("main", argument), user, runId, ++nowMillis)) {
+    try (var reserved =
+        names.reserve(program("main", argument), user, runId, RestartOptions.NONE, ++nowMillis)) {
       job = program(reserved.name(), argument);
       String id = UUID.randomUUID().toString();
       String effective = runId == null ? id : runId;

@@ -22,6 +22,7 @@ import carpool.metadata.jobs.Job;
 import carpool.metadata.jobs.JobRecord;
 import carpool.metadata.jobs.Night;
 import carpool.metadata.jobs.SparkSettings;
+import carpool.metadata.journal.AlreadyComplete;
 import carpool.metadata.spec.PoolSpec;
 import carpool.node.process.ParentCommand;
 import java.io.IOException;
@@ -107,6 +108,9 @@ public final class SparkSubmitCommand extends PoolCommand {
         }
       }
       return super.call();
+    } catch (AlreadyComplete done) {
+      System.err.println("carpool: " + done.getMessage());
+      return ExitCode.OK;
     } catch (UserError e) {
       // Any other status than 1 would pass for the program's own.
       System.err.println("carpool: " + inSparksWords(e.getMessage()));
@@ -148,7 +152,11 @@ public final class SparkSubmitCommand extends PoolCommand {
             pool.journal()
                 .programNames()
                 .reserve(
-                    job, Submitting.submitter(), request.runId(), System.currentTimeMillis())) {
+                    job,
+                    Submitting.submitter(),
+                    request.runId(),
+                    request.restartsOf(job.name()),
+                    System.currentTimeMillis())) {
       var named = new Job(reserved.name(), job.kind(), job.text(), job.settings(), List.of());
       var order =
           new NightOrder(

@@ -21,6 +21,7 @@ import carpool.metadata.common.Variable;
 import carpool.metadata.jobs.Job;
 import carpool.metadata.jobs.Night;
 import carpool.metadata.jobs.Preparation;
+import carpool.metadata.journal.AlreadyComplete;
 import carpool.metadata.metrics.StageReport;
 import java.io.IOException;
 import java.time.LocalDate;
@@ -85,7 +86,7 @@ final class Submitting {
   @Option(
       names = "--replace",
       description =
-          "Replace other jobs of the same names, even if their night is still running or another person submitted them.")
+          "Replace other jobs of the same names, even if their night is still running, another person submitted them, or this retries an earlier run.")
   private boolean replace;
 
   @Mixin private QueueOptions queueing = new QueueOptions();
@@ -155,7 +156,13 @@ final class Submitting {
       if (declared != ExitCode.OK) {
         return declared;
       }
-      Night night = submit(pool, ordered, progress);
+      Night night;
+      try {
+        night = submit(pool, ordered, progress);
+      } catch (AlreadyComplete done) {
+        progress.print(done.getMessage());
+        return ExitCode.OK;
+      }
       if (detach) {
         System.out.println(night.id());
         requireNoneRefused(pool, night);

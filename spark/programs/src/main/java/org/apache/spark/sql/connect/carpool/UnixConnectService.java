@@ -14,7 +14,7 @@ import org.apache.spark.connect.proto.ExecutePlanResponse;
 import org.apache.spark.connect.proto.ReattachExecuteRequest;
 import org.apache.spark.sql.classic.SparkSession;
 import org.apache.spark.sql.connect.config.Connect;
-import org.apache.spark.sql.connect.service.SessionKey;
+import org.apache.spark.sql.connect.service.ExecuteKey;
 import org.apache.spark.sql.connect.service.SparkConnectInterceptorRegistry;
 import org.apache.spark.sql.connect.service.SparkConnectService;
 import org.apache.spark.sql.connect.service.SparkConnectService$;
@@ -56,8 +56,9 @@ public final class UnixConnectService {
   }
 
   /**
-   * A client that is told that its session is unknown sends its statement again. Spark refuses that
-   * if the statement names the server that the client knew, but a session's first one names none.
+   * A client that is told that its statement is unknown sends it again. Spark refuses that if the
+   * statement names the server that the client knew, but those before a session's first answer name
+   * none. Another of the client's threads may have made the session here, so that proves nothing.
    */
   private static final class WithoutRepeats extends SparkConnectService {
     WithoutRepeats() {
@@ -67,10 +68,12 @@ public final class UnixConnectService {
     @Override
     public void reattachExecute(
         ReattachExecuteRequest request, StreamObserver<ExecutePlanResponse> responses) {
-      var key = new SessionKey(request.getUserContext().getUserId(), request.getSessionId());
-      var sessions = SparkConnectService$.MODULE$.sessionManager();
+      String user = request.getUserContext().getUserId();
+      var key = new ExecuteKey(user, request.getSessionId(), request.getOperationId());
+      var operations = SparkConnectService$.MODULE$.executionManager();
       if (request.hasClientObservedServerSideSessionId()
-          || sessions.getIsolatedSessionIfPresent(key).isDefined()) {
+          || operations.getExecuteHolder(key).isDefined()
+          || operations.getAbandonedTombstone(key).isDefined()) {
         super.reattachExecute(request, responses);
       } else {
         String message =
