@@ -36,6 +36,14 @@ A name has one record. So once Tuesday had run, Monday's retry could not keep it
 
 Tuesday's run may have overwritten what Monday's saved, and the job that needs it would then read the wrong day. Carpool can see that only in the pool's own tables. For a path, a lake or an output, it asks for `--done` or `--redo`, and leaves Tuesday's record alone until then.
 
-**Cost.** A late retry that goes on replaces the later run's outputs, also those of the programs that it only keeps. A receipt adds about 200 bytes to each remembered run (an estimate).
+**The later run's output.** Up to 0.6.0 a late retry replaced it unasked, [also when it ran nothing](bugs/repeated-command-of-an-earlier-night-destroys-a-later-output.md). `LaterOutputs` now judges the records that a submission is about to store:
+
+| The later run | The retry has something to run | It has nothing to run |
+|---|---|---|
+| Has an output | Refused until `--replace` | Refused too. Status 0 was built first, and taken back for the reason in the first row above |
+| Has none | Goes on | Stores nothing, and exits with 0 |
+| Has a name of `spark-submit` | Takes a free name | Stores nothing, and exits with 0. Nobody fetches by such a name |
+
+**Cost.** A late retry needs `--replace`, and so does one after a job of its night was run by hand without the id. A receipt adds about 200 bytes to each remembered run (an estimate).
 
 **Tests.** `VerdictsTest`, `LateRetryTest` and `RetriesTest`. `RetryHistoriesTest` is unchanged.
