@@ -118,6 +118,8 @@ Even a listed table is read in place in these cases, and the job's notes say why
 - It is not Iceberg, Delta Lake, Parquet or ORC, or it is a Hive table with buckets, or an encrypted Iceberg table.
 - It is the target of a `MERGE`, an `UPDATE` or a `DELETE`, or is read as a change feed, or with options other than those of time travel. An Iceberg target gets no note.
 - The query samples it, is not deterministic above it, or asks for its rows' files.
+- It is not an Iceberg table, a join or a subquery may choose its partitions, and an expression beneath that might throw.
+- [Another scan of it in the same statement](one-way-to-read-a-table.md) is read in place, or it is a source that Delta Lake's `MERGE` reads in several queries.
 - The query reads over 50,000 of its files or Hive partitions, or a subquery chooses a Hive table's partitions.
 - Most of it is rewritten each night, and it has over 1 MB.
 - The job cannot open one of its files.

@@ -61,6 +61,19 @@ class ObjectStoreTest {
   }
 
   @Test
+  void aSaveIsWholeWithEachCommitter() throws IOException {
+    Path marks = Files.createDirectories(pool.folder().root().resolve("marks"));
+    Object[] committers = {"magic", "directory", "partitioned", "manifest"};
+    Path program = PROGRAM.resolveSibling("lake/committers.py");
+
+    Outcome run = pool.carpool("run", program, "--", s3.root() + "/committed", marks, committers);
+
+    assertThat(run.succeeds().out().lines())
+        .hasSize(12)
+        .allMatch(line -> line.endsWith(" 2000 2000 True"));
+  }
+
+  @Test
   void aJobsTasksUseItsOwnCredentials() {
     String lines = s3.root() + "/own-settings";
     pool.carpool("run", PROGRAM, "--", "tasks", lines).succeeds();

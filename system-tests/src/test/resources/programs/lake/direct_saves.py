@@ -30,6 +30,19 @@ def one() -> None:
     rows.repartition("depot").write.parquet(folder)
 
 
+def one_replica() -> None:
+    jvm = spark._jvm
+    assert jvm
+    jvm.org.apache.hadoop.fs.Path(folder).getFileSystem(spark._jsc.hadoopConfiguration())
+    rows.write.option("dfs.replication", "1").parquet(folder)
+
+
+def reserved_names() -> None:
+    for name in "_stdout", "_SUCCESS":
+        rows.write.parquet(f"{folder}/{name}")
+    print("saved")
+
+
 def kill_executor() -> None:
     process = Path("/proc/self")
     while process.joinpath("comm").read_text().strip() != "java":
@@ -67,4 +80,4 @@ def killed() -> None:
     rows.withColumn("id", fatal_once("id")).write.parquet(folder)
 
 
-{"formats": formats, "one": one, "lost-task": lost_task, "killed": killed}[case]()
+{"formats": formats, "one": one, "one-replica": one_replica, "reserved-names": reserved_names, "lost-task": lost_task, "killed": killed}[case]()

@@ -37,6 +37,22 @@ def write(folder: str, mine: str, others: str) -> None:
     chmod(folder, "600")
 
 
+def save(folder: str, *ways: str) -> None:
+    """Each way is a format, or another thing that would make the pool keep the rows of a job without a principal."""
+    rows = spark.range(0, 1000, 1, 2).selectExpr("id % 100 AS parcel", "id", f"'{me}' AS owner")
+    for way in ways:
+        if way == "single":
+            rows.write.option("dfs.replication", "1").parquet(f"{folder}/{way}")
+        elif way == "concurrent":
+            spark.conf.set("spark.sql.maxConcurrentOutputFileWriters", 2)
+            rows.write.parquet(f"{folder}/{way}")
+            spark.conf.unset("spark.sql.maxConcurrentOutputFileWriters")
+        elif way == "temporary":
+            rows.write.parquet(f"file:{spark._jvm.System.getProperty('java.io.tmpdir')}/rows")  # type: ignore[union-attr]
+        else:
+            rows.write.format(way).option("rowTag", "row").save(f"{folder}/{way}")
+
+
 def chmod(folder: str, mode: str) -> None:
     for file in files_in(folder):
         files.setPermission(file.getPath(), hadoop.fs.permission.FsPermission(mode))

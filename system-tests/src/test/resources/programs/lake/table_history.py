@@ -25,6 +25,10 @@ sql, dice = spark.sql, random.Random(int(SEED))
 FIRST_ID = 2**32
 
 
+def copies_in(frame: DataFrame) -> int:
+    return int(frame._jdf.queryExecution().optimizedPlan().toString().count("StoredTable"))
+
+
 class History:
     """What both formats can do. The columns id and day stay, and the others come and go."""
 
@@ -66,15 +70,25 @@ class History:
         reader = spark.read if version is None else spark.read.option("versionAsOf", version)
         # The cache leaves a scan that is sampled to the format's own reader.
         cached, in_place = self.load(reader).where(condition), self.load(reader).where(condition).sample(1.0, seed=0)
-        both = cached.selectExpr("true", "*").union(in_place.selectExpr("false", "*"))
-        rows = both.collect()
-        ours, theirs = (sorted((row[1:] for row in rows if row[0] == side), key=str) for side in (True, False))
+        ours, theirs = (sorted(map(tuple, frame.collect()), key=str) for frame in (cached, in_place))
         if ours != theirs:
             sys.exit(f"after {step}, where {condition}, at version {version}: the cache gives {ours} and the reader {theirs}")
-        copies = both._jdf.queryExecution().optimizedPlan().toString().count("StoredTable")
-        if copies != 1 and ours:
+        copies = (copies_in(cached), copies_in(in_place))
+        if copies != (1, 0) and ours:
             sys.exit(f"after {step}, where {condition}, at version {version}: {copies} scans of the two read a copy")
         print(step, len(ours), flush=True)
+
+    def read_twice(self, step: str) -> None:
+        """Before any other query has copied what the step changed. Each scan reads a copy, or none does."""
+        is_seen = dice.random() < 0.5
+        inner = dice.choice([f"id <= (SELECT max(abs(id)) FROM {self.name})", f"id IN (SELECT id FROM {self.name})",
+                             f"EXISTS (SELECT 1 FROM {self.name} u WHERE u.id = t.id)", f"0 < (SELECT count(*) FROM {self.name} u WHERE u.id = t.id)"])
+        frame = sql(f"SELECT id{', uuid()' if is_seen else ''} FROM {self.name} t WHERE {inner}")
+        ours, copies = sorted(row.id for row in frame.collect()), copies_in(frame)
+        theirs = sorted(row.id for row in self.load(spark.read).sample(1.0, seed=0).collect())
+        if ours != theirs or (copies != 0 if is_seen else copies < 2):
+            sys.exit(f"after {step}, where {inner}: {copies} scans read a copy, and gave {ours}, where the reader gives {theirs}")
+        print("read twice", "in place" if is_seen else "from copies", flush=True)
 
     def run(self, changes: list[Callable[[], None]], version: Callable[[], int]) -> None:
         changes += [self.append, self.append, self.delete, self.merge, self.swap_names, self.drop_and_add_column]
@@ -87,6 +101,8 @@ class History:
                 self.compare(change.__name__, dice.choice(["day = 1", "day IS NULL", f"id > {FIRST_ID + 150} AND a < 30"]))
             elif kind == 1 and self.versions:
                 self.compare(change.__name__, "true", dice.choice(self.versions))
+            else:
+                self.read_twice(change.__name__)
             self.compare(change.__name__, "true")
 
 

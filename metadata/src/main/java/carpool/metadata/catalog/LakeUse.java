@@ -1,5 +1,7 @@
 package carpool.metadata.catalog;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -13,11 +15,16 @@ import java.util.stream.Stream;
  *
  * @param reads by different queries that shuffled its rows, the newest last
  * @param segmentsUsedAtMillis by the origin id of each segment of its copies
+ * @param dropped its copies that have left the catalog, and may still be on the disks
  */
 public record LakeUse(
-    long usedAtMillis, List<Read> reads, Map<String, Long> segmentsUsedAtMillis, Version version) {
+    long usedAtMillis,
+    List<Read> reads,
+    Map<String, Long> segmentsUsedAtMillis,
+    Version version,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Dropped> dropped) {
   public static final LakeUse NONE =
-      new LakeUse(0, List.of(), Map.of(), new Version(Map.of(), "", 0, 0, 0, 0));
+      new LakeUse(0, List.of(), Map.of(), new Version(Map.of(), "", 0, 0, 0, 0), List.of());
 
   private static final long HOUR_MILLIS = 3_600_000;
   private static final long READS_COUNT_FOR_MILLIS = 8 * 24 * HOUR_MILLIS;
@@ -56,6 +63,28 @@ public record LakeUse(
       double reads,
       double earlierReads) {}
 
+  /**
+   * @param runs those of the jobs that were unfinished at the drop
+   */
+  public record Dropped(long bytes, Set<String> runs) {
+    public boolean isKeptFor(Set<String> unfinishedRuns) {
+      return !Collections.disjoint(runs, unfinishedRuns);
+    }
+  }
+
+  public LakeUse {
+    dropped = dropped == null ? List.of() : List.copyOf(dropped);
+  }
+
+  /** Also forgets the earlier drops that the nodes no longer keep. */
+  public LakeUse withDropped(long bytes, Set<String> unfinishedRuns, long nowMillis) {
+    List<Dropped> kept =
+        Stream.concat(dropped.stream(), Stream.of(new Dropped(bytes, Set.copyOf(unfinishedRuns))))
+            .filter(it -> it.isKeptFor(unfinishedRuns))
+            .toList();
+    return new LakeUse(nowMillis, reads, segmentsUsedAtMillis, version, kept);
+  }
+
   public LakeUse withRead(Read read) {
     if (reads.stream().anyMatch(it -> it.query.equals(read.query))) {
       return this;
@@ -72,7 +101,7 @@ public record LakeUse(
             version.rewrites,
             version.reads + read.share,
             version.earlierReads);
-    return new LakeUse(read.atMillis, recent, segmentsUsedAtMillis, next);
+    return new LakeUse(read.atMillis, recent, segmentsUsedAtMillis, next, dropped);
   }
 
   /**
@@ -82,7 +111,7 @@ public record LakeUse(
     var times = new HashMap<>(segmentsUsedAtMillis);
     times.keySet().retainAll(stored);
     used.forEach(id -> times.put(id, nowMillis));
-    return new LakeUse(nowMillis, reads, times, version);
+    return new LakeUse(nowMillis, reads, times, version, dropped);
   }
 
   /**
@@ -112,7 +141,7 @@ public record LakeUse(
     } else {
       return this;
     }
-    return new LakeUse(nowMillis, reads, segmentsUsedAtMillis, next);
+    return new LakeUse(nowMillis, reads, segmentsUsedAtMillis, next, dropped);
   }
 
   /** Whether two queries or more have lately read as much in place as a copy would take. */

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -12,6 +13,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
+import java.util.regex.PatternSyntaxException;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -30,8 +32,12 @@ public record Redactor(List<String> secrets) implements Serializable {
   /** Hiding a shorter value everywhere would garble the text, and so reveal it. */
   private static final int MIN_SECRET_CHARS = 4;
 
+  /** Spark's setting by which a user names further secret settings. */
+  private static final String USERS_NAMES = "spark.redaction.regex";
+
   private static final String NAME =
       "(?i:secret|password|passwd|passphrase|(?<![a-z])pass|pwd|token|credentials?"
+          + "|(?<![a-z])sas(?![a-z])"
           + "|(?:access|account|api|private|secret)[._-]?key)(?![a-z])";
   private static final String VALUE = "(?:'([^']*)'|\"([^\"]*)\"|([^\\s;&'\"]+))";
   private static final Pattern SECRET_NAME = Pattern.compile(NAME);
@@ -42,6 +48,8 @@ public record Redactor(List<String> secrets) implements Serializable {
   private static final List<Pattern> WITHIN_TEXT =
       List.of(
           Pattern.compile(NAME + "=" + VALUE),
+          // The signature of Azure's shared access, or of a signed URL of S3 or Google.
+          Pattern.compile("(?i)(?:^|[?&]|x-amz-|x-goog-)sig(?:nature)?=" + VALUE),
           Pattern.compile("://[^/\\s:@]*:([^/\\s]+)@"),
           Pattern.compile("(?i)authorization: *\\w+ +" + VALUE));
 
@@ -83,18 +91,21 @@ public record Redactor(List<String> secrets) implements Serializable {
   /** For the passwords in a job's settings, arguments, variables and commands. */
   public static Redactor of(Job job) {
     List<String> found = new ArrayList<>();
+    Map<String, String> named = new HashMap<>(job.settings());
     job.settings().forEach((name, value) -> addNamed(name, value, found));
     // A record that is abridged has no text.
     if (job.isProgram() && !job.text().isEmpty()) {
       ApplicationSpec spec = ApplicationSpec.of(job);
       addArguments(spec.arguments(), found);
       spec.environment().forEach((name, value) -> addNamed(name, value, found));
+      named.putAll(spec.environment());
     } else if (job.kind().equals(Job.STREAM) && !job.text().isEmpty()) {
       StreamSpec spec = StreamSpec.of(job);
       Stream.of(spec.mapper(), spec.combiner(), spec.reducer())
           .filter(Objects::nonNull)
           .forEach(command -> found.addAll(ofCommand(command, spec.environment()).secrets));
     }
+    addChosen(named.remove(USERS_NAMES), named, found);
     return new Redactor(withEscapedForms(new Redactor(found).secrets));
   }
 
@@ -190,6 +201,17 @@ public record Redactor(List<String> secrets) implements Serializable {
       }
       addNamed(OPTION.matcher(before).matches() ? before : "", argument, found);
       before = argument;
+    }
+  }
+
+  private static void addChosen(String regex, Map<String, String> named, Collection<String> found) {
+    try {
+      Pattern chosen = Pattern.compile(Objects.requireNonNullElse(regex, "(?!)"));
+      named.entrySet().stream()
+          .filter(it -> chosen.matcher(it.getKey()).find())
+          .forEach(it -> it.getValue().lines().forEach(found::add));
+    } catch (PatternSyntaxException e) {
+      // Spark refuses it, and that refusal must still be shown.
     }
   }
 

@@ -9,10 +9,12 @@ import carpool.metadata.jobs.Job;
 import carpool.metadata.jobs.JobRecord;
 import carpool.metadata.jobs.NeededRun;
 import carpool.metadata.jobs.Output;
+import carpool.metadata.jobs.SparkSettings;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 
@@ -108,11 +110,14 @@ public final class JobInputs {
 
   /**
    * A program that no job needed may have saved its one result straight to a lake. A job that needs
-   * it only since then would find no table of that name, or a loaded one.
+   * it only since then would find no table of that name, or a loaded one. A principal's saves are
+   * never tables, so the jobs that need such a program read its files by their path.
    */
   public void requireOutputsInPool(Job job) {
     for (String name : job.needs().values()) {
-      if (journal.job(name).map(JobRecord::output).filter(Output::isOneSave).isPresent()) {
+      Optional<JobRecord> needed =
+          journal.job(name).filter(it -> !it.job().settings().containsKey(SparkSettings.PRINCIPAL));
+      if (needed.map(JobRecord::output).filter(Output::isOneSave).isPresent()) {
         throw new UserError(
             "%s, which it needs, ran when no job needed it, so the pool kept no copy of its rows: run the night with --again"
                 .formatted(name));

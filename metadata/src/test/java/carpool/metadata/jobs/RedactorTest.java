@@ -16,6 +16,8 @@ class RedactorTest {
         "--db-password=hunter2",
         "apiKey=hunter2",
         "--url jdbc:postgresql://db/x?user=ann&password=hunter2&ssl=true",
+        "abfss://lake@acme/x?sv=2024&sig=hunter2&sp=r",
+        "https://lake/x?X-Amz-Expires=60&X-Amz-Signature=hunter2",
         "https://ann:hunter2@example.com/x"
       })
   void aPasswordIsKnownAmongArgumentsAndInACommand(String words) {
@@ -26,6 +28,21 @@ class RedactorTest {
       assertThat(Redactor.of(job).redact("ann said hunter2!"))
           .isEqualTo("ann said " + Redactor.REDACTED + "!");
     }
+  }
+
+  @Test
+  void aSharedAccessSignatureAndWhatTheUserNamesAreSecretToo() {
+    Map<String, String> settings =
+        Map.of(
+            "spark.hadoop.fs.azure.sas.lake.acme.blob.core.windows.net", "sv=2024&sp=r",
+            "spark.kafka.SASL.mechanism", "PLAIN",
+            "spark.redaction.regex", "(?i)pin",
+            "spark.door.pin", "4711");
+
+    assertThat(
+            Redactor.of(new Job("a", Job.SQL, "", settings, List.of()))
+                .redact("sv=2024&sp=r PLAIN 4711"))
+        .isEqualTo(Redactor.REDACTED + " PLAIN " + Redactor.REDACTED);
   }
 
   @Test

@@ -117,6 +117,16 @@ class DirectSavesTest {
   }
 
   @Test
+  void aSaveMayHaveTheNameOfThePrintedText() {
+    run("named", "reserved-names", durable.resolve("named").root()).succeeds();
+
+    FileTree output = pool.get("named");
+    assertThat(output.root().resolve("_stdout")).hasContent("saved");
+    pool.oracle().assertAnswers(output.resolve("_stdout.2"), ROWS);
+    pool.oracle().assertAnswers(output.resolve("_SUCCESS.2"), ROWS);
+  }
+
+  @Test
   void hdfsIsTrustedOnlyWithTwoReplicas() throws IOException {
     try (var hdfs = new Hdfs(pool.folder().resolve("hdfs"), 2)) {
       String root = "hdfs://" + hdfs.address();
@@ -130,12 +140,25 @@ class DirectSavesTest {
       pool.carpool("get", "two", root + "/copy").succeeds();
       pool.oracle().assertAnswers(hdfs.parts("/copy", pool.folder().resolve("copy")), ROWS);
 
+      // The program has opened HDFS with two replicas by then.
+      run("one", "one-replica", root + "/one", "--conf=spark.hadoop.dfs.replication=2").succeeds();
+
+      Path marks = Files.createDirectories(pool.folder().root().resolve("marks"));
+      Object[] committing = {
+        PROGRAM.resolveSibling("committers.py"), "--", root, marks, "manifest"
+      };
+      Outcome committed = pool.carpool("run", "--conf=spark.hadoop.dfs.replication=2", committing);
+      assertThat(committed.succeeds().out().lines())
+          .hasSize(3)
+          .allMatch(line -> line.endsWith(" 2000 2000 True"));
+
       // The name node takes files with three replicas, but can give them only one.
       hdfs.stopDataNode();
       run("single", "one", root + "/single", "--conf=spark.hadoop.dfs.replication=3").succeeds();
       pool.oracle().assertAnswers(hdfs.parts("/single", pool.folder().resolve("single")), ROWS);
     }
     pool.oracle().assertAnswers(pool.get("single"), ROWS);
+    pool.oracle().assertAnswers(pool.get("one"), ROWS);
   }
 
   private Outcome run(String job, String program, Object folder, Object... options) {

@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import carpool.system.harness.Host;
 import carpool.system.harness.Outcome;
 import carpool.system.harness.TestPool;
+import java.io.File;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
@@ -99,6 +100,31 @@ class KerberosTest {
   }
 
   @Test
+  void noRowThatAUserSavesIsInThePoolEvenIfAnotherJobNeedsIt() {
+    String night =
+        """
+        jobs.payroll = { file = '%s', args = ['save', '/user/alice/pay', 'parquet'] }
+        jobs.check = { file = '%<s', args = ['read', '/user/alice/pay/parquet'], needs = ['payroll'] }
+        jobs.others = { file = '%<s', args = ['save', '/user/alice/more', 'xml', 'single', 'temporary'] }
+        """;
+    Path file = pool.folder().write("pay.toml", night.formatted(PROGRAM));
+
+    as("alice", "run", file).succeeds();
+    assertThat(pool.get("check").root().resolve("_stdout")).content().contains("alice 1000 10");
+
+    for (String job : List.of("payroll", "others")) {
+      as("bob", "get", job, pool.folder().root().resolve("bobs-" + job))
+          .failsSaying("Permission denied");
+    }
+    as("alice", "get", "others", pool.folder().root().resolve("alices")).succeeds();
+    pool.oracle()
+        .assertAnswers(
+            pool.folder().resolve("alices"), "SELECT count(*) FROM output", "SELECT 1000");
+    assertThat(pool.folder().resolve("alices").root().toFile().listFiles(File::isDirectory))
+        .isEmpty();
+  }
+
+  @Test
   void anExpiredTicketIsNamed() throws InterruptedException {
     Outcome.ofShell(
             "cd '%s' && KRB5_CONFIG=krb5.conf kinit -l 2s -c late.ticket -kt alice.keytab alice"
@@ -124,8 +150,12 @@ class KerberosTest {
         pool.folder().write(user + ".py", "exec(open('%s').read())\n".formatted(PROGRAM));
     List<Object> words = new ArrayList<>(List.of("run", "--run-id", System.nanoTime(), program));
     words.addAll(List.of(arguments));
+    return as(user, words.toArray());
+  }
+
+  private Outcome as(String user, Object... words) {
     String ticket = "KRB5CCNAME=" + lake.resolve(user + ".ticket");
     return pool.carpoolUnder(
-        List.of("env", ticket, "HADOOP_CONF_DIR=" + lake.resolve("conf")), words.toArray());
+        List.of("env", ticket, "HADOOP_CONF_DIR=" + lake.resolve("conf")), words);
   }
 }

@@ -145,6 +145,28 @@ class LakeCacheTest {
   }
 
   @Test
+  void aListedTableIsReadInPlaceIfAJoinSparesTheQueryRowsOnWhichItWouldFail() {
+    upstream(
+        """
+        CREATE TABLE events USING parquet PARTITIONED BY (day) AS VALUES ('n/a', 1), ('70', 2) t(code, day);
+        CREATE TABLE calendar USING parquet AS VALUES (1, 'old'), (2, 'new') t(day, era)
+        """);
+    String queries =
+        """
+        SELECT code FROM events JOIN calendar USING (day) WHERE era = 'new' AND CAST(code AS INT) > 50;
+        SELECT code FROM (SELECT code, day AS d FROM events WHERE CAST(code AS INT) > 50) JOIN calendar ON d = day WHERE era = 'new'
+        """;
+
+    assertThat(rowsOf(sql("--cache", "events", "-e", queries))).isEqualTo("70, 70");
+    assertThat(pool.tables()).isEmpty();
+
+    String harmless =
+        "SELECT code FROM events JOIN calendar USING (day) WHERE era = 'new' AND code > '5'";
+    assertThat(rowsOf(sql("--cache", "events", "-e", harmless))).isEqualTo("70");
+    assertThat(cachedRows()).isEqualTo(2);
+  }
+
+  @Test
   void aFrameThatIsUsedAgainReadsNoStaleCopy() {
     upstream(
         """

@@ -19,6 +19,8 @@ class TableFormatCacheTest {
   private static final Path PROGRAM =
       Host.ROOT.resolve("system-tests/src/test/resources/programs/lake/table_history.py");
 
+  private static final Path CASES = PROGRAM.resolveSibling("iceberg_cases.py");
+
   private final TestPool pool = new TestPool("table-format-cache");
 
   @BeforeAll
@@ -35,7 +37,13 @@ class TableFormatCacheTest {
   void iceberg() {
     Outcome run = history("iceberg", Iceberg.options("hadoop"), "ice.db.*");
 
-    assertThat(run.out()).contains("delete_by_value", "change_partitions", "expire");
+    assertThat(run.out())
+        .contains(
+            "delete_by_value",
+            "change_partitions",
+            "expire",
+            "twice in place",
+            "twice from copies");
     assertThat(run.err())
         .contains("ice.db.t was read in place, and not from the cache: the query samples");
   }
@@ -44,7 +52,44 @@ class TableFormatCacheTest {
   void delta() {
     Outcome run = history("delta", Delta.options(), pool.folder().root().resolve("delta/db/t"));
 
-    assertThat(run.out()).contains("merge", "swap_names", "expire");
+    assertThat(run.out()).contains("merge", "swap_names", "expire", "read twice");
+  }
+
+  @Test
+  void aStatementReadsATableInOneWayAndCountsAsOneUse() {
+    String merged = "merged [(37, False), (38, False), (39, True)]";
+
+    assertThat(run("read_twice", "twice").out().lines())
+        .containsExactly(merged, "heaviest [39] copies 2", "heaviest [39] copies 0", merged);
+  }
+
+  @Test
+  void noJobGetsTheDeletesThatAnotherHasReadWithANarrowerKey() {
+    run("delete_by_value", "widened");
+
+    assertThat(run("count", "widened").out()).isEqualTo("rows 300\n");
+    assertThat(run("widen", "widened").out()).isEqualTo("rows 300\n");
+  }
+
+  @Test
+  void aReferenceCommitsNothingToACatalogInADatabase() {
+    Path folder = pool.folder().root().resolve("in-database");
+    Object[] options = Iceberg.options("jdbc");
+    String database =
+        "--conf=spark.sql.catalog.ice.uri=jdbc:derby:%s/catalog;create=true".formatted(folder);
+    for (String step : List.of("call", "commit")) {
+      pool.carpool("run", "--name", step, options, database, CASES, "--", step, folder).succeeds();
+    }
+
+    pool.carpool("reference", "--run-code", "call", folder.resolve("of-call")).succeeds();
+    pool.carpool("reference", "--run-code", "commit", folder.resolve("of-commit"))
+        .failsSaying("through its library's own API");
+
+    assertThat(
+            pool.carpool("run", options, database, CASES, "--", "count_tidy", folder)
+                .succeeds()
+                .out())
+        .isEqualTo("rows 2\n");
   }
 
   @Test
@@ -69,6 +114,11 @@ class TableFormatCacheTest {
       assertThat(run.succeeds().out()).isEqualTo("3\n");
       assertThat(pool.report().figure("maps_run") > tasksOfAReplay).isEqualTo(noteBytes > 1);
     }
+  }
+
+  private Outcome run(String step, String warehouse) {
+    Path folder = pool.folder().root().resolve(warehouse);
+    return pool.carpool("run", Iceberg.options("hadoop"), CASES, "--", step, folder).succeeds();
   }
 
   private Outcome history(String format, Object[] options, Object listed) {

@@ -21,7 +21,7 @@ import org.apache.hadoop.security.UserGroupInformation
  *
  * @param onCall runs as a call begins, so that a watcher can tell a long commit from one that hangs
  */
-private[spark] final class CommitFiles(fileSystem: FileSystem, onCall: () => Unit = () => ()) {
+final class CommitFiles(fileSystem: FileSystem, onCall: () => Unit = () => ()) {
   import CommitFiles._
 
   val fs: FileSystem = fileSystem match {
@@ -55,22 +55,31 @@ private[spark] final class CommitFiles(fileSystem: FileSystem, onCall: () => Uni
         else
           Using
             .resource(Files.list(directory))(_.iterator.asScala.toVector)
-            .map(file => Entry(s"${file.getFileName}", !Files.isDirectory(file)))
+            .map(it => Entry(s"${it.getFileName}", !Files.isDirectory(it))(() => Files.size(it)))
       catch { case e: IOException if isMissing(e, directory) => Nil }
     case None =>
       try
         fs.listStatus(folder)
           .toSeq
           .filter(_.getPath.depth > folder.depth)
-          .map(status => Entry(status.getPath.getName, status.isFile))
+          .map(status => Entry(status.getPath.getName, status.isFile)(() => status.getLen))
       catch { case _: FileNotFoundException => Nil }
   }).sortBy(_.name)
 
   /** The files below a folder, relative to it, without those in Carpool's hidden folders. */
-  def filesIn(folder: Path): Iterator[String] =
+  def filesIn(folder: Path): Iterator[String] = entriesIn(folder).map(_._1)
+
+  /** The lengths of [[filesIn]] a folder that no longer changes. */
+  def lengthsIn(folder: Path): Map[String, Long] =
+    entriesIn(folder).map { case (path, file) => path -> file.length() }.toMap
+
+  private def entriesIn(folder: Path): Iterator[(String, Entry)] =
     list(folder).iterator.filterNot(_.isHiddenFolder).flatMap { entry =>
-      if (entry.isFile) Iterator(entry.name)
-      else filesIn(below(folder, entry.name)).map(name => s"${entry.name}/$name")
+      if (entry.isFile) Iterator(entry.name -> entry)
+      else
+        entriesIn(below(folder, entry.name)).map { case (path, file) =>
+          s"${entry.name}/$path" -> file
+        }
     }
 
   def isFolder(path: Path): Boolean =
@@ -162,7 +171,7 @@ private[spark] final class CommitFiles(fileSystem: FileSystem, onCall: () => Uni
   }
 }
 
-private[spark] object CommitFiles {
+object CommitFiles {
 
   /** Begins the name of every folder that a write needs for itself. */
   val HiddenPrefix = ".carpool-"
@@ -170,7 +179,7 @@ private[spark] object CommitFiles {
   private val AtomicSchemes = Set("file", "hdfs", "webhdfs", "swebhdfs")
   private val StickyBit = 1 << 9
 
-  final case class Entry(name: String, isFile: Boolean) {
+  final case class Entry(name: String, isFile: Boolean)(val length: () => Long) {
     def isHiddenFolder: Boolean = !isFile && name.startsWith(HiddenPrefix)
   }
 

@@ -38,7 +38,7 @@ final class DigestingFileSystem extends FileSystem {
       progress: Progressable
   ): FSDataOutputStream = {
     val file = fileAt(path)
-    val copies = file.fs.getDefaultReplication(file.path)
+    val copies = file.replicas.getOrElse(file.fs.getDefaultReplication(file.path))
     val out = file.fs.create(file.path, overwrite, bufferBytes, copies, blockBytes)
     new FSDataOutputStream(new Digesting(out, file), null)
   }
@@ -61,7 +61,8 @@ object DigestingFileSystem {
   private val files = TrieMap.empty[String, File]
 
   /** A file that one thread is about to write through its [[alias]]. Close it to forget it. */
-  final class File(val fs: FileSystem, val path: Path) extends AutoCloseable {
+  final class File(val fs: FileSystem, val path: Path, val replicas: Option[Short])
+      extends AutoCloseable {
     private val id = s"${UUID.randomUUID}"
     private[DigestingFileSystem] val hasher = Digest.hasher()
     private[DigestingFileSystem] var count = 0L

@@ -7,6 +7,7 @@ import java.util.{Collections, WeakHashMap}
 import scala.collection.mutable
 import scala.util.Try
 
+import carpool.metadata.common.UserError
 import carpool.metadata.jobs.WriteLog.Write
 import carpool.spark.patch.{BytecodePatch, Interception}
 import carpool.spark.patch.Interception.Call
@@ -23,6 +24,15 @@ object HadoopWrites {
 
   /** Delta Lake's own API commits there outside any command that we record. */
   private val DeltaLog = "/_delta_log/"
+
+  /** The libraries that write a file through Hadoop, and then name it in a service or a database. */
+  private val CatalogClients = Seq(
+    "io.delta.storage.BaseExternalLogStore",
+    "io.delta.storage.commit.",
+    "org.apache.hudi.",
+    "org.apache.iceberg.",
+    "org.apache.paimon."
+  )
 
   private val Self = getClass.getName.stripSuffix("$")
   private val isObserved = ThreadLocal.withInitial[Boolean](() => true)
@@ -44,6 +54,7 @@ object HadoopWrites {
     Interception.change(BytecodePatch.StreamBytes)(_.insertBefore(s"$Self.beforeBytes();"))
     SyncOnClose.onHdfs
     RddSaves.install()
+    ProcedureCalls.install()
     UnfinishedSaves.install()
   }
 
@@ -124,7 +135,16 @@ object HadoopWrites {
   private def skip(method: Method): AnyRef =
     if (method.getReturnType == classOf[Boolean]) java.lang.Boolean.TRUE
     else if (method.getReturnType == Void.TYPE) null
-    else new FSDataOutputStream(OutputStream.nullOutputStream, null)
+    else if (isForACatalog) {
+      throw new UserError(
+        "the program commits to a table through its library's own API. A reference or a replay " +
+          "stops there, since it writes no files, and the table's catalog might name them all the same"
+      )
+    } else new FSDataOutputStream(OutputStream.nullOutputStream, null)
+
+  private def isForACatalog: Boolean = StackWalker.getInstance.walk(
+    _.anyMatch(frame => CatalogClients.exists(frame.getClassName.startsWith))
+  )
 
   private def targetsOf(call: Call): Seq[Path] = {
     val named = call.arguments.collect { case path: Path => path }

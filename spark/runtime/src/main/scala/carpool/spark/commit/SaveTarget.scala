@@ -10,8 +10,9 @@ import scala.jdk.OptionConverters._
 import scala.util.{Try, Using}
 
 import carpool.metadata.common.Variable
+import org.apache.hadoop.conf.Configuration
 import org.apache.hadoop.fs.{BlockLocation, FileSystem, Path}
-import org.apache.hadoop.hdfs.client.HdfsDataOutputStream
+import org.apache.hadoop.hdfs.client.{HdfsClientConfigKeys, HdfsDataOutputStream}
 import org.apache.hadoop.net.NetUtils
 import org.apache.hadoop.security.UserGroupInformation
 
@@ -38,12 +39,33 @@ final class SaveTarget(
     !HadoopWrites.isPrivate(path) &&
       (localFile.nonEmpty || ObjectStores(scheme) || isHdfs && isTheTasksUser)
 
-  /** On HDFS it writes a hidden file to see, for a cluster may have fewer data nodes than replicas. */
-  def survivesANode(stagingPrefix: String): Boolean = localFile match {
+  /** On HDFS, those that a write with these settings asks for. */
+  def replicasWith(settings: Configuration): Option[Short] = Option.when(isHdfs) {
+    settings
+      .getInt(HdfsClientConfigKeys.DFS_REPLICATION_KEY, fs.getDefaultReplication(path))
+      .toShort
+  }
+
+  /**
+   * On HDFS it writes a hidden file to see, for a cluster may have fewer data nodes than replicas.
+   *
+   * @param replicas see [[replicasWith]]
+   * @param isReplaced whether the write may prepare its files beside the target, as an overwrite does
+   */
+  def survivesANode(
+      stagingPrefix: String,
+      replicas: Option[Short] = None,
+      isReplaced: Boolean = false
+  ): Boolean = localFile match {
     case Some(file) =>
       durableFolders.exists(folder => realPathOf(file).startsWith(realPathOf(folder)))
     case None =>
-      ObjectStores(scheme) || isHdfs && Try(replicasOfANewFile(stagingPrefix) > 1).getOrElse(false)
+      ObjectStores(scheme) || isHdfs && replicas.exists { asked =>
+        Try(
+          asked > 1 && replicasOfANewFile(stagingPrefix, asked) > 1 &&
+            !(isReplaced && fs.getFileStatus(existingAbove(path.getParent)).isErasureCoded)
+        ).getOrElse(false)
+      }
   }
 
   /** For a file that has been closed. A data node that fails leaves a write with fewer replicas. */
@@ -71,11 +93,13 @@ final class SaveTarget(
   private def blocks: Seq[BlockLocation] =
     fs.getFileBlockLocations(path, 0, Long.MaxValue).toSeq.filter(_.getLength > 0)
 
-  private def replicasOfANewFile(stagingPrefix: String): Int = HadoopWrites.unobserved {
-    val folder = Iterator.iterate(path)(_.getParent).find(fs.exists).get
-    val probe = CommitFiles.below(folder, stagingPrefix + CommitLock.randomId())
+  private def existingAbove(start: Path): Path =
+    Iterator.iterate(start)(_.getParent).find(fs.exists).get
+
+  private def replicasOfANewFile(stagingPrefix: String, asked: Short) = HadoopWrites.unobserved {
+    val probe = CommitFiles.below(existingAbove(path), stagingPrefix + CommitLock.randomId())
     try
-      Using.resource(fs.create(probe, false)) {
+      Using.resource(fs.create(probe, asked)) {
         // An erasure-coded file is not synced.
         case out: HdfsDataOutputStream if !fs.getFileStatus(probe).isErasureCoded =>
           out.write(0)

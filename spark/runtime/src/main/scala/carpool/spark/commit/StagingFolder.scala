@@ -70,14 +70,15 @@ final class StagingFolder(
    * When this returns, the files are on disk.
    *
    * @param expectedFiles how many data files the tasks have made, if that is known
+   * @param reported the lengths of the files in [[output]], as the tasks that wrote them gave them
    * @throws FileAlreadyExistsException if the target has appeared, and `ifExists` is `Fail`
    */
-  def commit(expectedFiles: Int = 0): Unit = {
+  def commit(expectedFiles: Int = 0, reported: Map[String, Long] = Map.empty): Unit = {
     HadoopWrites.unobserved {
-      requireIntact(output, expectedFiles = 0)
+      if (!files.exists(marker)) throw removedMeanwhile
       files.syncTree(output)
       val hold = acquire()
-      hold.showingLife(commitUnder(hold, expectedFiles))
+      hold.showingLife(commitUnder(hold, requireIntact(_, expectedFiles, reported)))
       Try(files.delete(base, root))
     }
     if (mayHaveChangedTarget) pending.confirm() else pending.withdraw()
@@ -111,14 +112,11 @@ final class StagingFolder(
     }
   }
 
-  private def commitUnder(
-      hold: CommitLock#Hold,
-      expectedFiles: Int
-  ): Unit = {
+  private def commitUnder(hold: CommitLock#Hold, check: Path => Unit): Unit = {
     val plan =
       try {
         pending.beginCommit()
-        Option.unless(isPreempted)(putInPlace(hold.folder, expectedFiles))
+        Option.unless(isPreempted)(putInPlace(hold.folder, check))
       } catch {
         case failure: Exception =>
           val wasInterrupted = Thread.interrupted() // A sync would fail.
@@ -138,10 +136,10 @@ final class StagingFolder(
     case _ => false
   }
 
-  private def putInPlace(folder: Path, expectedFiles: Int): CommitPlan = {
+  private def putInPlace(folder: Path, check: Path => Unit): CommitPlan = {
     val ready = below(folder, CommitPlan.NewFiles)
     files.move(base, output, ready)
-    requireIntact(ready, expectedFiles)
+    check(ready)
     val plan =
       new CommitPlanner(files, folder, target, replacesPartitions, awaitCommitsIn).plan(replaced)
     plan.store(below(root, CommitPlan.PlanFile))
@@ -150,15 +148,27 @@ final class StagingFolder(
     plan
   }
 
-  private def requireIntact(prepared: Path, expectedFiles: Int): Unit = {
-    def dataFiles = files.filesIn(prepared).filter(isDataFile)
-    if (!files.exists(marker) || dataFiles.take(expectedFiles).size < expectedFiles) {
-      throw new IOException(
-        s"nothing was saved to $target, because files that had been prepared in $root were " +
-          "removed meanwhile, perhaps by an overwrite. Run the write again."
-      )
+  private def requireIntact(prepared: Path, expectedFiles: Int, reported: Map[String, Long]) = {
+    val found =
+      if (expectedFiles == 0 && reported.isEmpty) Map.empty[String, Long]
+      else files.lengthsIn(prepared)
+    if (!files.exists(marker) || found.keys.count(isDataFile) < expectedFiles)
+      throw removedMeanwhile
+    for ((path, bytes) <- reported if isDataFile(path)) {
+      val length = found.getOrElse(path, throw removedMeanwhile)
+      if (length != bytes) {
+        throw new IOException(
+          s"nothing was saved to $target, because $path has $length bytes, and its task wrote " +
+            s"$bytes. Run the write again."
+        )
+      }
     }
   }
+
+  private def removedMeanwhile = new IOException(
+    s"nothing was saved to $target, because files that had been prepared in $root were " +
+      "removed meanwhile, perhaps by an overwrite. Run the write again."
+  )
 
   private def overtaken(cause: Exception) =
     new IOException(s"nothing was saved to $target: another write has overtaken this one", cause)

@@ -36,6 +36,14 @@ object KnownLibraries {
     .mkString("(", "|", """)([-_]\d[-_.\d]*(Final)?)?\.jar""")
     .r
 
+  /**
+   * The SQL settings that every query needs for that to hold. Iceberg would keep a delete file's rows in
+   * the executor, with the types of the query that first read them. After a key has been widened they
+   * would match no row.
+   */
+  val NeededSettings: Map[String, String] =
+    Map("spark.sql.iceberg.executor-cache.delete-files.enabled" -> "false")
+
   def haveJar(fileName: String): Boolean =
     Jar.matches(fileName) || ApplicationSpec.MLLIB_JAR.matcher(fileName).matches
 

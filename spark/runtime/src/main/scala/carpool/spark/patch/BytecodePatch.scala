@@ -195,6 +195,11 @@ object BytecodePatch {
     "The save of an RDD would go unrecorded, and would not be all or nothing."
   )
 
+  val ProcedureCall: BytecodePatch =
+    patchWhere(s"$Sql.catalyst.analysis.InvokeProcedures")(_.getName.endsWith("$$invoke"))(
+      "A CALL would go unrecorded, and the reference would run it with half of its writes left out."
+    )
+
   val DataSourcePaths: BytecodePatch =
     patch(s"$Sql.execution.datasources.DataSource$$", "checkAndGlobPathIfNecessary")(
       "A reader could list a folder in which a save has made only some of its renames."

@@ -7,6 +7,7 @@ import scala.jdk.CollectionConverters._
 import scala.util.{Random, Using}
 
 import carpool.metadata.common.{Names, UserError}
+import carpool.metadata.jobs.{Job, Night}
 import carpool.node.TwoNodes
 import carpool.spark.load.source.{ReaderRows, SlicedRows, Workers}
 import carpool.spark.load.{Loads, StoredColumn}
@@ -66,7 +67,7 @@ class CopyStoreTest {
       files = (1 to 400).filter(file => files.contains(file) != (dice.nextInt(30) == 0))
       val scan =
         new Lake(files, isWanted = _ < 200 && dice.nextInt(3) > 0, isCurrent = dice.nextBoolean())
-      val rows = rowsOf(store.copyOf(scan, isAsked = true).get)
+      val rows = rowsOf(copyOf(scan, isAsked = true).get)
       assertEquals(rows.distinct, rows)
       assertEquals(Nil, rowsIn(scan.chosen).diff(rows))
       assertEquals(Nil, rows.diff(rowsIn(files.filter(_ < 200))))
@@ -77,7 +78,7 @@ class CopyStoreTest {
     fill(new Lake(1 to 400))
     assertThrows(
       classOf[UserError],
-      () => store.copyOf(new Lake(1 to 400, closed = Set(2)), isAsked = true)
+      () => copyOf(new Lake(1 to 400, closed = Set(2)), isAsked = true)
     )
     // Nor is it given a chunk that it shares with the files that the job does want.
     assertEquals(Seq(1), fill(new Lake(1 to 400, isWanted = _ == 1, closed = Set(2))))
@@ -95,7 +96,7 @@ class CopyStoreTest {
   @Test def ofJobsThatWantTheSameFilesOneFills(): Unit = {
     val copies = Seq.fill(4)(
       CompletableFuture.supplyAsync(
-        () => store.copyOf(new Lake(1 to 5), isAsked = true),
+        () => copyOf(new Lake(1 to 5), isAsked = true),
         new Thread(_).start()
       )
     )
@@ -109,15 +110,43 @@ class CopyStoreTest {
     val oneCopyBytes = cached.head.chunks.asScala.map(it => it.bytes * it.holders.size).sum
     // Its estimate leaves room for one of the two.
     val third = large("c", ((64L << 20) - oneCopyBytes * 3 / 2) / 4)
-    assertThrows(classOf[UserError], () => store.copyOf(third, isAsked = false))
+    assertThrows(classOf[UserError], () => copyOf(third, isAsked = false))
     fill(third)
     assertEquals(Nil, fill(large("a")))
     assertEquals(Seq(1), fill(large("b")))
   }
 
+  @Test def anEvictedCopyCountsUntilTheJobsThatMayReadItHaveEnded(): Unit = {
+    fill(new Lake(Seq(1), "a"))
+    val oneCopyBytes = cached.head.chunks.asScala.map(it => it.bytes * it.holders.size).sum
+    val large = new Lake(Seq(1), "b", bytes = ((64L << 20) - oneCopyBytes / 2) / 4)
+    val job = new Job("long", Job.SQL, "SELECT 1")
+    nodes.pool.journal.submit(new Night("night", Seq(job).asJava, 0, true, false, 0))
+
+    assertThrows(classOf[UserError], () => copyOf(large, isAsked = true))
+    assertEquals(Nil, cached)
+
+    nodes.pool.journal.cancel(Seq("long").asJava)
+    assertEquals(Seq(1), fill(large))
+  }
+
+  @Test def theScansOfAStatementAllGetCopiesAlthoughOneIsOfAnEarlierVersion(): Unit = {
+    val scans =
+      Seq(new Lake(Seq(1, 2), isCurrent = false), new Lake(Seq(1, 3)), new Lake(Seq(1, 3)))
+    val copies = store.copiesOf(scans, isAsked = true).flatten
+    assertEquals(scans.map(it => rowsIn(it.chosen)), copies.map(rowsOf))
+    assertEquals(Seq(1, 3, 2), filled.asScala.toSeq)
+  }
+
+  @Test def noCopyOfRelease060IsFound(): Unit = {
+    val hashes = Seq("t", "n").map(Piece.hashOf(_).take(12)) :+ Piece.hashOf("t\nn\n")
+    val old = hashes.mkString(Names.LAKE_CACHE_PREFIX, "_", "")
+    assertTrue(CopyName("t", "n", "").hasOtherColumnsThan(old))
+  }
+
   @Test def aPartOfASegmentCanBeCutAgain(): Unit = {
     fill(new Lake(1 to 5))
-    val copy = store.copyOf(new Lake(1 to 5, isWanted = Set(3, 4)), isAsked = true).get
+    val copy = copyOf(new Lake(1 to 5, isWanted = Set(3, 4)), isAsked = true).get
     val (segment, digests) =
       (copy.snapshot.table.segments.get(0), copy.snapshot.chunks.map(_.digest).toSet)
     val remade = new ConcurrentLinkedQueue[Array[Byte]]
@@ -128,9 +157,11 @@ class CopyStoreTest {
   /** Checks the rows, and gives the files that had to be copied. */
   private def fill(scan: Lake): Seq[Int] = {
     filled.clear()
-    assertEquals(rowsIn(scan.chosen), store.copyOf(scan, isAsked = true).toSeq.flatMap(rowsOf))
+    assertEquals(rowsIn(scan.chosen), copyOf(scan, isAsked = true).toSeq.flatMap(rowsOf))
     filled.asScala.toSeq
   }
+
+  private def copyOf(scan: Lake, isAsked: Boolean) = store.copiesOf(Seq(scan), isAsked).head
 
   private def rowsOf(copy: CopyStore.Copy) = StoredColumn.first(nodes.pool, copy.snapshot)
 

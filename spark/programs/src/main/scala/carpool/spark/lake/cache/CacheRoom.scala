@@ -8,8 +8,14 @@ import scala.util.Using
 import carpool.metadata.Pool
 import carpool.metadata.catalog.{LakeUse, Segment, SegmentTrim, Table}
 import carpool.metadata.common.{Names, UserError}
+import carpool.metadata.jobs.ApplicationSpec
+import carpool.metadata.spec.StoredFile
 
-/** Keeps the cache within half of the pool's disks. The copies that were used longest ago go first. */
+/**
+ * Keeps the cache within half of the pool's disks. The copies that were used longest ago go first. The
+ * nodes keep a dropped copy until the jobs that were unfinished at the time have ended, and for so long
+ * it counts.
+ */
 private[cache] final class CacheRoom(pool: Pool) {
   import CacheRoom._
 
@@ -41,17 +47,51 @@ private[cache] final class CacheRoom(pool: Pool) {
       val othersBytes = pool.journal.claimedNames.asScala.distinct.collect {
         case claim @ FillClaim(bytes) if claim != ours => bytes.toLong
       }.sum
-      val fits = evictFor(bytes + othersBytes, isNeeded)
+      val isMadeRoom = evictFor(bytes + othersBytes, isNeeded)
+      val freeBytes = capacityBytes - storedSegments.map(_.bytes).sum - droppedBytes
+      val fits = isMadeRoom && bytes + othersBytes <= freeBytes
       if (fits) {
         fill
         evictFor(0, isNeeded) // A copy may turn out larger than its estimate.
       } else if (othersBytes == 0 || bytes > capacityBytes)
-        throw new UserError("the cache would take over half of the pool's disks")
+        throw new UserError(
+          "the cache would take over half of the pool's disks" +
+            (if (isMadeRoom) ", until the jobs that may read its dropped copies have ended" else "")
+        )
       fits
     }
   }
 
   private def capacityBytes: Long = pool.spec.nodes.asScala.map(_.diskBytes / 2).sum
+
+  /** A server is left out, since the nodes keep chunks for it only while a query runs. */
+  private def unfinishedRuns: java.util.Set[String] = pool.journal.jobs.asScala
+    .filterNot(it => it.state.finished || ApplicationSpec.isServer(it.job))
+    .map(it => Piece.hashOf(s"${it.job.name} ${it.firstNight}").take(RunChars))
+    .toSet
+    .asJava
+
+  private def droppedBytes: Long = {
+    val dropped = pool.lakeUses.all.values.asScala.flatMap(_.dropped.asScala)
+    lazy val runs = unfinishedRuns
+    dropped.filter(_.isKeptFor(runs)).map(_.bytes).sum
+  }
+
+  /** Runs `change`, and notes the bytes that it has taken out of the table. */
+  private def dropping(table: String)(change: => Unit): Unit = {
+    def chunks = pool.catalog.table(table).toScala.toSeq.flatMap(_.chunks.asScala)
+    val before = chunks
+    change
+    val left = chunks.map(_.digest).toSet
+    val bytes = bytesOf(before.filterNot(it => left(it.digest)))
+    if (bytes > 0) {
+      val runs = unfinishedRuns
+      pool.lakeUses.change(
+        CopyName.lakeTableOf(table),
+        _.withDropped(bytes, runs, System.currentTimeMillis)
+      )
+    }
+  }
 
   /** Returns false, with nothing dropped, if there cannot be so much room. */
   private def evictFor(bytes: Long, isNeeded: Stored => Boolean): Boolean = {
@@ -75,7 +115,7 @@ private[cache] final class CacheRoom(pool: Pool) {
   /** The copies of files that the table no longer has, or that were read with other columns. */
   private def dropSuperseded(scan: LakeScan, cover: Cover): Unit = {
     for (table <- cachedTables if scan.name.hasOtherColumnsThan(table.name))
-      pool.catalog.drop(table.name)
+      dropping(table.name)(pool.catalog.drop(table.name))
     val labels = scan.wanted.map(it => it.key -> it.label).toMap
     val serving = cover.stretches.flatMap(it => it.labels.map(it.segment.originId -> _)).toSet
     def isStale(label: String) =
@@ -88,10 +128,12 @@ private[cache] final class CacheRoom(pool: Pool) {
         val stale = Stretch.in(segment).filter(it => it.labels.exists(isStale) || isReplaced(it))
         Option.when(stale.nonEmpty)(Stretch.trimOf(segment, stale))
       }
-      pool.catalog.changeSegments(
-        table.name,
-        all => SegmentTrim.applyAll(table.withSegments(all), trims.asJava, it => it).segments
-      )
+      dropping(table.name) {
+        pool.catalog.changeSegments(
+          table.name,
+          all => SegmentTrim.applyAll(table.withSegments(all), trims.asJava, it => it).segments
+        )
+      }
     }
   }
 
@@ -112,7 +154,7 @@ private[cache] final class CacheRoom(pool: Pool) {
   }
 
   private def drop(segments: Seq[Stored]): Unit =
-    for ((name, ids) <- segments.groupMap(_.table)(_.segment.id)) {
+    for ((name, ids) <- segments.groupMap(_.table)(_.segment.id)) dropping(name) {
       pool.catalog.changeSegments(name, _.asScala.filterNot(it => ids.contains(it.id)).asJava)
       // A fill that commits just before this loses its segment, and fills again.
       if (pool.catalog.table(name).toScala.exists(_.segments.isEmpty)) pool.catalog.drop(name)
@@ -124,6 +166,7 @@ private object CacheRoom {
   /** With the bytes of the files, it gives an estimate of what their copies will take on the disks. */
   private val MaxCopies = 4
 
+  private val RunChars = 8
   private val MaxIdle = 32.days
   private val InUse = 2.days
 
@@ -131,6 +174,9 @@ private object CacheRoom {
   private val FillClaim = "fill-([0-9]+)-[0-9a-f]+".r
 
   private final case class Stored(table: String, segment: Segment, usedAtMillis: Long) {
-    def bytes: Long = segment.chunks.asScala.map(chunk => chunk.bytes * chunk.holders.size).sum
+    def bytes: Long = bytesOf(segment.chunks.asScala)
   }
+
+  private def bytesOf(chunks: Iterable[StoredFile]): Long =
+    chunks.iterator.map(chunk => chunk.bytes * chunk.holders.size).sum
 }

@@ -34,27 +34,32 @@ final class CopyStore(pool: Pool, poolDir: Path, hasExecutors: Boolean) {
   private[cache] def coverOf(scan: LakeScan): Cover = coverIn(tableOf(scan), scan)
 
   /**
-   * Blocks until the pool has all the scan's pieces. One job at a time fills a table, and the others
-   * wait for it.
+   * Blocks until the pool has all the pieces of a statement's scans of one table. Their copies are chosen
+   * from one version of the catalog, so that equal scans get the same chunks. One job at a time fills a
+   * table, and the others wait for it.
    *
    * @param isAsked whether the user has listed the table, which may then push out any other copy
-   * @return None if the pieces have no rows
-   * @throws UserError if one cannot be stored
+   * @return for each scan its copy, or None if its pieces have no rows
+   * @throws UserError if a piece cannot be stored
    */
-  private[cache] def copyOf(scan: LakeScan, isAsked: Boolean): Option[Copy] = {
-    openAll(scan.wanted)
-    @tailrec def complete(fillsLeft: Int): Option[Copy] = {
-      val table = tableOf(scan)
-      val cover = coverIn(table, scan)
-      if (cover.missing.isEmpty) table.flatMap(use(scan, _, cover))
-      else if (fillsLeft <= 0) throw new UserError("other jobs keep replacing its copies")
-      else if (fillUnlessClaimed(scan, isAsked)) complete(fillsLeft - 1)
-      else {
-        Thread.sleep(100 + Random.nextInt(200))
-        complete(fillsLeft)
+  private[cache] def copiesOf(scans: Seq[LakeScan], isAsked: Boolean): Seq[Option[Copy]] = {
+    scans.foreach(scan => openAll(scan.wanted))
+    @tailrec def complete(fillsLeft: Int): Seq[Option[Copy]] = {
+      val tables = scans.distinctBy(_.name).map(scan => scan.name -> tableOf(scan)).toMap
+      val covers = scans.map(scan => scan -> coverIn(tables(scan.name), scan))
+      // A fill of the current files drops the copies of earlier ones, so it comes first.
+      covers.filter(_._2.missing.nonEmpty).map(_._1).sortBy(!_.isCurrent).headOption match {
+        case None =>
+          covers.map { case (scan, cover) => tables(scan.name).flatMap(use(scan, _, cover)) }
+        case Some(_) if fillsLeft <= 0 =>
+          throw new UserError("other jobs keep replacing its copies")
+        case Some(scan) if fillUnlessClaimed(scan, isAsked) => complete(fillsLeft - 1)
+        case Some(_) =>
+          Thread.sleep(100 + Random.nextInt(200))
+          complete(fillsLeft)
       }
     }
-    complete(fillsLeft = 3)
+    complete(fillsLeft = 2 + scans.size)
   }
 
   private def tableOf(scan: LakeScan) = pool.catalog.table(scan.name.text).toScala

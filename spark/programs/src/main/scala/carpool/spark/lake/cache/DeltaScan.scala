@@ -131,6 +131,16 @@ private[cache] object DeltaScan {
   private val Unknown =
     "Delta Lake reads it in a way of its own, as it does for a MERGE into it or a change feed"
 
+  val MergeReadsTwice = "Delta Lake's MERGE reads it in several queries, which must agree"
+
+  /** Whether this thread plans a query of a `MERGE`, other than the one that stores its source for all. */
+  def isWithinAMerge: Boolean = {
+    def isCalledBy(test: StackWalker.StackFrame => Boolean) =
+      StackWalker.getInstance.walk(_.anyMatch(test(_)))
+    isCalledBy(_.getClassName == s"$Package.commands.MergeIntoCommand") &&
+    !isCalledBy(_.getMethodName == "prepareMergeSource")
+  }
+
   def isDelta(relation: HadoopFsRelation): Boolean =
     relation.fileFormat.getClass.getName.startsWith(Package)
 

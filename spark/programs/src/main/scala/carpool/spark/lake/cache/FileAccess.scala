@@ -10,6 +10,7 @@ import carpool.metadata.common.UserError
 import carpool.spark.hadoop.FileVersion
 import carpool.spark.load.source.Workers
 import org.apache.hadoop.conf.Configuration
+import org.apache.hadoop.fs.Options.OpenFileOptions._
 import org.apache.hadoop.fs.permission.FsAction
 import org.apache.hadoop.fs.{CommonConfigurationKeysPublic, FileSystem, LocalFileSystem, Path}
 import org.apache.hadoop.hdfs.protocol.HdfsFileStatus
@@ -101,8 +102,8 @@ private[cache] object FileAccess {
   val Changing = "its files have just changed"
 
   /**
-   * Opens the file with the job's credentials, and reads none of it. Asking HDFS for its status would
-   * need no right to read it.
+   * Opens the file with the job's credentials. Asking HDFS for its status would need no right to read
+   * it. An object store is asked for the file only at the first read, so there it reads one byte.
    *
    * @throws UserError unless it has that length
    */
@@ -110,7 +111,13 @@ private[cache] object FileAccess {
     val files = path.getFileSystem(conf)
     val status = files.getFileStatus(path)
     if (status.getLen != bytes) throw new UserError(Changing)
-    files.openFile(path).withFileStatus(status).build().get().close()
+    val isCheckedAtOpen = status.isInstanceOf[HdfsFileStatus] || files.isInstanceOf[LocalFileSystem]
+    val request = files.openFile(path).withFileStatus(status)
+    request.opt(FS_OPTION_OPENFILE_READ_POLICY, FS_OPTION_OPENFILE_READ_POLICY_RANDOM)
+    request.optLong("fs.s3a.readahead.range", 0)
+    Using.resource(request.build().get()) { in =>
+      if (bytes > 0 && !isCheckedAtOpen) in.readFully(0, new Array[Byte](1))
+    }
     FileVersion.of(files, status)
   }
 }

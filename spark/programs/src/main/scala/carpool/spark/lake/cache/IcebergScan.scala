@@ -121,6 +121,8 @@ private[cache] final class IcebergScan(
     case _ => AttributeSet.empty
   }
 
+  override def isPrunedInPlace: Boolean = false
+
   override def hadoopConf: Option[Configuration] = {
     val confs = files.map(it => confOf(it.input))
     confs.head.filter(_ => confs.forall(_.nonEmpty))

@@ -18,8 +18,6 @@ import org.apache.spark.sql.SparkSession
 import org.apache.spark.sql.catalyst.catalog.{CatalogTable, HiveTableRelation}
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.plans.logical._
-import org.apache.spark.sql.catalyst.trees.TreePattern.PLAN_EXPRESSION
-import org.apache.spark.sql.execution.command.DataWritingCommand
 import org.apache.spark.sql.execution.datasources.v2.DataSourceV2Relation
 import org.apache.spark.sql.execution.datasources.{HadoopFsRelation, LogicalRelation}
 
@@ -40,33 +38,22 @@ final class LakeCache(
 
   private val list = new CacheList(listed)
 
-  def substitute(session: SparkSession, plan: LogicalPlan): LogicalPlan = {
-    def visit(
-        operator: LogicalPlan,
-        above: List[LogicalPlan],
-        isInSubquery: Boolean
-    ): LogicalPlan = {
-      def read(leaf: LogicalPlan, path: List[LogicalPlan]) = {
-        val place = new ScanPlace(leaf, path)
-        // Spark has optimised a subquery by itself, but Delta plans its scans only with the whole query.
-        candidateOf(session, leaf, place)
-          .filter(_.isDelta || !isInSubquery)
-          .flatMap(cached(session, _, place))
+  /** A statement reads each table in one way, or two readings of it could give two sums of doubles. */
+  def substitute(session: SparkSession, plan: LogicalPlan): LogicalPlan = plan match {
+    case _: Subquery if StatementScans.areReplaced => plan
+    case subquery: Subquery =>
+      // Delta plans its scans only with the whole statement, and must find them then.
+      StatementScans.hide(subquery) { leaf =>
+        candidateOf(session, new ScanPlace(leaf, Nil))
+          .exists(it => !it.isDelta && (it.isListed || mayBeCopiedUnasked(it)))
       }
-      val withSubqueries =
-        operator.transformExpressionsWithPruning(_.containsPattern(PLAN_EXPRESSION)) {
-          case subquery: SubqueryExpression =>
-            subquery.withNewPlan(visit(subquery.plan, Nil, isInSubquery = true))
-        }
-      withSubqueries match {
-        case filter @ Filter(_, leaf: LeafNode) => read(leaf, filter :: above).getOrElse(filter)
-        case leaf: LeafNode => read(leaf, above).getOrElse(leaf)
-        // The relation under any other command, such as a DELETE, may be the one that it changes.
-        case command: Command if !isWrite(command) => command
-        case other => other.mapChildren(visit(_, other :: above, isInSubquery))
+    case statement =>
+      val candidates = StatementScans.in(statement).flatMap { found =>
+        candidateOf(session, found.place).filter(_.isDelta || !found.isPlanned)
       }
-    }
-    visit(plan, Nil, isInSubquery = false)
+      val byTable = candidates.groupBy(_.location)
+      val plans = candidates.map(_.location).distinct.flatMap(it => cached(session, byTable(it)))
+      StatementScans.replaced(session, statement, plans.flatten)
   }
 
   /** For when the program ends, since it may itself create a listed table. */
@@ -74,17 +61,18 @@ final class LakeCache(
     for (name <- list.missingIn(session))
       job.note(s"$name is listed for the cache, but there is no such table")
 
-  private def candidateOf(session: SparkSession, leaf: LogicalPlan, place: ScanPlace) = {
+  private def candidateOf(session: SparkSession, place: ScanPlace) = {
     def hasPath(root: Path) = list.hasPath(root, session.sessionState.newHadoopConf())
     def hasTable(table: CatalogTable) = list.hasName(table.identifier.nameParts)
     def other(title: String, isListed: Boolean) =
-      Candidate(leaf, title, isListed, () => false, () => throw new UserError(OtherFormat))
-    Some(leaf).filterNot(_.isStreaming).collect {
+      Candidate(place, title, title, isListed, () => false, () => throw new UserError(OtherFormat))
+    Some(place.scan).filterNot(_.isStreaming).collect {
       case scan @ LogicalRelation(files: HadoopFsRelation, _, table, _, _) =>
         val roots = files.location.rootPaths
         val isDelta = DeltaScan.isDelta(files)
         Candidate(
-          leaf,
+          place,
+          roots.mkString("\n"),
           table.fold(roots.mkString(", "))(_.qualifiedName),
           table.exists(hasTable) || roots.size == 1 && hasPath(roots.head),
           () =>
@@ -104,7 +92,8 @@ final class LakeCache(
           other(scan.name, name.exists(list.hasName) && !isBeingChanged(scan))
         else
           Candidate(
-            leaf,
+            place,
+            Try(IcebergScan.locationOf(scan)).getOrElse(scan.table.name),
             scan.table.name,
             name.exists(list.hasName) || Try(hasPath(new Path(IcebergScan.locationOf(scan))))
               .getOrElse(false),
@@ -114,49 +103,61 @@ final class LakeCache(
     }
   }
 
-  /** The plan that stands for the scan and its conditions, or None to read it in place. */
+  private def mayBeCopiedUnasked(table: Candidate): Boolean =
+    job.cachesUnlisted && Try(table.isLarge()).getOrElse(false)
+
+  /** The plans that stand for one table's scans and their conditions, or None to read it in place. */
   private def cached(
       session: SparkSession,
-      table: Candidate,
-      place: ScanPlace
-  ): Option[LogicalPlan] = {
-    def mayPay = job.cachesUnlisted && place.isShuffled && table.isLarge()
+      scans: Seq[Candidate]
+  ): Option[Seq[(ScanPlace, LogicalPlan)]] = {
+    val listed = scans.find(_.isListed)
+    val title = listed.getOrElse(scans.head).title
     def attempt(isAsked: Boolean) =
-      try fromCopy(session, table, place, isAsked)
+      try fromCopies(session, scans, isAsked)
       catch {
         case obstacle @ (NonFatal(_) | _: LinkageError) =>
           val reason = Option(obstacle.getMessage)
             .flatMap(_.linesIterator.nextOption())
             .getOrElse(s"$obstacle")
-          job.note(s"${table.title} was read in place, and not from the cache: $reason")
+          job.note(s"$title was read in place, and not from the cache: $reason")
           None
       }
-    if (!table.isListed && !Try(mayPay).getOrElse(false)) None
+    if (listed.isEmpty && !scans.exists(it => it.place.isShuffled && mayBeCopiedUnasked(it))) None
     else
       Internals.withSpareIds(session.sparkContext) {
-        if (table.isListed) attempt(isAsked = true) else job.asFirstDecided(table.title)(attempt)
+        if (listed.nonEmpty) attempt(isAsked = true) else job.asFirstDecided(title)(attempt)
       }
   }
 
-  private def fromCopy(
+  private def fromCopies(
       session: SparkSession,
-      table: Candidate,
-      place: ScanPlace,
+      candidates: Seq[Candidate],
       isAsked: Boolean
-  ): Option[LogicalPlan] = {
+  ): Option[Seq[(ScanPlace, LogicalPlan)]] = {
     def planned = {
-      if (place.isSeen) throw new UserError(SeesPlaces)
-      val scan = table.plan()
-      if (scan.wanted.size > MaxPieces)
-        throw new UserError(s"a scan has over $MaxPieces files or partitions")
-      scan
+      if (candidates.exists(_.place.isSeen)) throw new UserError(SeesPlaces)
+      if (DeltaScan.isWithinAMerge) throw new UserError(DeltaScan.MergeReadsTwice)
+      candidates.map(it => Reading(it.place, it.plan())).filter(_.scan.wanted.nonEmpty).map { it =>
+        if (it.scan.wanted.size > MaxPieces)
+          throw new UserError(s"a scan has over $MaxPieces files or partitions")
+        if (
+          it.scan.isPrunedInPlace && it.place
+            .mayFailUnlessPrunedBy(it.scan.prunedAtRunTimeBy, it.scan.leftToTest)
+        )
+          throw new UserError(
+            "a join chooses its partitions, and the query might fail on the others"
+          )
+        it
+      }
     }
     for {
       // Nobody expects a copy of every table that a query shuffles, so this is worth no note.
-      scan <- if (isAsked) Some(planned) else Try(planned).toOption
-      if scan.wanted.nonEmpty && isWorthCopying(scan, place, isAsked)
-      copy <- store.copyOf(scan, isAsked)
-    } yield {
+      readings <- if (isAsked) Some(planned) else Try(planned).toOption
+      if readings.nonEmpty && isWorthCopying(readings, isAsked)
+      copies = store.copiesOf(readings.map(_.scan), isAsked)
+      if copies.exists(_.nonEmpty)
+    } yield readings.zip(copies).collect { case (Reading(place, scan), Some(copy)) =>
       job.watch(
         Copied(
           copy.snapshot,
@@ -167,35 +168,41 @@ final class LakeCache(
           scan.currentVersion
         )
       )
-      val rows = StoredTable(copy.snapshot, table.leaf.output)
-      scan.leftToTest.reduceOption(And).fold[LogicalPlan](rows)(Filter(_, rows))
+      val rows = StoredTable(copy.snapshot, place.scan.output)
+      place -> scan.leftToTest.reduceOption(And).fold[LogicalPlan](rows)(Filter(_, rows))
     }
   }
 
-  /** Notes the read. It throws the reason if a copy would have been made but for that. */
-  private def isWorthCopying(scan: LakeScan, place: ScanPlace, isAsked: Boolean): Boolean = {
-    val bytes = scan.wanted.map(_.bytes).sum
-    (isAsked || bytes >= MinUnlistedBytes && !place.mayBePrunedBy(scan.prunedAtRunTimeBy)) && {
-      val cover = store.coverOf(scan)
+  /** Notes the statement as one read. It throws the reason if a copy would have been made but for that. */
+  private def isWorthCopying(readings: Seq[Reading], isAsked: Boolean): Boolean = {
+    val wanted = readings.flatMap(_.scan.wanted).distinctBy(_.key)
+    val bytes = wanted.map(_.bytes).sum
+    def mayBePruned = readings.exists(it => it.place.mayBePrunedBy(it.scan.prunedAtRunTimeBy))
+    (isAsked || bytes >= MinUnlistedBytes && !mayBePruned) && {
+      val missing = readings.flatMap(it => store.coverOf(it.scan).missing).distinctBy(_.key)
+      val missingBytes = missing.map(_.bytes).sum
+      val scan = readings.maxBy(it => (it.scan.isCurrent, it.bytes)).scan
       val nowMillis = System.currentTimeMillis
-      val read = Option.when(place.isShuffled) {
-        val query = Piece.hashOf(s"${job.run} ${place.outline}")
-        new LakeUse.Read(query, (bytes * place.share).round, place.share, nowMillis)
+      val shuffled = readings.filter(_.place.isShuffled)
+      val read = shuffled.maxByOption(it => it.bytes * it.place.share).map { largest =>
+        val query = Piece.hashOf(s"${job.run} ${shuffled.map(_.place.outline).mkString("\n")}")
+        val share = largest.place.share
+        new LakeUse.Read(query, (largest.bytes * share).round, share, nowMillis)
       }
-      val showsChanges = cover.missing.nonEmpty && scan.isCurrent && bytes >= MinWatchedBytes
+      val showsChanges = missing.nonEmpty && scan.isCurrent && bytes >= MinWatchedBytes
       val sample = scan.wanted
         .sortBy(_.key.reverse)
         .take(SampledPieces)
         .map(it => it.key -> Long.box(it.bytes))
         .toMap
       val use = store.noteUse(scan) { before =>
-        val isMostlyCopied = 2 * cover.missingBytes <= bytes
+        val isMostlyCopied = 2 * missingBytes <= bytes
         val seen =
           if (!showsChanges) before
           else before.withFiles(sample.asJava, scan.isGone(_), isMostlyCopied, job.run, nowMillis)
         read.fold(seen)(seen.withRead)
       }
-      cover.missing.isEmpty || (isAsked || use.paysFor(cover.missingBytes)) && {
+      missing.isEmpty || (isAsked || use.paysFor(missingBytes)) && {
         if (showsChanges && use.changesTooOften)
           throw new UserError(
             "most of it is rewritten each night, and too few queries read it in between"
@@ -203,7 +210,7 @@ final class LakeCache(
         for (
           reason <-
             if (isAsked) None
-            else access.whyRestricted(cover.missing.flatMap(_.paths), scan.hadoopConf)
+            else access.whyRestricted(missing.flatMap(_.paths), scan.hadoopConf)
         )
           throw new UserError(
             s"$reason. List it with --cache if every user of the pool may read it"
@@ -262,15 +269,25 @@ object LakeCache {
       currentVersion: () => Digest
   )
 
-  /** @param isLarge whether it may be cached unasked, by what is known without listing its files */
+  /**
+   * A scan that might read a copy.
+   *
+   * @param location is the same for all scans of one table
+   * @param isLarge whether it may be cached unasked, by what is known without listing its files
+   */
   private final case class Candidate(
-      leaf: LogicalPlan,
+      place: ScanPlace,
+      location: String,
       title: String,
       isListed: Boolean,
       isLarge: () => Boolean,
       plan: () => LakeScan,
       isDelta: Boolean = false
   )
+
+  private final case class Reading(place: ScanPlace, scan: LakeScan) {
+    def bytes: Long = scan.wanted.map(_.bytes).sum
+  }
 
   /** The catalog lists each, and every daemon holds the catalog in memory. */
   private[cache] val MaxPieces = 50000
@@ -293,9 +310,6 @@ object LakeCache {
     "sources\\.(commitProtocolClass|partitionOverwriteMode)|statistics|\\w+\\.compression)(\\..*)?").r
 
   def mayChangeRows(sqlSetting: String): Boolean = !NotOfReaders.matches(sqlSetting)
-
-  private def isWrite(command: Command) =
-    command.isInstanceOf[V2WriteCommand] || command.isInstanceOf[DataWritingCommand]
 
   private def isBeingChanged(scan: DataSourceV2Relation) =
     scan.table.getClass.getSimpleName == "RowLevelOperationTable"

@@ -46,6 +46,9 @@ private[cache] trait LakeScan {
   /** The columns by which Spark may skip files while a query runs, as for a join. */
   def prunedAtRunTimeBy: AttributeSet
 
+  /** Whether the pool skips those files too, if it reads the table in place. */
+  def isPrunedInPlace: Boolean = true
+
   /** The settings with which Hadoop opens the files, or None if another library does. */
   def hadoopConf: Option[Configuration]
 
@@ -118,7 +121,8 @@ private[cache] final case class CopyName(location: String, columns: String, read
   val lakeTable: String = Piece.hashOf(location).take(CopyName.HashChars)
 
   private val ofLocation = s"${Names.LAKE_CACHE_PREFIX}${lakeTable}_"
-  private val ofColumns = s"$ofLocation${Piece.hashOf(columns).take(CopyName.HashChars)}_"
+  private val ofColumns =
+    s"$ofLocation${Piece.hashOf(s"${CopyName.Generation} $columns").take(CopyName.HashChars)}_"
 
   val text: String = ofColumns + Piece.hashOf(s"$location\n$columns\n$reading")
 
@@ -128,6 +132,9 @@ private[cache] final case class CopyName(location: String, columns: String, read
 
 private[cache] object CopyName {
   private val HashChars = 12
+
+  /** Raise it when a fix makes earlier builds' copies unfit. A table's next fill then drops them. */
+  private val Generation = 2
 
   def lakeTableOf(text: String): String = text.stripPrefix(Names.LAKE_CACHE_PREFIX).take(HashChars)
 }

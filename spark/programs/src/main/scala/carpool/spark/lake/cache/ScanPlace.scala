@@ -1,11 +1,8 @@
 package carpool.spark.lake.cache
 
-import org.apache.spark.sql.catalyst.expressions.{
-  AttributeSet,
-  Expression,
-  PredicateHelper,
-  SubqueryExpression
-}
+import carpool.spark.expression.Total
+import org.apache.spark.sql.catalyst.expressions._
+import org.apache.spark.sql.catalyst.expressions.aggregate.{AggregateExpression, Count, Max, Min}
 import org.apache.spark.sql.catalyst.plans.logical._
 
 /**
@@ -13,7 +10,7 @@ import org.apache.spark.sql.catalyst.plans.logical._
  *
  * @param above the operators that its rows pass through, the nearest first
  */
-private[cache] final class ScanPlace(scan: LogicalPlan, above: List[LogicalPlan])
+private[cache] final class ScanPlace(val scan: LogicalPlan, above: List[LogicalPlan])
     extends PredicateHelper {
 
   /** Those of the filter that is right above it. */
@@ -45,11 +42,54 @@ private[cache] final class ScanPlace(scan: LogicalPlan, above: List[LogicalPlan]
   }
 
   /** Whether a join or a subquery might let Spark skip most files while the query runs. */
-  def mayBePrunedBy(columns: AttributeSet): Boolean = {
-    val tests = conditions.filter(SubqueryExpression.hasSubquery) ++
-      above.flatMap { case join: Join => join.condition; case _ => None }
-    tests.exists(_.references.intersect(columns).nonEmpty)
+  def mayBePrunedBy(columns: AttributeSet): Boolean = upToLastPruner(columns).nonEmpty
+
+  /**
+   * Whether the query might throw for a row of the files that Spark would skip in that way.
+   *
+   * @param tests those of its [[conditions]] that are evaluated for each row
+   */
+  def mayFailUnlessPrunedBy(columns: AttributeSet, tests: Seq[Expression]): Boolean = {
+    val operators = upToLastPruner(columns)
+    val others = if (conditions.isEmpty) operators else operators.drop(1)
+    operators.nonEmpty && !(tests ++ others.flatMap(_.expressions)).forall(cannotThrow)
   }
+
+  /** A subquery does not get the rows, but only the values that it is compared with. */
+  private def cannotThrow(expression: Expression): Boolean = expression match {
+    case _: InSubquery | _: SubqueryExpression => expression.children.forall(cannotThrow)
+    case _: AggregateExpression | _: Count | _: Min | _: Max =>
+      expression.children.forall(cannotThrow)
+    case other => Total.isListed(other) && other.children.forall(cannotThrow)
+  }
+
+  /** The operators up to the last one that may prune by these columns, whatever they are called there. */
+  private def upToLastPruner(columns: AttributeSet): List[LogicalPlan] = {
+    val carried = above.zip(scan :: above).scanLeft(columns) {
+      case (known, (union: Union, child)) =>
+        known ++ AttributeSet(union.output.zip(child.output).collect {
+          case (outer, inner) if known.contains(inner) => outer
+        })
+      case (known, (operator, _)) =>
+        known ++ AttributeSet(operator.expressions.collect {
+          case alias: Alias if alias.references.intersect(known).nonEmpty && isOfOneRow(alias) =>
+            alias.toAttribute
+        })
+    }
+    val last = above.zip(carried).lastIndexWhere { case (operator, known) =>
+      val tests = operator match {
+        case join: Join => join.condition.toSeq
+        case filter: Filter =>
+          splitConjunctivePredicates(filter.condition).filter(SubqueryExpression.hasSubquery)
+        case _ => Nil
+      }
+      tests.exists(_.references.intersect(known).nonEmpty)
+    }
+    above.take(last + 1)
+  }
+
+  private def isOfOneRow(value: Expression): Boolean =
+    !value.exists(it => it.isInstanceOf[AggregateExpression] || it.isInstanceOf[WindowExpression])
 
   /** The share of a row's bytes that the query uses, by its columns' types. */
   def share: Double = {

@@ -2,7 +2,7 @@ package carpool.spark.program.client
 
 import carpool.metadata.common.UserError
 import carpool.metadata.jobs.ApplicationSpec
-import carpool.spark.common.Settings
+import carpool.spark.common.{KnownLibraries, Settings}
 import carpool.spark.lake.{Metastore, NeededOutputs, TableWrites}
 import carpool.spark.operators.StableSortExec
 import carpool.spark.plan.StoredTable
@@ -141,6 +141,7 @@ private object Extensions {
   private def prepareToPlan(session: SparkSession, plan: LogicalPlan): LogicalPlan = {
     Application.current.settings.checkSession(key => session.conf.get(key, Settings.Sql(key)))
     ProgramSettings.SessionKeys.foreach(key => session.conf.set(key, Settings.Sql(key)))
+    KnownLibraries.NeededSettings.foreach { case (key, value) => session.conf.set(key, value) }
     val experimental = session.experimental
     if (!experimental.extraOptimizations.contains(PlanRules.AfterSparksOptimizer)) {
       experimental.extraOptimizations :+= PlanRules.AfterSparksOptimizer

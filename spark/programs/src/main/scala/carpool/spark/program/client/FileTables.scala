@@ -12,6 +12,7 @@ import carpool.metadata.common.{Names, UnavailableException, UserError}
 import carpool.metadata.jobs.ApplicationSpec
 import carpool.spark.hadoop.FileContents
 import carpool.spark.hadoop.FileContents.Content
+import carpool.spark.common.Settings
 import carpool.spark.lake.cache.LakeCache
 import carpool.spark.load.{ChunkRecipe, SourceSplits, TableLoad}
 import carpool.spark.load.source.{Source, Workers}
@@ -316,7 +317,7 @@ private final class FileTables(application: Application) extends PredicateHelper
         .foreach(application.tables.drop)
 
   private def nameOf(identity: Seq[Any], prefix: String = jobPrefix): String =
-    prefix + Digest.of(identity.mkString("\n").getBytes).hex
+    prefix + Digest.of((Settings.DataGeneration +: identity).mkString("\n").getBytes).hex
 
   /** @param place is the same for all versions of the same files */
   private def tableNamed(name: String, place: String, sc: SparkContext)(

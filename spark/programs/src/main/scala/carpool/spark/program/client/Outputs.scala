@@ -3,6 +3,7 @@ package carpool.spark.program.client
 import scala.collection.mutable
 import scala.util.Using
 
+import carpool.metadata.jobs.ApplicationSpec
 import carpool.spark.output.ParquetPart
 import carpool.spark.program.protocol.Request
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan
@@ -20,7 +21,7 @@ private final class Outputs(application: Application) {
     val plain = target.replaceAll("[^A-Za-z0-9_=-]", "_")
     val name = synchronized {
       val names = Iterator(plain) ++ Iterator.from(2).map(n => s"$plain.$n")
-      val fresh = names.find(!targetsByName.contains(_)).get
+      val fresh = names.find(it => !targetsByName.contains(it) && !Outputs.OwnNames(it)).get
       targetsByName(fresh) = target
       fresh
     }
@@ -65,6 +66,9 @@ private final class Outputs(application: Application) {
 }
 
 private object Outputs {
+
+  /** The files that `get` puts beside the writes' folders. No write's name begins with a dot. */
+  private val OwnNames = Set(ApplicationSpec.PRINTED, "_SUCCESS")
 
   /**
    * Plans a query whose rows are saved. It is an execution of its own, at whose end Spark hands out

@@ -12,6 +12,7 @@ import carpool.spark.commit.{CommitFiles, SaveTarget, StagingFolder, WriteRecord
 import carpool.spark.program.client.reads.Locally
 import carpool.spark.program.compat.{ListedFiles, ReferenceProtocol, StagedCommitProtocol}
 import carpool.spark.program.protocol.Request
+import carpool.spark.security.JobLogin
 import org.apache.hadoop.conf.Configuration
 import org.apache.hadoop.fs.{FileSystem, Path}
 import org.apache.spark.carpool.core.Internals
@@ -33,7 +34,7 @@ import org.apache.spark.sql.execution.datasources.text.TextFileFormat
  * If the target survives the loss of a node, the query's last tasks write to it, and the job's output
  * lists those files. Otherwise the rows are first published as parts of the output, and are delivered
  * from there: by tasks on the parts' holders, or by this process if only it can reach the target.
- * See journal/direct-saves.md.
+ * A principal's rows never stay in the output. See journal/direct-saves.md.
  */
 private final class PathSaves(application: Application, outputs: Outputs) {
   import application.{host, job, launch}
@@ -83,6 +84,14 @@ private final class PathSaves(application: Application, outputs: Outputs) {
     StagingFolder.settleEarlierWrites(recorder, fs, path)
     val target = new SaveTarget(fs, path)
 
+    val replicas = target.replicasWith(settings)
+    def isRepeatable = hasRepeatableBytes(session, write, settings)
+    def survives =
+      target.survivesANode(recorder.stagingPrefix, replicas, write.mode == SaveMode.Overwrite)
+    def listing(replicas: Option[Short]) = outputs.named(path.getName) {
+      list(session, write, _, path, settings, replicas.map(ListedFiles.withReplicas).toMap)
+    }
+
     if (isTaken(write, fs)) giveWay(write, path)
     else if (!target.isReachedByTasks)
       published(session, write, isDelivered = true) { parts =>
@@ -90,15 +99,28 @@ private final class PathSaves(application: Application, outputs: Outputs) {
         Locally(execute(session, write, parts.plan, options))
       }
     else if (ApplicationSpec.isServer(job)) fromQuery(session, write, Map.empty)
-    else if (
-      !launch.isNeeded && hasRepeatableBytes(session, write, settings) &&
-      target.survivesANode(recorder.stagingPrefix)
-    ) outputs.named(path.getName)(list(session, write, _, path, settings))
+    else if (isConfidential) {
+      if (isRepeatable) listing(replicas.filter(_ => survives))
+      else {
+        fromQuery(session, write, Map.empty)
+        noteUnlisted(path)
+      }
+    } else if (!launch.isNeeded && isRepeatable && survives) listing(replicas)
     else
       published(session, write, isDelivered = true) { parts =>
         execute(session, write, parts.planOnHolders(launch.segmentPrefix), Map.empty)
       }
   }
+
+  /** Every member can read a job's output, so the pool keeps no rows that a Kerberos principal saves. */
+  private def isConfidential: Boolean = JobLogin.current.nonEmpty
+
+  private def noteUnlisted(path: Path): Unit = host(
+    Request.Note(
+      s"its output lacks the save '${path.getName}', since the pool keeps no rows that a " +
+        "principal saves: read them from their path"
+    )
+  )
 
   /** Makes the same files as the job did, and changes nothing at the target. */
   private def replay(session: SparkSession, write: Write): Unit = {
@@ -106,7 +128,7 @@ private final class PathSaves(application: Application, outputs: Outputs) {
     val path = write.outputPath
     if (ForNewPaths(write.mode) && application.tables.replay.exists(_.wasTaken(s"$path")))
       giveWay(write, path)
-    else
+    else if (!isConfidential)
       outputs.named(path.getName) { name =>
         inputs.folder.filter(_ => inputs.saves(name)) match {
           case None =>
@@ -116,7 +138,7 @@ private final class PathSaves(application: Application, outputs: Outputs) {
             session.conf.set(StagedCommitProtocol.Key, classOf[ReferenceProtocol].getName)
             val elsewhere =
               write.copy(outputPath = folder, mode = SaveMode.Append, fileIndex = None)
-            list(session, elsewhere, name, folder, null)
+            list(session, elsewhere, name, folder, null, Map.empty)
         }
       }
   }
@@ -126,10 +148,11 @@ private final class PathSaves(application: Application, outputs: Outputs) {
       write: Write,
       name: String,
       folder: Path,
-      settings: Configuration
+      settings: Configuration,
+      options: Map[String, String]
   ): Unit = {
     var rows = 0L
-    val files = ListedFiles.of(option => rows = fromQuery(session, write, Map(option)))
+    val files = ListedFiles.of(option => rows = fromQuery(session, write, options + option))
     val save = new Save(name, s"$folder", files.sortBy(_.name).asJava, rows, false)
     host.uninterruptibly(Request.ListSave(Json.toBytes(save)))
     listed(name) = save -> settings
@@ -146,8 +169,12 @@ private final class PathSaves(application: Application, outputs: Outputs) {
 
   private def published(session: SparkSession, write: Write, isDelivered: Boolean = false)(
       deliver: Parts => Unit
-  ): Unit = outputs.named(write.outputPath.getName) {
-    outputs.publish(session, write.query, _, countsRows = !isDelivered, divides(write))(deliver)
+  ): Unit = outputs.named(write.outputPath.getName) { name =>
+    outputs.publish(session, write.query, name, countsRows = !isDelivered, divides(write))(deliver)
+    if (isDelivered && isConfidential) {
+      outputs.withdraw(name)
+      noteUnlisted(write.outputPath)
+    }
   }
 
   private def isTaken(write: Write, fs: FileSystem): Boolean = ForNewPaths(write.mode) && {

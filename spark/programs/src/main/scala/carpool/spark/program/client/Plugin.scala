@@ -10,7 +10,7 @@ import carpool.metadata.common.UserError
 import carpool.metadata.jobs.{ApplicationSpec, Job, Redactor, SparkSettings}
 import carpool.shuffle.worker.storage.Folders
 import carpool.spark.commit.WriteRecorder
-import carpool.spark.common.Settings
+import carpool.spark.common.{KnownLibraries, Settings}
 import carpool.spark.hadoop.RecordLimit
 import carpool.spark.program.compat.{PythonCalls, StagedCommitProtocol}
 import carpool.spark.program.report.{ActionListener, EventLog}
@@ -135,8 +135,7 @@ private object Plugin {
     )
     // A jar may set its JVM's zone, which Spark then takes: see JvmZone.
     val unset = Option.when(application.spec.form == ApplicationSpec.Form.JAR)(Settings.TimeZoneKey)
-    Settings.Sql -- unset ++ defaults ++ application.job.settings.asScala ++ fixedFor(
-      application.job
-    )
+    Settings.Sql -- unset ++ defaults ++ application.job.settings.asScala ++
+      KnownLibraries.NeededSettings ++ fixedFor(application.job)
   }
 }

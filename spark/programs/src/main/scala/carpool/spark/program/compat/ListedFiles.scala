@@ -23,7 +23,9 @@ private final class ListedFiles extends AutoCloseable {
       folder: Option[String],
       spec: FileNameSpec
   ): String = {
-    val digested = new DigestingFileSystem.File(file.getFileSystem(task.getConfiguration), file)
+    val settings = task.getConfiguration
+    val replicas = Option(settings.get(ListedFiles.ReplicasKey)).map(_.toShort)
+    val digested = new DigestingFileSystem.File(file.getFileSystem(settings), file, replicas)
     // Spark's name for it, without the random id of the write.
     val name = f"${spec.prefix}part-${task.getTaskAttemptID.getTaskID.getId}%05d${spec.suffix}"
     files :+= (folder.fold("")(_ + "/"), name, digested)
@@ -40,6 +42,7 @@ private final class ListedFiles extends AutoCloseable {
 
 object ListedFiles {
   private val Key = "carpool.save.list"
+  private val ReplicasKey = "carpool.save.replicas"
   private val lists = TrieMap.empty[String, Seq[Save.File]]
 
   /** Gives the files that a write has committed. `write` must add the option to the write's own. */
@@ -51,6 +54,15 @@ object ListedFiles {
       lists(id)
     } finally lists -= id
   }
+
+  /**
+   * The option of a write to HDFS that counts on so many replicas. Hadoop keeps each file system with
+   * the settings of its first use, so an executor's own number may be another.
+   */
+  def withReplicas(replicas: Short): (String, String) = ReplicasKey -> s"$replicas"
+
+  private[compat] def mustSurvive(job: JobContext): Boolean =
+    job.getConfiguration.get(ReplicasKey) != null
 
   private[compat] def areWanted(job: JobContext): Boolean = job.getConfiguration.get(Key) != null
 

@@ -96,9 +96,13 @@ final class StagedCommitProtocol(jobId: String, path: String, replacesPartitions
       val files = new CommitFiles(target.getFileSystem(job.getConfiguration))
       check(files.filesIn(staging.output).map(it => it.take(it.lastIndexOf('/'))).distinct.toSeq)
     }
-    try staging.commit(counted.map(_.files).sum)
+    val listedFiles = counted.flatMap(_.listed)
+    // A listed file was counted as it was written, which tells more than its length afterwards.
+    val lengths = counted.flatMap(it => ReportedAttemptsProtocol.lengthsIn(it.message)) ++
+      listedFiles.map(file => file.path -> file.bytes)
+    try staging.commit(counted.map(_.files).sum, lengths.toMap)
     catch { case _: FileAlreadyExistsException if isNew(job) => throw pathExists(target) }
-    ListedFiles.committed(job, counted.flatMap(_.listed))
+    ListedFiles.committed(job, listedFiles)
     elsewhere.foreach(_.remove())
   }
 
@@ -116,7 +120,7 @@ final class StagedCommitProtocol(jobId: String, path: String, replacesPartitions
 
   override def commitTask(task: TaskAttemptContext): TaskCommitMessage = {
     val written = filesOfTask.map(it => new SaveTarget(it.getFileSystem(task.getConfiguration), it))
-    if (listed.nonEmpty) written.foreach(_.awaitSecondReplica())
+    if (ListedFiles.mustSurvive(task)) written.foreach(_.awaitSecondReplica())
     val sentBytes = written.map(file => Try(file.bytesOnTheLink).getOrElse(0L)).sum
     val files = listed.toSeq.flatMap(_.result)
     endTask(task)

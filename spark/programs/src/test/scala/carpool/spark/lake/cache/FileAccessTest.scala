@@ -1,10 +1,11 @@
 package carpool.spark.lake.cache
 
+import java.net.URI
 import java.nio.file.attribute.PosixFilePermissions
-import java.nio.file.{Files, Path}
+import java.nio.file.{AccessDeniedException, Files, Path}
 
 import org.apache.hadoop.conf.Configuration
-import org.apache.hadoop.fs.{Path => LakePath}
+import org.apache.hadoop.fs.{FSDataInputStream, FSInputStream, Path => LakePath, RawLocalFileSystem}
 import org.junit.jupiter.api.Assertions._
 import org.junit.jupiter.api.Test
 import org.junit.jupiter.api.io.TempDir
@@ -28,6 +29,17 @@ class FileAccessTest {
     assertTrue(reasonWith("rwx-----x", "rw----r--", kerberos).get.contains("Kerberos"))
   }
 
+  @Test def aFileCountsAsOpenOnlyOnceTheStoreHasGivenAByteOfIt(@TempDir dir: Path): Unit = {
+    val file = Files.writeString(dir.resolve("part"), "rows")
+    val conf = new Configuration
+    conf.set("fs.refusing.impl", classOf[RefusingStore].getName)
+
+    assertThrows(
+      classOf[AccessDeniedException],
+      () => FileAccess.open(new LakePath(s"refusing:$file"), 4, conf)
+    )
+  }
+
   @Test def anObjectStoreMustBeOpenedWithThePoolsCredentials(@TempDir dir: Path): Unit = {
     val objects = Seq(new LakePath("s3a://lake/part"))
     def isRestricted(variables: Set[String], settings: (String, String)*) = {
@@ -42,4 +54,17 @@ class FileAccessTest {
     assertTrue(isRestricted(Set.empty, "fs.s3a.assumed.role.arn" -> "x"))
     assertTrue(new FileAccess(dir, Set.empty).whyRestricted(objects, None).nonEmpty)
   }
+}
+
+/** Like S3 for a user who may not use an object's key: it gives the status, and refuses the first read. */
+final class RefusingStore extends RawLocalFileSystem {
+  override def getUri: URI = URI.create("refusing:///")
+
+  override def open(path: LakePath, bufferBytes: Int): FSDataInputStream =
+    new FSDataInputStream(new FSInputStream {
+      override def read(): Int = throw new AccessDeniedException(s"$path")
+      override def seek(position: Long): Unit = ()
+      override def getPos: Long = 0
+      override def seekToNewSource(position: Long): Boolean = false
+    })
 }

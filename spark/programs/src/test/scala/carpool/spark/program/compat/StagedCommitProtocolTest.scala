@@ -1,8 +1,8 @@
 package carpool.spark.program.compat
 
-import java.nio.file.{Path => LocalPath}
+import java.nio.file.{Files, Path => LocalPath}
 
-import scala.util.Try
+import scala.util.{Try, Using}
 
 import carpool.metadata.jobs.{ProgramState, Redactor}
 import carpool.spark.commit.{SavedFolder, WriteRecorder}
@@ -48,6 +48,20 @@ class StagedCommitProtocolTest {
       assertEquals(expected, linesIn(dir.resolve(s"$mode")), s"$mode")
     }
 
+  @Test def aFileThatIsShorterThanItsTaskReportedFailsTheSave(@TempDir dir: LocalPath): Unit = {
+    WriteRecorder.current = Some(WriteRecorder.withoutJob("try"))
+    val cutShort = StagedCommitProtocol.checkedBy { _ =>
+      Using.resource(Files.walk(dir)) {
+        _.filter(it => s"${it.getFileName}".startsWith("part-")).forEach(Files.writeString(_, "ou"))
+      }
+    }
+
+    val failure = save(dir, SaveMode.Append, Map(cutShort)).failed.get
+
+    assertTrue(failure.getMessage.contains("2 bytes, and its task wrote 5"), failure.getMessage)
+    assertEquals(Map.empty, SavedFolder.contents(dir))
+  }
+
   private def saveBehindAnother(dir: LocalPath, mode: SaveMode): Try[Unit] = {
     var state = ProgramState.NONE
     def journal(change: ProgramState => ProgramState) = {
@@ -59,6 +73,10 @@ class StagedCommitProtocolTest {
     WriteRecorder.current = Some(
       new WriteRecorder("try", new Redactor(java.util.List.of()), journal, () => ())
     )
+    save(dir, mode, Map.empty)
+  }
+
+  private def save(dir: LocalPath, mode: SaveMode, options: Map[String, String]): Try[Unit] = {
     val write = InsertIntoHadoopFsRelationCommand(
       new Path(s"file:$dir/out"),
       staticPartitions = Map.empty,
@@ -66,7 +84,7 @@ class StagedCommitProtocolTest {
       partitionColumns = Nil,
       bucketSpec = None,
       new TextFileFormat,
-      options = Map.empty,
+      options,
       spark.sql("SELECT 'ours' AS line").queryExecution.analyzed,
       mode,
       catalogTable = None,

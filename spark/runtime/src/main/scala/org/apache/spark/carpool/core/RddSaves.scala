@@ -1,7 +1,7 @@
 package org.apache.spark.carpool.core
 
 import carpool.metadata.jobs.WriteLog.Write
-import carpool.spark.commit.{LocalSaves, StagingFolder, WriteRecorder}
+import carpool.spark.commit.{AttemptFolders, LocalSaves, StagingFolder, WriteRecorder}
 import carpool.spark.commit.StagingFolder.IfExists
 import carpool.spark.patch.{BytecodePatch, Interception}
 import org.apache.hadoop.conf.Configuration
@@ -60,8 +60,9 @@ object RddSaves {
         val staging = new StagingFolder(recorder, fs, target, ifExists = ifExists)
         LocalSaves.check(fs, staging, target)
         staging.orAbort {
-          write(redirected(job.getConfiguration, isOldApi, staging.output))
-          staging.commit()
+          val staged = redirected(job.getConfiguration, isOldApi, staging.output)
+          write(staged)
+          staging.commit(reported = staged.lengths)
         }
     }
   }
@@ -76,9 +77,15 @@ object RddSaves {
     if (isLazy) conf.getClass(LazyOutputFormat.OUTPUT_FORMAT, named) else named
   }
 
-  private def redirected(original: Configuration, isOldApi: Boolean, output: Path): Settings = {
+  private def redirected(
+      original: Configuration,
+      isOldApi: Boolean,
+      output: Path
+  ): Settings with ReportedFiles = {
     val conf = new JobConf(original)
     conf.set(FileOutputFormat.OUTDIR, output.toString)
+    AttemptFolders.overruleCommitterFactory(conf)
+    if (isOldApi) AttemptFolders.overruleOldCommitter(conf)
     if (isOldApi) new OldApiSave(new SerializableJobConf(conf))
     else new NewApiSave(new SerializableConfiguration(conf))
   }
