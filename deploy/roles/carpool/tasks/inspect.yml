@@ -26,6 +26,8 @@
         echo "pool: '$(sed -n 's/^  "id" *: *"\(.*\)".*/\1/p' "$dir/pool.json" | grep . || echo unknown)'"
         [[ ! -e $dir/secret/pool.pem ]] || echo "certificate: '$(sha256sum <"$dir/secret/pool.pem")'"
       fi
+      daemons=$(grep -lszxF carpool.node.Daemon /proc/[0-9]*/cmdline | xargs -r grep -lszxF -e "${dir%/}" -e "$(readlink -m "$dir")" || true)
+      echo "has_running_node: $([[ -n $daemons ]] && echo true || echo false)"
       echo "has_data: $([[ -d $dir/nodes ]] && echo true || echo false)"
     executable: /bin/bash
   environment: "{{ carpool_variables }}"

@@ -33,18 +33,26 @@
   when: carpool_unpacked.stat.exists or not ansible_check_mode
   changed_when: false
 
+# A night that still runs is kept however many come after it. If no machine has a running node, nothing runs.
 - name: Ask the pool what it is running
-  ansible.builtin.command: /opt/carpool/carpool history --last 100 --json
+  ansible.builtin.command: /opt/carpool/carpool history --last 1000000 --json
   environment: "{{ carpool_variables }}"
   become: true
   become_user: "{{ carpool_user }}"
   when: carpool_is_upgrade and not carpool_interrupt_jobs | bool and inventory_hostname == carpool_asked
   vars:
-    carpool_asked: "{{ carpool_outdated | selectattr('certificate') | map(attribute='name') | first | default('') }}"
+    carpool_asked: "{{ carpool_installed | selectattr('has_running_node') | map(attribute='name') | first | default('') }}"
   register: carpool_history
   changed_when: false
   check_mode: false
-  failed_when: false # A pool that is down runs nothing.
+  failed_when: false
+
+- name: Refuse to upgrade if that is not known
+  ansible.builtin.fail:
+    msg: >-
+      Some nodes run, but the pool does not say whether jobs do: {{ carpool_history.stderr | default(carpool_history.msg) }}
+      Try again, or give -e carpool_interrupt_jobs=true.
+  when: carpool_history.rc | default(0) != 0
 
 - name: Refuse to upgrade while jobs run
   ansible.builtin.fail:
