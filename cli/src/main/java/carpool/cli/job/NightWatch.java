@@ -11,7 +11,6 @@ import carpool.metadata.jobs.Job;
 import carpool.metadata.jobs.JobRecord;
 import carpool.metadata.jobs.JobRecord.State;
 import carpool.metadata.jobs.Night;
-import carpool.metadata.membership.DriverAddress;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -152,7 +151,7 @@ public final class NightWatch {
     }
     if (complete.size() == jobs.size() && outputs.confirm(records.values())) {
       outputsAreConfirmed = true;
-    } else if (pool.membership().drivers().values().stream().anyMatch(DriverAddress::ready)) {
+    } else if (!pool.membership().drivenPods().isEmpty()) {
       driverDue = Deadline.after(PATIENCE);
       String idle = unfinished.isEmpty() ? "confirming the outputs" : "queued";
       progress.update(

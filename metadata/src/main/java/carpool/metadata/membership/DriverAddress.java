@@ -20,6 +20,10 @@ public record DriverAddress(long epoch, int node, String url, boolean ready) {
     return node != CREW;
   }
 
+  DriverAddress notReady() {
+    return new DriverAddress(epoch, node, url, false);
+  }
+
   /** Where a Spark Connect server on that site would listen: its tenth port. */
   public static InetSocketAddress connectAddress(SparkSite site) {
     return new InetSocketAddress(site.address(), site.driverPort() + CONNECT_PORT_OFFSET);

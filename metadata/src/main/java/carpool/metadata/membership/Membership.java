@@ -181,9 +181,15 @@ public final class Membership {
     return documents.read(ZnodePaths.of(ZnodePaths.DRIVERS, pod), DriverAddress.class).optional();
   }
 
-  /** By pod. */
+  /**
+   * By pod. An address outlasts its driver until another takes over, so a driver counts as ready
+   * only while its pod is among the {@link #drivenPods}.
+   */
   public Map<Integer, DriverAddress> drivers() {
-    return byPod(drivers);
+    Map<Integer, DriverAddress> published = byPod(drivers);
+    Set<Integer> driven = drivenPods();
+    published.replaceAll((pod, driver) -> driven.contains(pod) ? driver : driver.notReady());
+    return published;
   }
 
   public Map<Integer, HealthReport> healthByPod() {

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import carpool.metadata.LocalKeepers;
 import carpool.metadata.OneKeeper;
+import carpool.metadata.Pool;
+import carpool.metadata.journal.Attempt;
 import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -21,6 +23,19 @@ class MembershipTest extends OneKeeper {
   @Test
   void aPodIsDrivenForEveryoneOnceItsDriverHasSaidSo() {
     assertThat(seenRightAfter(slow -> slow.drive(3, 1), Membership::drivenPods)).containsExactly(3);
+  }
+
+  @Test
+  void aDriverIsReadyOnlyWhileItsProcessLives() {
+    Pool driver = keepers.connect(wire);
+    Attempt attempt = driver.journal().takeOver(0);
+    driver.membership().drive(0, attempt.epoch());
+    attempt.publishDriver(new DriverAddress(attempt.epoch(), DriverAddress.CREW, "url", true));
+    assertThat(pool.membership().drivers().get(0).ready()).isTrue();
+
+    driver.close();
+
+    assertThat(pool.membership().drivers().get(0).ready()).isFalse();
   }
 
   /** What another client reads as soon as a client whose requests are delayed has announced. */
