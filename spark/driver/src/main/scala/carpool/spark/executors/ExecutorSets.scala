@@ -31,6 +31,9 @@ import org.slf4j.LoggerFactory
  * the room. A pod thus has up to twice as many sets. If all of those stay idle while another waits,
  * one is ended, and its program fails if it held any. See journal/program-executors.md. Thread-safe.
  *
+ * Jobs that overlap could keep a set of libraries busy for ever. So once another set has waited for a
+ * minute, their new stages wait behind it.
+ *
  * A queue that has no set gets one within that same bound, or its share of the cores would be of no use.
  *
  * @param room how many sets the pod's smallest node has memory for
@@ -57,7 +60,7 @@ final class ExecutorSets private[executors] (
     var isLeaving = false
     var hasSpread = false
     var idleSinceMillis: Long = nowMillis()
-    val wantedSinceMillis: Long = nowMillis()
+    var wantedSinceMillis: Long = nowMillis()
 
     def isIdleFor(time: Duration): Boolean =
       demands.isEmpty && (nowMillis() - idleSinceMillis).millis >= time
@@ -69,6 +72,10 @@ final class ExecutorSets private[executors] (
   }
 
   private val sets = mutable.LinkedHashMap.empty[String, ExecutorSet]
+
+  /** Demands for admitted sets, which wait until those sets have made room for others. */
+  private val deferred = mutable.Queue.empty[ExecutorDemand]
+
   private val latestSet = mutable.Map.empty[User, ExecutorSet]
   private val endedRuns = mutable.Set.empty[Long]
 
@@ -79,6 +86,7 @@ final class ExecutorSets private[executors] (
   def add(demand: ExecutorDemand): demand.type = synchronized {
     val need = demand.need
     if (need.kind.endsWithProgram && endedRuns(need.run)) demand.refuse(ProgramEnded)
+    else if (mustGiveWay(need)) deferred += demand
     else if (!refuseIfStateIsLost(demand)) {
       val set = sets.getOrElseUpdate(need.set, new ExecutorSet(need.set, need.kind))
       set.demands += demand
@@ -91,6 +99,14 @@ final class ExecutorSets private[executors] (
     }
     demand
   }
+
+  /** A job that has a stage in the set may add more, since that stage may need their rows. */
+  private def mustGiveWay(need: ExecutorNeed): Boolean =
+    need.kind == ExecutorNeed.Libraries &&
+      sets.get(need.set).exists { set =>
+        set.isAdmitted && !set.isLeaving &&
+        set.demands.forall(it => it.isClosed || it.need.run != need.run)
+      } && waiting.exists(set => (nowMillis() - set.wantedSinceMillis).millis >= MaxPassedOver)
 
   /** Blocks. Gives `ask` the id of the set's executor on that node, and awaits its answer. */
   def call[T](need: ExecutorNeed, node: Int)(ask: String => Future[T]): T = {
@@ -160,8 +176,9 @@ final class ExecutorSets private[executors] (
     sets.filterInPlace((_, set) => !gone(set))
     latestSet.filterInPlace((_, set) => !gone(set))
     admit()
+    deferred.removeAll().filterNot(_.isClosed).foreach(add)
     sets.values.filter(set => set.isAdmitted && !set.isLeaving).foreach(serve)
-    waitingRuns = waiting.flatMap(_.demands).map(_.need.run).toSet
+    waitingRuns = (waiting.flatMap(_.demands) ++ deferred).map(_.need.run).toSet
   }
 
   private def waiting = sets.values.filterNot(_.isAdmitted).toSeq
@@ -180,6 +197,7 @@ final class ExecutorSets private[executors] (
       set.isLeaving = false
       set.isAdmitted = false
       set.hasSpread = false
+      set.wantedSinceMillis = nowMillis()
     }
   }
 
@@ -246,6 +264,7 @@ final class ExecutorSets private[executors] (
 object ExecutorSets {
   val TickMillis = 100L
 
+  private val MaxPassedOver = 1.minute
   private val MaxStandstill = 10.minutes
   private val ProgramEnded = "the task's program has ended"
   private val Ousted =

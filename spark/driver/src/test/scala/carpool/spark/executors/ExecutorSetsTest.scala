@@ -106,6 +106,34 @@ class ExecutorSetsTest {
     assertTrue(second.canRun && !sets.isWaiting(2))
   }
 
+  @Test def jobsThatKeepASetOfLibrariesBusyTakeTurnsWithOneThatWaits(): Unit = {
+    var flow = List(new Tasks(libraries(1), 0))
+    pass(5.seconds)
+    val other = new Tasks(script(100), 0)
+    // Each job of the flow begins before the last has ended.
+    for (run <- 2L to 10L) {
+      flow ::= new Tasks(libraries(run), 0)
+      pass(15.seconds)
+      flow.tail.filter(_.canRun).foreach(_.close())
+    }
+    assertTrue(other.canRun && !flow.head.canRun && sets.isWaiting(10))
+
+    other.close()
+    end(100)
+    assertTrue(flow.forall(_.canRun))
+  }
+
+  @Test def aJobWhoseStageIsRunningGetsExecutorsForItsLostInputsWhileAnotherSetWaits(): Unit = {
+    val reducers = new Tasks(libraries(1), 0)
+    pass(5.seconds)
+    val other = new Tasks(script(2), 0)
+    pass(5.minutes)
+
+    val maps = new Tasks(libraries(1), 1)
+    pass(5.seconds)
+    assertTrue(reducers.canRun && maps.canRun && !other.canRun)
+  }
+
   @Test def aQueuesFirstSetDoesNotWaitUnlessThereAreTwiceTooMany(): Unit = {
     queuesByRun ++= Seq(1L -> "etl", 2L -> "etl", 3L -> "bi", 4L -> "ml")
     val all = (1L to 4L).map(run => new Tasks(program(run), 0))

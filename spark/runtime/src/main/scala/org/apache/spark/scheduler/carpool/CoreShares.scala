@@ -68,6 +68,18 @@ private final class CoreShares {
   def isAtCap(queue: String, site: Site): Boolean =
     isCapped(queue) && !isBelow(queues.limitsOf(queue).capPercent / 100.0, queue, site)
 
+  /**
+   * Whether all of a queue's tasks are on one other node, and have all run for long. That node may be
+   * sick or paused, which shows only once a task has ended elsewhere. So one may start despite the cap.
+   */
+  def isHeldUpElsewhere(queue: String, site: Site, nowMillis: Long): Boolean = {
+    def own = bySite.valuesIterator.flatten.filter(_.claim.queue == queue)
+    own.nextOption().map(_.site.node).exists { node =>
+      node != site.node &&
+      own.forall(it => it.site.node == node && nowMillis - it.startedAtMillis >= HeldUpMillis)
+    }
+  }
+
   /** Each guest needs a host of its own, so a site runs at most two tasks for each core. */
   def admitsGuest(claim: CoreClaim, site: Site): Boolean = isInForce && {
     val here = at(site)
@@ -138,6 +150,9 @@ private object CoreShares {
 
   /** For so long guests run beside their hosts, and no younger task is preempted. */
   val PatienceMillis = 5000L
+
+  /** As long as a stage waits for its first task before it suspects that task's node. */
+  val HeldUpMillis = 20000L
 
   /** A site stays crowded through a pause of this length, as between a query's stages. */
   private val MaxGapMillis = 1500L

@@ -50,7 +50,8 @@ private class PinnedTasks(scheduler: PinnedScheduler, all: TaskSet, val pins: Pi
     else if (!readyAmong(Set(node)).hasNext) false
     else if (scheduler.isPlacingGuests) mayBeAGuestOn(node)
     else {
-      val isAtCap = shares.isAtCap(claim.queue, siteOf(node))
+      val isAtCap = shares.isAtCap(claim.queue, siteOf(node)) &&
+        !shares.isHeldUpElsewhere(claim.queue, siteOf(node), PinnedScheduler.nowMillis)
       if (isAtCap && hasReadyTask) pins.heldBack()
       !isAtCap
     }

@@ -78,6 +78,25 @@ class CoreSharesTest {
     assertEquals(Nil, guestsOf(CoreClaim("bi", 9), nodes(0)))
   }
 
+  @Test def aNodeWhoseLongTasksFillACapLeavesRoomForOneTaskElsewhere(): Unit = {
+    shares.configure(Queues.NONE.`with`("bi", 10, 25), 8)
+    val third = Site(Some(2), 4)
+    def mayStart = (nodes :+ third).map(shares.isHeldUpElsewhere("bi", _, nowMillis))
+    Seq(bi, bi).foreach(start(_, nodes(0)))
+    start(etl, nodes(1))
+    assertEquals(Seq(false, false, false), mayStart)
+
+    pass(CoreShares.HeldUpMillis)
+    assertEquals(Seq(false, true, true), mayStart)
+
+    val extra = start(bi, nodes(1))
+    pass(10 * CoreShares.HeldUpMillis)
+    assertEquals(Seq(false, false, false), mayStart)
+
+    shares.remove(extra)
+    assertEquals(Seq(false, true, true), mayStart)
+  }
+
   @Test def aPoolWithoutQueuesHasNoGuests(): Unit = {
     shares.configure(Queues.NONE, 8)
     fill(CoreClaim("default", -9))
