@@ -88,7 +88,7 @@ private[spark] final class RunMaker(
       if (from.kept.isEmpty || !pays(isSent = listening.nonEmpty)) Future.successful(Nil)
       else if (listening.nonEmpty) Future.successful(listening)
       else {
-        val writers = usualWriters(owners).map(Int.box).asJava
+        val writers = ShareWriters.usual(owners, pod).map(Int.box).asJava
         if (writers.contains(Ownership.NONE)) Future.successful(Nil)
         else {
           val chosen = rows.regroup(writers)
@@ -106,22 +106,6 @@ private[spark] final class RunMaker(
       writers.toMap
     }
   }
-
-  /** They follow from the owners alone, so that tables which are joined get the same. */
-  private def usualWriters(owners: IndexedSeq[Int]): IndexedSeq[Int] =
-    if (!owners.forall(pod.isAvailable)) owners.map(_ => Ownership.NONE)
-    else {
-      val partners = pod.pairs.asScala
-        .map(_.asScala.map(_.toInt))
-        .flatMap { pair =>
-          pair.zip(pair.reverse).filter { case (one, other) =>
-            pod.isAvailable(other) && pod.areApart(one, other)
-          }
-        }
-        .toMap
-      val others = Ownership.twinsByOwner(owners.toArray, pod.availableMembers, pod.areApart(_, _))
-      owners.indices.map(partition => partners.getOrElse(owners(partition), others(partition)))
-    }
 
   private def read(inputs: StageInputs, second: Map[Int, Int]): Unit = {
     val label = StageLabel(options.jobs, kept.id, kept).prefixed("runs of")

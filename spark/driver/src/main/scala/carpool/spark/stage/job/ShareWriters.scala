@@ -1,11 +1,42 @@
 package carpool.spark.stage.job
 
 import scala.collection.mutable
+import scala.jdk.CollectionConverters._
 
+import carpool.coding.Ownership
+import carpool.shuffle.health.NodeTracker
 import carpool.spark.columnar.Shares
 
 /** Gives all partitions of a share the same replica writer, because a share travels whole. */
 private[spark] object ShareWriters {
+
+  /**
+   * By partition, the replica writer of its kept runs. They follow from the owners alone, so that
+   * tables which are joined get the same. An owner that is away for the moment keeps its writer, and
+   * only the partitions that it would have written go to another node.
+   */
+  def usual(owners: IndexedSeq[Int], pod: NodeTracker): IndexedSeq[Int] = {
+    val partners = pod.pairs.asScala
+      .map(_.asScala.map(_.toInt))
+      .flatMap { pair =>
+        pair.zip(pair.reverse).filter { case (one, other) =>
+          pod.isAvailable(other) && pod.areApart(one, other)
+        }
+      }
+      .toMap
+    val isOwner = owners.toSet
+    val members = pod.members.asScala.filter(it => isOwner(it.node) || pod.isAvailable(it.node))
+    val usual = Ownership.twinsByOwner(owners.toArray, members.asJava, pod.areApart(_, _))
+    lazy val available = Ownership.twinsByOwner(
+      owners.toArray,
+      members.asJava,
+      (owner, node) => pod.isAvailable(node) && pod.areApart(owner, node)
+    )
+    owners.indices.map { partition =>
+      val writer = partners.getOrElse(owners(partition), usual(partition))
+      if (writer == Ownership.NONE || pod.isAvailable(writer)) writer else available(partition)
+    }
+  }
 
   /**
    * By partition, its replica writer. Each node keeps about as many partitions as it had, and the
