@@ -10,9 +10,9 @@ It ignored the pool file's figure, and kept its own for ten minutes or more. Whe
 - **A driver starts from `night.link`,** if the pool file had one, and then needs no gauge at its start.
 - **Daemons fetch from each other** (`LinkGauge`, `LinkFiller`): 16 flows for half a second, between nodes of different hosts or racks. A wider pod takes four times as many for as long as that gains a quarter.
   Each call asks for an eighth of what has arrived, so the same code suits 5 Mbit/s and 100 Gbit/s.
-- **Transfers prompt a gauge** (`LinkRate`). Fifteen seconds in all at 1.5 times the figure prompt a full one. Twenty seconds and 20 MB of overdue transfers at under half of it prompt a check.
+- **Transfers prompt a gauge** (`LinkRate`). Fifteen seconds in all at 1.5 times the figure prompt a full one. Twenty seconds and 20 MB in all of overdue transfers at under half of it prompt a check.
 - **A check has a budget of bytes:** two seconds of the slow traffic. If a quarter of its flows use theirs up, the link has room and the figure stays. The same slowness is then not checked again for ten minutes, unless its rate has changed much.
-- **A night that reads 30 s of the link checks a figure that nothing has confirmed for ten minutes,** with an eighth of a second of the link. A check has at least 2 MB.
+- **A night that reads 30 s of the link checks a figure that nothing has confirmed for ten minutes,** with an eighth of a second of the link. [So does any night of 500 MB](bugs/narrowed-link-goes-unnoticed-night-after-night.md), with fewer bytes. A check has at least 2 MB.
 - **A stage is priced when it starts,** and not when its job was planned.
 
 ## The options

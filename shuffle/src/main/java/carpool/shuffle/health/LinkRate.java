@@ -45,8 +45,11 @@ public final class LinkRate {
   /** Before a night, it may send what the link is believed to carry in this time. */
   private static final double CHECK_SECONDS_OF_LINK = 0.125;
 
-  /** Only a night that reads what the link carries in this time is worth that. */
-  private static final int LARGE_NIGHT_SECONDS = 30;
+  /**
+   * The night must read so many times as much. A smaller night gets a smaller check, which still
+   * fills any link on which it would take minutes, however wrong the figure is.
+   */
+  private static final int READ_PER_CHECKED = 240;
 
   /** Fewer bytes than this fit into a queue, and show nothing. */
   private static final long MIN_CHECK_BYTES = 2 << 20;
@@ -76,6 +79,8 @@ public final class LinkRate {
   private long clearedAtMillis = Long.MIN_VALUE;
   private int timesTooFast;
   private long tooFastAtMillis = Long.MIN_VALUE;
+
+  /** By all stages and nights, since the last gauge or the last transfer at about the figure. */
   private double slowlySentBytes;
 
   /**
@@ -98,9 +103,12 @@ public final class LinkRate {
     if (gauging.isDone()) {
       if (rateOrNull == null) {
         measure(Long.MAX_VALUE, 0);
-      } else if (!isWithin(FRESH_MILLIS, confirmedAtMillis)
-          && bytesToRead > LARGE_NIGHT_SECONDS * rateOrNull) {
-        measure((long) (CHECK_SECONDS_OF_LINK * rateOrNull), 0);
+      } else if (!isWithin(FRESH_MILLIS, confirmedAtMillis)) {
+        double fullBytes = CHECK_SECONDS_OF_LINK * rateOrNull;
+        double affordableBytes = (double) bytesToRead / READ_PER_CHECKED;
+        if (affordableBytes > Math.min(fullBytes, MIN_CHECK_BYTES)) {
+          measure((long) Math.min(fullBytes, affordableBytes), 0);
+        }
       }
     }
     return gauging.thenApply(done -> rateOrNull == null ? FALLBACK_BYTES_PER_SECOND : rateOrNull);
@@ -120,16 +128,19 @@ public final class LinkRate {
     if (!isTooFast && !isTooSlow) {
       confirmedAtMillis = clockMillis.getAsLong();
     }
+    if (!isTooSlow) {
+      slowlySentBytes = 0;
+    }
     if (isTooFast) {
       timesTooFast = isWithin(MAX_GAP_MILLIS, tooFastAtMillis) ? timesTooFast + 1 : 1;
       tooFastAtMillis = clockMillis.getAsLong();
     }
     boolean isHeldUp = isTooSlow && isWaiting && sentBytesPerSecond > MIN_TRAFFIC_BYTES_PER_SECOND;
-    slowlySentBytes = isHeldUp ? slowlySentBytes + sentBytesPerSecond * OBSERVE_MILLIS / 1000 : 0;
+    slowlySentBytes += isHeldUp ? sentBytesPerSecond * OBSERVE_MILLIS / 1000 : 0;
     double checkBytes = Math.max(MIN_CHECK_BYTES, CHECK_SECONDS_OF_TRAFFIC * sentBytesPerSecond);
     if (timesTooFast == OBSERVATIONS_TOO_FAST) {
       measure(Long.MAX_VALUE, sentBytesPerSecond);
-    } else if (slowlySentBytes >= SENT_PER_CHECKED * checkBytes) {
+    } else if (isHeldUp && slowlySentBytes >= SENT_PER_CHECKED * checkBytes) {
       slowlySentBytes = 0;
       checkSlowTransfers(sentBytesPerSecond);
     }

@@ -78,6 +78,33 @@ class LinkRateTest {
   }
 
   @Test
+  void shortNightsOnALinkThatHasNarrowedAddUp() {
+    trueRate = RATE / 20;
+    for (int night = 0; night < 3; night++) {
+      transfer(8, trueRate);
+      transfer(600, 0);
+    }
+
+    assertThat(announced).containsExactly(trueRate);
+  }
+
+  @Test
+  void aNightThatSeemsSmallOnlyByAWrongFigureChecksIt() {
+    trueRate = RATE / 20;
+    long fiveMinutesOfTheLink = (long) (300 * trueRate);
+
+    assertThat(rate.bytesPerSecond(fiveMinutesOfTheLink).join()).isEqualTo(trueRate);
+  }
+
+  @Test
+  void onALinkThatIsAsFastAsItsFigureThatCheckCostsUnderOnePercent() {
+    long bytesToRead = (long) (10 * RATE);
+
+    assertThat(rate.bytesPerSecond(bytesToRead).join()).isEqualTo(RATE);
+    assertThat(gaugedBytes).isLessThan(bytesToRead / 100.0);
+  }
+
+  @Test
   void aLargeNightChecksAnOldFigureInBothDirections() {
     trueRate = RATE / 10;
     assertThat(rate.bytesPerSecond(LARGE_NIGHT_BYTES).join()).isEqualTo(RATE / 10);
