@@ -23,4 +23,12 @@ public interface Calls {
   default long receivedBytes() {
     return 0;
   }
+
+  /**
+   * How long ago the last byte of any answer came from the node, even of one that is not yet
+   * complete. It is {@link Long#MAX_VALUE} if none is known to have come.
+   */
+  default long silentMillis(int node) {
+    return Long.MAX_VALUE;
+  }
 }

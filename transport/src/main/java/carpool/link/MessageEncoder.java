@@ -3,20 +3,29 @@ package carpool.link;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.epoll.EpollTcpInfo;
 import java.util.ArrayDeque;
 import java.util.Queue;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Writes {@link Message}s only as fast as the socket drains, so that short ones can overtake long
- * ones. Messages queued at about the same time share packets. Used only on the channel's I/O
- * thread.
+ * ones. Across the link, long ones also wait for their {@link SendWindow}. Messages queued at about
+ * the same time share packets. Used only on the channel's I/O thread.
  */
 public final class MessageEncoder extends ChannelInboundHandlerAdapter {
+  /** The kernel does not say when bytes are acknowledged, so a full window is asked again. */
+  private static final long FULL_WINDOW_MILLIS = 10;
+
+  private final SendWindow window = new SendWindow();
+  private final EpollTcpInfo tcpInfo = new EpollTcpInfo();
   private final Queue<Message> shortMessages = new ArrayDeque<>();
   private final Queue<Message> longMessages = new ArrayDeque<>();
   private ChannelHandlerContext context;
   private int sentBytesOfLong;
   private boolean writeScheduled;
+  private boolean isWindowFull;
 
   /** May be called before the channel connects. What is queued when it closes is dropped. */
   public void send(Message message) {
@@ -51,7 +60,23 @@ public final class MessageEncoder extends ChannelInboundHandlerAdapter {
   private boolean canWrite() {
     return context.channel().isActive()
         && context.channel().isWritable()
-        && !(shortMessages.isEmpty() && longMessages.isEmpty());
+        && (!shortMessages.isEmpty() || !longMessages.isEmpty() && !isWindowFull);
+  }
+
+  private boolean admitsSlice() {
+    if (!isWindowFull && context.channel() instanceof EpollSocketChannel tcp) {
+      tcp.tcpInfo(tcpInfo);
+      isWindowFull = !window.admitsSlice(tcpInfo.unacked() * tcpInfo.sndMss(), tcpInfo.rtt());
+      if (isWindowFull) {
+        context.executor().schedule(this::askAgain, FULL_WINDOW_MILLIS, TimeUnit.MILLISECONDS);
+      }
+    }
+    return !isWindowFull;
+  }
+
+  private void askAgain() {
+    isWindowFull = false;
+    scheduleWrite();
   }
 
   /** One turn: about a slice of each kind, so that neither starves the other. */
@@ -61,14 +86,18 @@ public final class MessageEncoder extends ChannelInboundHandlerAdapter {
       while (!shortMessages.isEmpty() && out.readableBytes() < Message.SLICE_BYTES) {
         writeSlice(shortMessages.remove(), 0, out);
       }
-      if (!longMessages.isEmpty()) {
+      if (!longMessages.isEmpty() && admitsSlice()) {
         sentBytesOfLong += writeSlice(longMessages.element(), sentBytesOfLong, out);
         if (sentBytesOfLong == longMessages.element().body().length) {
           longMessages.remove();
           sentBytesOfLong = 0;
         }
       }
-      context.writeAndFlush(out, context.voidPromise());
+      if (out.isReadable()) {
+        context.writeAndFlush(out, context.voidPromise());
+      } else {
+        out.release();
+      }
     }
     writeScheduled = false;
     scheduleWrite();

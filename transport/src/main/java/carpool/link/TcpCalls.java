@@ -1,7 +1,6 @@
 package carpool.link;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.epoll.Epoll;
@@ -13,7 +12,10 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.IntFunction;
 
@@ -29,7 +31,8 @@ public final class TcpCalls implements Calls, Closeable {
   private final InetSocketAddress local;
   private final IntFunction<InetSocketAddress> nodes;
   private final Connections connections;
-  private final ReceivedBytes received = new ReceivedBytes();
+  private final LongAdder receivedBytes = new LongAdder();
+  private final Map<Integer, Long> heardAtNanos = new ConcurrentHashMap<>();
 
   /**
    * For a process that calls all nodes again and again, such as a driver, or that soon ends. It
@@ -73,7 +76,15 @@ public final class TcpCalls implements Calls, Closeable {
 
   @Override
   public long receivedBytes() {
-    return received.total.sum();
+    return receivedBytes.sum();
+  }
+
+  @Override
+  public long silentMillis(int node) {
+    Long atNanos = heardAtNanos.get(node);
+    return atNanos == null
+        ? Long.MAX_VALUE
+        : TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - atNanos);
   }
 
   @Override
@@ -88,16 +99,20 @@ public final class TcpCalls implements Calls, Closeable {
     // The watchdog bounds the handshake, and does not count this process's own pauses.
     security.setHandshakeTimeoutMillis(0);
     return Connection.open(
-        channel, "node " + node + " at " + remote, remote, local, received, security);
+        channel, "node " + node + " at " + remote, remote, local, new Arrivals(node), security);
   }
 
-  @ChannelHandler.Sharable
-  private static final class ReceivedBytes extends ChannelInboundHandlerAdapter {
-    final LongAdder total = new LongAdder();
+  private final class Arrivals extends ChannelInboundHandlerAdapter {
+    private final int node;
+
+    Arrivals(int node) {
+      this.node = node;
+    }
 
     @Override
     public void channelRead(ChannelHandlerContext context, Object bytes) {
-      total.add(((ByteBuf) bytes).readableBytes());
+      receivedBytes.add(((ByteBuf) bytes).readableBytes());
+      heardAtNanos.put(node, System.nanoTime());
       context.fireChannelRead(bytes);
     }
   }

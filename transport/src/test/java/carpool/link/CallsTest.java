@@ -123,6 +123,19 @@ class CallsTest {
   }
 
   @Test
+  void onlyBytesFromANodeEndItsSilence() throws IOException {
+    Calls calls = callsTo(serve(ECHO).address());
+    assertThat(calls.silentMillis(0)).isEqualTo(Long.MAX_VALUE);
+
+    long beforeNanos = System.nanoTime();
+    calls.call(0, HELLO, meter).join();
+
+    assertThat(calls.silentMillis(0))
+        .isLessThanOrEqualTo((System.nanoTime() - beforeNanos) / 1_000_000);
+    assertThat(calls.silentMillis(1)).isEqualTo(Long.MAX_VALUE);
+  }
+
+  @Test
   void callsFailWhileAServerIsDownAndSucceedWhenItReturns() throws IOException {
     CompletableFuture<byte[]> arrived = new CompletableFuture<>();
     CallServer server =

@@ -51,7 +51,7 @@ public final class CoreUse {
 
   /** Is the node available, with fewer tasks than cores? Tasks that have not started count too. */
   public boolean hasFreeCore(int node) {
-    return of(node).tasks < pod.capacity(node) && pod.isAvailable(node);
+    return of(node).tasks < pod.capacity(node) && pod.takesOthersTasks(node);
   }
 
   public List<Integer> nodesWithAFreeCore() {

@@ -70,7 +70,10 @@ public final class HandoverPolicy {
     List<Integer> others =
         members.stream().filter(node -> live.contains(node) && !pod.isHome(node)).toList();
     long silent =
-        others.stream().filter(node -> pod.network().silentMillis(node) >= SILENCE_MILLIS).count();
+        others.stream()
+            .filter(pod.network()::isSilent)
+            .filter(node -> pod.network().silentMillis(node) >= SILENCE_MILLIS)
+            .count();
     // One silent node is more likely at fault than the driver's, and its data has other copies.
     boolean isStuck = silent > 1 && pod.network().hasStrandedWork();
     return Optional.of(

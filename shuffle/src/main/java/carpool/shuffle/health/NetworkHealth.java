@@ -5,6 +5,7 @@ import carpool.link.Meter;
 import carpool.shuffle.protocol.Messages;
 import carpool.shuffle.protocol.Probe;
 import carpool.shuffle.protocol.ShuffleRequest;
+import carpool.shuffle.protocol.Sighting;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -38,6 +39,7 @@ public final class NetworkHealth {
   private final Map<Integer, Reachability> nodes = new ConcurrentHashMap<>();
   private final Map<Integer, Long> brieflySilentAtMillis = new HashMap<>();
   private List<Integer> excludedMembers = List.of();
+  private List<Integer> lateMembers = List.of();
   private long strandedAtMillis = Long.MIN_VALUE;
   private BooleanSupplier hasQuorum = () -> true;
   private Long mostSilentSinceMillis;
@@ -68,9 +70,11 @@ public final class NetworkHealth {
 
   void tick() {
     excludedMembers = pod.members().stream().map(Member::node).filter(this::isExcluded).toList();
+    lateMembers = pod.members().stream().map(Member::node).filter(this::isLate).toList();
     transfers.abandon(this::isExcluded, pod::name);
     slowNodes.tick();
-    if (2 * reachableMembers().size() >= pod.members().size() && !haveManyJustFallenSilent()) {
+    long answering = reachableMembers().stream().filter(node -> !isSuspect(node)).count();
+    if (2 * answering >= pod.members().size() && !haveManyJustFallenSilent()) {
       mostSilentSinceMillis = null;
     } else if (mostSilentSinceMillis == null) {
       mostSilentSinceMillis = pod.loop().nowMillis();
@@ -116,6 +120,26 @@ public final class NetworkHealth {
 
   boolean isReachable(int node) {
     return knows(node) && nodes.get(node).isReachable() && !isSlow(node);
+  }
+
+  /** Are its answers to the driver late, although it still sends? See {@link NodeState}. */
+  public boolean isSuspect(int node) {
+    return knows(node) && nodes.get(node).state() == NodeState.SUSPECT;
+  }
+
+  private boolean isLate(int node) {
+    return knows(node) && nodes.get(node).isLate();
+  }
+
+  /** Each ping asks its node whether it still gets bytes from these. */
+  List<Integer> lateMembers() {
+    return lateMembers;
+  }
+
+  void recordSighting(Sighting sighting) {
+    if (knows(sighting.getPeer())) {
+      nodes.get(sighting.getPeer()).recordSighting(sighting.getSilentMillis());
+    }
   }
 
   List<Integer> reachableMembers() {

@@ -129,6 +129,10 @@ public final class NodeTracker {
     return clock;
   }
 
+  Calls calls() {
+    return calls;
+  }
+
   public long epoch() {
     return epoch;
   }
@@ -205,7 +209,7 @@ public final class NodeTracker {
     return membership.areApart(one, other);
   }
 
-  /** Does its daemon answer, and is it not known to be cut off from the others or too slow? */
+  /** Is it neither {@link NodeState#GONE} nor excluded as too slow? */
   public boolean isReachable(int node) {
     return network.isReachable(node);
   }
@@ -358,6 +362,11 @@ public final class NodeTracker {
 
   public boolean isAvailable(int node) {
     return isHealthy(node) && !membership.isDraining(node);
+  }
+
+  /** May it be given a task that another node has, as a move or as a copy? */
+  public boolean takesOthersTasks(int node) {
+    return isAvailable(node) && !network.isSuspect(node);
   }
 
   private boolean isHealthy(int node) {

@@ -14,14 +14,19 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Whether one node answers the driver, and whether the other nodes can reach it too. A node that is
- * new or has failed must answer with full-size packets. Otherwise one that drops only large packets
- * would be readmitted by each small ping, and would stall each transfer that followed.
+ * Gives one node its {@link NodeState}, from its answers to the driver, the bytes that anyone gets
+ * from it, and whether the other nodes can reach it too. A node that is new or has failed must
+ * answer with full-size packets. Otherwise one that drops only large packets would be readmitted by
+ * each small ping, and would stall each transfer that followed.
  */
 final class Reachability {
   private static final Logger LOG = LoggerFactory.getLogger(Reachability.class);
   private static final long BEAT_MILLIS = 500;
   private static final int SUSPECT_AFTER_BEATS = 5;
+
+  /** A node that sends, but not to its driver, is of no use to it. */
+  private static final int GONE_AFTER_BEATS = 20;
+
   private static final int BEATS_A_PING_WHEN_IDLE = 10;
   private static final long EXAMINE_AGAIN_MILLIS = 2_000;
   private static final int MAX_WITNESSES = 15;
@@ -43,7 +48,13 @@ final class Reachability {
   private long trafficBytes = -1;
   private CompletableFuture<Void> examination = CompletableFuture.completedFuture(null);
 
-  /** Counted and not timed, or a driver that had stalled would suspect every node at once. */
+  /**
+   * Since the ping that is under way was sent. Counted and not timed, or a driver that had stalled
+   * would suspect every node at once.
+   */
+  private int lateBeats;
+
+  /** The last of those beats, in which nobody is known to have had a byte from the node. */
   private int silentBeats;
 
   Reachability(NodeTracker pod, int node, long epoch, Meter meter) {
@@ -61,7 +72,9 @@ final class Reachability {
     pod.loop().schedule(BEAT_MILLIS, this::beat);
     beatsWithoutAnswer += pinging || !answering ? 1 : 0;
     if (pinging) {
+      lateBeats++;
       silentBeats++;
+      recordSighting(pod.calls().silentMillis(node));
       return;
     }
     if (pod.isIdle() && answering && ++restedBeats < BEATS_A_PING_WHEN_IDLE) {
@@ -73,7 +86,8 @@ final class Reachability {
         Ping.newBuilder()
             .setEpoch(epoch)
             .setMaxSources(pod.transferLimiter().sourcesForANode())
-            .addAllExcluded(pod.network().excludedMembers());
+            .addAllExcluded(pod.network().excludedMembers())
+            .addAllLate(pod.network().lateMembers());
     CompletableFuture<byte[]> answer = pod.probe(node, Messages.request().setPing(ping), meter);
     if (!passedFullSize) {
       answer =
@@ -94,6 +108,7 @@ final class Reachability {
     }
     trafficBytes = totalBytes;
     sent.record(pod.loop().nowMillis(), pong.getSentBytes());
+    pong.getSightingsList().forEach(pod.network()::recordSighting);
     pod.setPieceBudgetBytes(node, pong.getPieceBudgetBytes());
     if (pong.getFormerDriverSilentMillis() > 0) {
       pod.faultLog().recordFormerDriver(pong.getFormerDriverSilentMillis());
@@ -102,6 +117,11 @@ final class Reachability {
       pod.knownStages().setListed(node, pong.getStages().getPrefixesList());
     }
     return pong.getKnewDriver();
+  }
+
+  /** The driver or a peer had a byte from the node so long ago. */
+  void recordSighting(long silentMillis) {
+    silentBeats = (int) Math.min(silentBeats, silentMillis / BEAT_MILLIS);
   }
 
   void end() {
@@ -129,20 +149,36 @@ final class Reachability {
     beatsWithoutAnswer = answered ? 0 : beatsWithoutAnswer;
     outages += knewUs ? 0 : 1;
     pinging = false;
+    lateBeats = 0;
     silentBeats = 0;
   }
 
-  boolean isReachable() {
-    return answering && silentBeats < SUSPECT_AFTER_BEATS && !cutOff && !ended;
+  NodeState state() {
+    if (hasFailed()
+        || ended
+        || silentBeats >= SUSPECT_AFTER_BEATS
+        || lateBeats >= GONE_AFTER_BEATS) {
+      return NodeState.GONE;
+    }
+    return lateBeats >= SUSPECT_AFTER_BEATS ? NodeState.SUSPECT : NodeState.SOUND;
   }
 
-  /** Stronger than not being reachable, which a few late pings are enough for. */
+  boolean isReachable() {
+    return state() != NodeState.GONE;
+  }
+
+  /** Would a peer's word that the node still sends make a difference? */
+  boolean isLate() {
+    return !hasFailed() && lateBeats > 0 && lateBeats < GONE_AFTER_BEATS;
+  }
+
+  /** Stronger than being gone, which a short silence is enough for: calls to it have failed. */
   boolean hasFailed() {
     return !answering || cutOff;
   }
 
   boolean isSilent() {
-    return beatsWithoutAnswer >= SUSPECT_AFTER_BEATS;
+    return beatsWithoutAnswer >= SUSPECT_AFTER_BEATS && state() == NodeState.GONE;
   }
 
   /** From a beat before it counts as unreachable. */

@@ -27,8 +27,9 @@ import org.slf4j.LoggerFactory;
  * link explains any delay, and has no room for tests. Then one node times a small exchange with all
  * the others. The slowest is excluded if it is several times slower than a healthy peer in two
  * larger tests, made by different nodes. Each test compares nodes at the same moment, so whatever
- * slows all of them excludes none. A wide pod is screened in fixed teams, side by side, so that no
- * node connects to all the others.
+ * slows all of them excludes none. A test may wait behind the suspect's own traffic, so that counts
+ * towards its speed. A wide pod is screened in fixed teams, side by side, so that no node connects
+ * to all the others.
  */
 final class SlowNodeDetector {
   private static final Logger LOG = LoggerFactory.getLogger(SlowNodeDetector.class);
@@ -166,12 +167,6 @@ final class SlowNodeDetector {
         < pod.transferLimiter().linkBytesPerSecond() / 2;
   }
 
-  /** Such a node is not slow: the tests have only waited behind its other traffic. */
-  private boolean sendsItsShareOfTheLink(int node) {
-    return pod.network().sentBytesPerSecond(node)
-        >= pod.transferLimiter().linkBytesPerSecond() / pod.members().size();
-  }
-
   private boolean isStartingItsDriver(int node) {
     return pod.isHome(node) && pod.loop().nowMillis() - firstTickMillis < DRIVER_START_MILLIS;
   }
@@ -242,7 +237,7 @@ final class SlowNodeDetector {
   private CompletableFuture<Void> confirm(int suspect, int measurer, int reference, int testsLeft) {
     if (testsLeft == 0) {
       // A node that has fallen silent meanwhile is back as soon as it answers again.
-      if (pod.isReachable(suspect) && linkHasRoom() && !sendsItsShareOfTheLink(suspect)) {
+      if (pod.isReachable(suspect) && linkHasRoom()) {
         exclude(suspect);
       }
       return CompletableFuture.completedFuture(null);
@@ -304,9 +299,10 @@ final class SlowNodeDetector {
     exclusions.get(node).retestAtMillis = pod.loop().nowMillis() + delayMillis;
   }
 
-  /** Whether the first of two nodes was that many times slower than the second. */
-  private static boolean isSlower(List<Speed> speeds, double factor) {
-    return factor * bytesPerMilli(speeds.get(0)) < bytesPerMilli(speeds.get(1));
+  /** Whether the first of two nodes, with all else that it sent, was that many times slower. */
+  private boolean isSlower(List<Speed> speeds, double factor) {
+    double elsewhere = pod.network().sentBytesPerSecond(speeds.get(0).getPeer()) / 1000;
+    return factor * (bytesPerMilli(speeds.get(0)) + elsewhere) < bytesPerMilli(speeds.get(1));
   }
 
   private static double bytesPerMilli(Speed speed) {

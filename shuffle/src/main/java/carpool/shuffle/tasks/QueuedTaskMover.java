@@ -81,7 +81,7 @@ final class QueuedTaskMover<R> {
   /** Withdraws a queued task, if each of its inputs has a result or somewhere better to run. */
   private boolean leave(Task<R> task, boolean podHadFreeCore) {
     TaskSet.Attempt attempt = tasks.attemptOf(task);
-    Predicate<Integer> isMoving = node -> pod.isAvailable(node) && !isHeld(node, attempt, 1);
+    Predicate<Integer> isMoving = node -> pod.takesOthersTasks(node) && !isHeld(node, attempt, 1);
     boolean isLongHeld = isHeld(task.node(), attempt, LONG_WAIT_FACTOR);
     Predicate<Integer> hasRoom =
         node ->

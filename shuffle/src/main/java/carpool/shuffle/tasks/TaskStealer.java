@@ -91,7 +91,7 @@ final class TaskStealer<R> {
   private long gainMillis(Task<R> task, int node) {
     CoreUse cores = pod.cores();
     double rounds = cores.tasksPerCore(task.node(), 0) - Math.max(1, cores.tasksPerCore(node, 1));
-    return pod.isAvailable(node) ? (long) (rounds * cores.recentTaskMillis()) : 0;
+    return pod.takesOthersTasks(node) ? (long) (rounds * cores.recentTaskMillis()) : 0;
   }
 
   void feedIdleNodes(long nowMillis) {
@@ -122,7 +122,7 @@ final class TaskStealer<R> {
       return node -> false;
     }
     double half = pod.cores().tasksPerCore(task.node(), 0) / 2;
-    return node -> pod.cores().tasksPerCore(node, 1) <= half && pod.isAvailable(node);
+    return node -> pod.cores().tasksPerCore(node, 1) <= half && pod.takesOthersTasks(node);
   }
 
   /**

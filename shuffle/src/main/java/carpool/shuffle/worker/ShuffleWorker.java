@@ -50,6 +50,7 @@ import carpool.shuffle.protocol.ReadUpdates;
 import carpool.shuffle.protocol.RoundFinished;
 import carpool.shuffle.protocol.RoundOpened;
 import carpool.shuffle.protocol.ShuffleRequest;
+import carpool.shuffle.protocol.Sighting;
 import carpool.shuffle.protocol.StageListing;
 import carpool.shuffle.protocol.StagePrefixes;
 import carpool.shuffle.protocol.SweepStages;
@@ -202,6 +203,7 @@ public final class ShuffleWorker implements CallHandler, FrameHandler, Closeable
             evicted -> diskThreads.execute(() -> closeRounds(evicted)));
     this.pulls =
         new PullQueue(
+            self,
             (node, pull, meter) -> calls.call(node, pull, new Meter(meter, traffic.pulls)),
             diskThreads);
     this.incoming = new IncomingRoom(folders, budget);
@@ -513,6 +515,12 @@ public final class ShuffleWorker implements CallHandler, FrameHandler, Closeable
       StagePrefixes.Builder prefixes = StagePrefixes.newBuilder();
       stages.remembered().forEach(stage -> prefixes.addPrefixes(Messages.prefixOf(stage)));
       pong.setStages(prefixes);
+    }
+    for (int peer : ping.getLateList()) {
+      long silentMillis = calls.silentMillis(peer);
+      if (silentMillis < Long.MAX_VALUE) {
+        pong.addSightings(Sighting.newBuilder().setPeer(peer).setSilentMillis(silentMillis));
+      }
     }
     return pong.setPieceBudgetBytes(pieceBudget.limitBytes())
         .setFormerDriverSilentMillis(formerDriverSilentMillis)

@@ -9,7 +9,9 @@ import carpool.shuffle.protocol.Messages;
 import carpool.shuffle.protocol.ShuffleRequest.BodyCase;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -166,18 +168,37 @@ final class Network {
   }
 
   Calls callsOf(Program client) {
-    return (node, request, meter) -> {
-      Machine server = world.machines.get(node);
-      boolean isPull = PULLS.contains(Messages.decode(events.traced(request)).getBodyCase());
-      return ask(client, server.program(), () -> server.handle(request))
-          .thenCompose(answer -> cross(client, node, request, answer))
-          .thenApply(
-              answer -> {
-                meter.add(CALL_OVERHEAD_BYTES + request.length + answer.length);
-                boolean harmed = isPull && befalls(node, Mishap.PULL_CORRUPTION);
-                return events.traced(harmed ? corrupt(answer) : answer);
-              });
+    Map<Integer, Long> heardAtMillis = new HashMap<>();
+    return new Calls() {
+      @Override
+      public CompletableFuture<byte[]> call(int node, byte[] request, Meter meter) {
+        return callOf(client, node, request, meter)
+            .thenApply(
+                answer -> {
+                  heardAtMillis.put(node, events.nowMillis());
+                  return answer;
+                });
+      }
+
+      @Override
+      public long silentMillis(int node) {
+        Long atMillis = heardAtMillis.get(node);
+        return atMillis == null ? Long.MAX_VALUE : events.nowMillis() - atMillis;
+      }
     };
+  }
+
+  private CompletableFuture<byte[]> callOf(Program client, int node, byte[] request, Meter meter) {
+    Machine server = world.machines.get(node);
+    boolean isPull = PULLS.contains(Messages.decode(events.traced(request)).getBodyCase());
+    return ask(client, server.program(), () -> server.handle(request))
+        .thenCompose(answer -> cross(client, node, request, answer))
+        .thenApply(
+            answer -> {
+              meter.add(CALL_OVERHEAD_BYTES + request.length + answer.length);
+              boolean harmed = isPull && befalls(node, Mishap.PULL_CORRUPTION);
+              return events.traced(harmed ? corrupt(answer) : answer);
+            });
   }
 
   private byte[] corrupt(byte[] message) {

@@ -3,6 +3,9 @@ package carpool.shuffle.sim;
 import carpool.coding.Member;
 import carpool.link.Calls;
 import carpool.shuffle.health.NodeTracker;
+import carpool.shuffle.protocol.Messages;
+import carpool.shuffle.protocol.Pong;
+import carpool.shuffle.protocol.Sighting;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -26,6 +29,8 @@ final class PairedPod {
   private final IntConsumer crash;
   private Map<Integer, CompletableFuture<byte[]>> delayedAnswers = Map.of();
 
+  private Set<Integer> sendingToPeers = Set.of();
+
   private PairedPod(
       Events events, NodeTracker tracker, int home, Runnable step, IntConsumer crash) {
     this.events = events;
@@ -44,17 +49,28 @@ final class PairedPod {
     Events events = new Events(1);
     Set<Integer> down = new HashSet<>();
     Map<Integer, CompletableFuture<byte[]>> delayed = new HashMap<>();
+    Set<Integer> sending = new HashSet<>();
     Calls calls =
         (node, request, meter) ->
             down.contains(node)
                 ? new CompletableFuture<>()
-                : delayed.getOrDefault(node, CompletableFuture.completedFuture(new byte[0]));
+                : delayed.getOrDefault(
+                    node, CompletableFuture.completedFuture(pong(request, sending)));
     NodeTracker tracker =
         new NodeTracker(oneCoreEach(nodes), 1, new Program(events, 0), calls, events.random);
     IntStream.range(0, nodes).forEach(node -> tracker.executors().setPresent(node, true));
     PairedPod pod = new PairedPod(events, tracker, 0, events::runNext, down::add);
     pod.delayedAnswers = delayed;
+    pod.sendingToPeers = sending;
     return pod;
+  }
+
+  private static byte[] pong(byte[] request, Set<Integer> sending) {
+    Pong.Builder pong = Pong.newBuilder();
+    Messages.decode(request).getPing().getLateList().stream()
+        .filter(sending::contains)
+        .forEach(node -> pong.addSightings(Sighting.newBuilder().setPeer(node)));
+    return pong.build().toByteArray();
   }
 
   static void inWorld(int nodes, Consumer<PairedPod> test) {
@@ -102,6 +118,12 @@ final class PairedPod {
     CompletableFuture<byte[]> answer = new CompletableFuture<>();
     some.forEach(node -> delayedAnswers.put(node, answer));
     events.after(millis, () -> answer.complete(new byte[0]));
+  }
+
+  /** For a pod {@link #withoutWorkers}: the other nodes get bytes from this one for so long. */
+  void sendToPeers(int node, long millis) {
+    sendingToPeers.add(node);
+    events.after(millis, () -> sendingToPeers.remove(node));
   }
 
   void loseVictim() {

@@ -66,12 +66,17 @@ class SickNodeTest {
 
   @Test
   void aNodeIsNotSlowIfTestsWaitBehindItsOwnTraffic() {
-    assertThat(slowWhileTheVictimSends(1.5 / NODES)).containsOnly(false);
+    assertThat(slowWhileTheVictimSends(1.5 / NODES, 40e6)).containsOnly(false);
   }
 
   @Test
-  void aNodeIsSlowIfItCannotSendItsShareOfTheLink() {
-    assertThat(slowWhileTheVictimSends(0.5 / NODES)).containsOnly(true);
+  void norIfTheLinksFigureIsFarTooHigh() {
+    assertThat(slowWhileTheVictimSends(1.5 / NODES, 4e9)).containsOnly(false);
+  }
+
+  @Test
+  void aNodeIsSlowIfAllThatItSendsIsFarLessThanItsPeersCan() {
+    assertThat(slowWhileTheVictimSends(0.05 / NODES, 40e6)).containsOnly(true);
   }
 
   @Test
@@ -222,14 +227,14 @@ class SickNodeTest {
   }
 
   /** By seed: is a node excluded that fails speed tests while it fills this part of the link? */
-  private static List<Boolean> slowWhileTheVictimSends(double shareOfLink) {
+  private static List<Boolean> slowWhileTheVictimSends(double shareOfLink, double figure) {
     double linkBytesPerSecond = 40e6;
     List<Boolean> verdicts = new ArrayList<>();
     forEachSeed(
         world -> {},
         world -> {
           NodeTracker pod = world.driver().pod;
-          pod.setLink(linkBytesPerSecond);
+          pod.setLink(figure);
           Meter answers = world.machines.get(victim(world)).traffic().answers();
           sample(world, () -> answers.add((long) (shareOfLink * linkBytesPerSecond / 10)));
           pod.await(List.of(victim(world)), new CompletableFuture<>());

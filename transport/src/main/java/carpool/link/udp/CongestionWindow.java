@@ -1,5 +1,6 @@
 package carpool.link.udp;
 
+import carpool.link.SendWindow;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntSupplier;
 
@@ -12,6 +13,9 @@ import java.util.function.IntSupplier;
  * taken for noise. {@link QueueDelay} knows what is short on this link. Behind a long queue a loss
  * cuts the window as CUBIC does (RFC 9438), and it grows with the time since, as in H-TCP (Leith,
  * Shorten): so it holds its own against TCP, while many senders with small windows lose little.
+ *
+ * <p>A machine's own queue may hold seconds before it loses anything. So a round that takes longer
+ * than {@link SendWindow#MAX_QUEUE_MICROS} cuts the window too.
  *
  * <p>On a wide pod even the least windows of all senders together overflow the link's queue. So
  * below the least window, a sender slows down further with a {@link BurstPause}. A {@link
@@ -188,6 +192,9 @@ final class CongestionWindow {
       if (pause.isInUse()) {
         framesSinceCut = 0;
         pause.onRound(emptiness);
+      } else if (TimeUnit.NANOSECONDS.toMicros(roundLeastTripNanos) > SendWindow.MAX_QUEUE_MICROS) {
+        bytes = Math.max(MIN_FRAMES * frameBytes, Math.min(bytes, roundPeakBytes) * CUT);
+        probingSinceNanos = nowNanos;
       } else if (roundPeakBytes >= bytes) {
         bytes = Math.min(MAX_BYTES, bytes + growth(emptiness, nowNanos));
       } else {

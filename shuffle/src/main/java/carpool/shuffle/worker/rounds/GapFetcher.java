@@ -32,7 +32,7 @@ public final class GapFetcher<R> {
   private final PullQueue pulls;
   private final Function<List<R>, ShuffleRequest.Builder> request;
   private final Meter meter = new Meter();
-  private final Map<Integer, List<Wanted<R>>> wantedBySource = new TreeMap<>();
+  private final Map<Integer, List<Wanted<R>>> wantedBySource;
   private final Set<Integer> failedSources = ConcurrentHashMap.newKeySet();
   private final Set<Integer> silentSources = ConcurrentHashMap.newKeySet();
 
@@ -42,6 +42,7 @@ public final class GapFetcher<R> {
   public GapFetcher(PullQueue pulls, Function<List<R>, ShuffleRequest.Builder> request) {
     this.pulls = pulls;
     this.request = request;
+    this.wantedBySource = new TreeMap<>(pulls.sourceOrder());
   }
 
   /** Asks for all the region's gaps in the next {@link #fetch}. */

@@ -8,6 +8,7 @@ import carpool.shuffle.protocol.ShuffleRequest;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -35,6 +36,7 @@ public final class PullQueue {
       Consumer<byte[]> store,
       CompletableFuture<Void> done) {}
 
+  private final int self;
   private final Calls calls;
   private final Executor diskThreads;
   private final Map<Integer, Deque<Pull>> waitingBySource = new LinkedHashMap<>();
@@ -45,9 +47,18 @@ public final class PullQueue {
 
   private int mostSources = Messages.MAX_FETCH_SOURCES;
 
-  public PullQueue(Calls calls, Executor diskThreads) {
+  public PullQueue(int self, Calls calls, Executor diskThreads) {
+    this.self = self;
     this.calls = calls;
     this.diskThreads = diskThreads;
+  }
+
+  /**
+   * The order in which a fetch asks its sources: the nodes after this one, and then those before
+   * it. If all nodes began with the same source, its port would be full while the others were idle.
+   */
+  public Comparator<Integer> sourceOrder() {
+    return (one, other) -> Integer.compareUnsigned(one - self, other - self);
   }
 
   public synchronized void limitSources(int most) {

@@ -17,6 +17,7 @@ import carpool.metadata.membership.HealthReport.Ailment
  * That waits for the end of its lease, since its tasks are then run again at once.
  *
  * A ping waits behind the driver's other messages, so an executor is judged against the others.
+ * It is not judged while its daemon's answers are late too, since both wait in the same queue.
  */
 private final class ExecutorMonitor(podContext: PodContext) {
   import ExecutorMonitor._
@@ -83,7 +84,7 @@ private final class ExecutorMonitor(podContext: PodContext) {
     if (!its.isPinging) {
       its.restedTicks += 1
       if (its.restedTicks >= (if (pod.isIdle) IdleRestTicks else RestTicks)) ping(its)
-    } else {
+    } else if (!pod.network.isSuspect(node)) {
       its.silentTicks += 1
       val excusedTicks = if (its.hadOutage) 0 else 2 * ticks(pod.executors.sharedDelayMillis)
       if (!its.isSilent && its.silentTicks >= SilentTicks + excusedTicks) {
