@@ -8,7 +8,7 @@
 
 **Fix.** Slow transfers add up across stages and nights, until the link is gauged or some transfer reaches half of the figure. Any night that reads 500 MB checks a figure that nothing has confirmed for ten minutes, with at most one byte for each 240 that it reads. That fills any link on which the night would take minutes. The sixth night now sent 5.1 MB.
 
-**Not done.** A new driver still starts from the pool file's figure. The rate in the journal could as well be one that a starved host once read, and a restart is now the way to forget that. Smaller nights still run once or twice by the wrong figure.
+**Not done.** A new driver still starts from the pool file's figure. The rate in the journal could as well be one that a starved host once read, and a restart is now the way to forget that. Smaller nights still run by the wrong figure until their slow transfers have added up, which took three of those nights.
 
 **Tests.** `LinkRateTest.shortNightsOnALinkThatHasNarrowedAddUp` and `aNightThatSeemsSmallOnlyByAWrongFigureChecksIt`. Both were seen to fail without the fix.
 
