@@ -43,6 +43,10 @@ def reserved_names() -> None:
     print("saved")
 
 
+def one_name_twice() -> None:
+    rows.select("id", (col("id") * 2).alias("id")).coalesce(1).write.csv(folder)
+
+
 def kill_executor() -> None:
     process = Path("/proc/self")
     while process.joinpath("comm").read_text().strip() != "java":
@@ -80,4 +84,4 @@ def killed() -> None:
     rows.withColumn("id", fatal_once("id")).write.parquet(folder)
 
 
-{"formats": formats, "one": one, "one-replica": one_replica, "reserved-names": reserved_names, "lost-task": lost_task, "killed": killed}[case]()
+{"formats": formats, "one": one, "one-name-twice": one_name_twice, "one-replica": one_replica, "reserved-names": reserved_names, "lost-task": lost_task, "killed": killed}[case]()

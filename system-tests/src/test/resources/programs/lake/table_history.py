@@ -36,6 +36,7 @@ class History:
 
     def __init__(self) -> None:
         self.next_id = FIRST_ID
+        self.has_read_twice = False
         self.versions: list[int] = []
 
     def new_rows(self, count: int, overlap: int = 0) -> str:
@@ -80,7 +81,7 @@ class History:
 
     def read_twice(self, step: str) -> None:
         """Before any other query has copied what the step changed. Each scan reads a copy, or none does."""
-        is_seen = dice.random() < 0.5
+        is_seen, self.has_read_twice = dice.random() < 0.5 or not self.has_read_twice, True
         inner = dice.choice([f"id <= (SELECT max(abs(id)) FROM {self.name})", f"id IN (SELECT id FROM {self.name})",
                              f"EXISTS (SELECT 1 FROM {self.name} u WHERE u.id = t.id)", f"0 < (SELECT count(*) FROM {self.name} u WHERE u.id = t.id)"])
         frame = sql(f"SELECT id{', uuid()' if is_seen else ''} FROM {self.name} t WHERE {inner}")

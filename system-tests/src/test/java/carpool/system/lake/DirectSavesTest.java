@@ -117,6 +117,23 @@ class DirectSavesTest {
   }
 
   @Test
+  void aSaveThatThePoolCopiesMayHaveTwoColumnsOfOneName() {
+    FileTree saved = pool.folder().resolve("one-name");
+    String night =
+        """
+        jobs.twice = { file = '%s', args = ['one-name-twice', '%s'] }
+        jobs.both = { sql = 'SELECT id, id_2 FROM twice', needs = ['twice'] }
+        """;
+
+    pool.carpool("run", pool.folder().write("twice.toml", night.formatted(PROGRAM, saved.root())))
+        .succeeds();
+
+    assertThat(partsIn(saved).get(0)).content().hasLineCount(3000).contains("\n7,14\n");
+    pool.oracle()
+        .assertAnswers(pool.get("both"), "SELECT range AS id, 2 * range AS id_2 FROM range(3000)");
+  }
+
+  @Test
   void aSaveMayHaveTheNameOfThePrintedText() {
     run("named", "reserved-names", durable.resolve("named").root()).succeeds();
 

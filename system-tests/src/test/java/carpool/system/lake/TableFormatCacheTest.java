@@ -43,6 +43,7 @@ class TableFormatCacheTest {
             "change_partitions",
             "expire",
             "twice in place",
+            "twice in place",
             "twice from copies");
     assertThat(run.err())
         .contains("ice.db.t was read in place, and not from the cache: the query samples");

@@ -124,6 +124,8 @@ object SaveTarget {
   /** A name node starts to replace a missing replica within seconds. */
   private val ReplicaPatience = 1.minute
 
+  private[commit] def isObjectStore(path: Path): Boolean = ObjectStores(path.toUri.getScheme)
+
   /** A relative one would mean another folder in each process. */
   private def declaredFolders: Seq[LocalPath] =
     Variable.CARPOOL_DURABLE_PATHS.value.toScala.toSeq

@@ -1,6 +1,7 @@
 package carpool.spark.commit
 
 import java.io.IOException
+import java.nio.file.AccessDeniedException
 
 import scala.annotation.tailrec
 import scala.concurrent.duration.FiniteDuration
@@ -39,8 +40,10 @@ final class StagingFolder(
   private val files = new CommitFiles(fileSystem)
   settleEarlierWrites(recorder, fileSystem, target, patience)
 
+  private val isNew = !files.exists(target)
+
   /** Beside a target that is to be made or replaced whole, so that one rename makes it appear. */
-  private val isBeside = !target.isRoot && (replaced.contains(target) || !files.exists(target))
+  private val isBeside = !target.isRoot && (replaced.contains(target) || isNew) && mayUseParent
 
   private val base = if (isBeside) target.getParent else target
 
@@ -98,6 +101,32 @@ final class StagingFolder(
         throw failure
     }
 
+  /** An object store's policy may allow only the target's own prefix, and Spark needs no more there. */
+  private def mayUseParent: Boolean = HadoopWrites.unobserved {
+    val parent = target.getParent
+    val probe = below(parent, recorder.stagingPrefix + CommitLock.randomId())
+    !SaveTarget.isObjectStore(target) || {
+      try {
+        files.write(parent, probe, Array.emptyByteArray)
+        Try(files.delete(parent, probe))
+        true
+      } catch { case _: AccessDeniedException => false }
+    }
+  }
+
+  /** Staging inside a new target makes its folder, which then counts only once it has more. */
+  private def isTaken: Boolean =
+    if (isNew && !isBeside) files.list(target).exists(!_.isHiddenFolder) else files.exists(target)
+
+  /** A commit cannot move the folder that has its lock, so it replaces each entry of that. */
+  private def movable(doomed: Path): Seq[Path] =
+    if (doomed != base) Seq(doomed)
+    else
+      files
+        .list(base)
+        .filterNot(entry => entry.isHiddenFolder || CommitPlan.isMarker(entry.name))
+        .map(entry => below(base, entry.name))
+
   /** Gives way to the commits above it, which in turn wait for those below them. */
   @tailrec private def acquire(): CommitLock#Hold = {
     def heldAbove = heldLocks(CommitLock.above(target, lock.path).map(lockAt))
@@ -130,9 +159,9 @@ final class StagingFolder(
   }
 
   private def isPreempted: Boolean = ifExists match {
-    case IfExists.Fail if files.exists(target) =>
+    case IfExists.Fail if isTaken =>
       throw new FileAlreadyExistsException(s"$target already exists: another write has made it")
-    case IfExists.Skip => files.exists(target)
+    case IfExists.Skip => isTaken
     case _ => false
   }
 
@@ -141,7 +170,9 @@ final class StagingFolder(
     files.move(base, output, ready)
     check(ready)
     val plan =
-      new CommitPlanner(files, folder, target, replacesPartitions, awaitCommitsIn).plan(replaced)
+      new CommitPlanner(files, folder, target, replacesPartitions, awaitCommitsIn).plan(
+        replaced.flatMap(movable)
+      )
     plan.store(below(root, CommitPlan.PlanFile))
     mayHaveChangedTarget = true
     plan.carryOut()

@@ -1,14 +1,21 @@
 package carpool.spark.commit
 
-import java.nio.file.{Path => LocalPath}
+import java.nio.file.{AccessDeniedException, Path => LocalPath}
 
 import scala.concurrent.duration.Duration
 
 import carpool.spark.hadoop.FlakyBucket
 import carpool.spark.commit.SavedFolder.{Append, Dynamic, Old, Overwrite, Save, Tree}
-import org.apache.hadoop.fs.Path
+import carpool.spark.commit.StagingFolder.IfExists
+import org.apache.hadoop.fs.{
+  FSDataOutputStream,
+  FileAlreadyExistsException,
+  FileSystem,
+  FilterFileSystem,
+  Path
+}
 import org.junit.jupiter.api.{AfterAll, BeforeAll, Test, TestInstance}
-import org.junit.jupiter.api.Assertions.{assertEquals, assertFalse, assertTrue}
+import org.junit.jupiter.api.Assertions.{assertEquals, assertFalse, assertThrows, assertTrue}
 import org.junit.jupiter.api.io.TempDir
 
 /** A commit to S3 is cut off after each of its requests that change an object, in turn. */
@@ -30,6 +37,27 @@ class ObjectStoreSaveTest {
   @Test def aDynamicOverwriteAlsoKeepsTheOldMarker(): Unit = cutOffAtEveryChange(Dynamic, Marked)
 
   @Test def anUndoneSaveToANewPathLeavesNoFolder(): Unit = cutOffAtEveryChange(Append, Map.empty)
+
+  @Test def anOverwriteNeedsNoRightsOutsideItsTarget(): Unit =
+    cutOffAtEveryChange(Overwrite, Marked + ("day=1/part-new" -> "old"), isConfined = true)
+
+  @Test def norDoesASaveToANewPathWhichStillGivesWayToAnother(): Unit = {
+    val target = bucket.newTarget()
+    val saves = Seq("first", "second").map { id =>
+      val staging =
+        new StagingFolder(recorder, confinedTo(target), target, ifExists = IfExists.Fail)
+      bucket.put(staging.output, Map(s"part-$id" -> id))
+      staging
+    }
+
+    saves.head.commit(1)
+    assertThrows(
+      classOf[FileAlreadyExistsException],
+      () => saves.last.orAbort(saves.last.commit(1))
+    )
+
+    assertEquals(Map("part-first" -> "first"), bucket.contents(target))
+  }
 
   @Test def theUndoMayBeCutOffToo(): Unit = {
     val trials = Iterator.from(0).takeWhile { changes =>
@@ -56,10 +84,10 @@ class ObjectStoreSaveTest {
     bucket.contents(cutOff(Overwrite, Marked, changes)._1).values.toSeq == Seq("new")
   }.get
 
-  private def cutOffAtEveryChange(save: Save, before: Tree): Unit = {
+  private def cutOffAtEveryChange(save: Save, before: Tree, isConfined: Boolean = false): Unit = {
     val after = save.after(before, "new").get ++ filesOf(save)
     val trials = Iterator.from(0).takeWhile { changes =>
-      val (target, wasCutOff) = cutOff(save, before, changes)
+      val (target, wasCutOff) = cutOff(save, before, changes, isConfined)
       val possible = if (wasCutOff) Set(before, after) else Set(after)
       assertRecovers(target, possible, s"$save, cut off after $changes changes")
       wasCutOff
@@ -81,14 +109,19 @@ class ObjectStoreSaveTest {
   }
 
   /** Gives the target, and whether the commit had more changes to make. */
-  private def cutOff(save: Save, before: Tree, changes: Int): (Path, Boolean) = {
+  private def cutOff(
+      save: Save,
+      before: Tree,
+      changes: Int,
+      isConfined: Boolean = false
+  ): (Path, Boolean) = {
     val target = bucket.newTarget()
     bucket.put(target, before)
     val replaced = save.replaced.map(CommitFiles.below(target, _))
     val staging =
       new StagingFolder(
         recorder,
-        bucket.fs,
+        if (isConfined) confinedTo(target) else bucket.fs,
         target,
         replaced,
         save.isDynamic,
@@ -96,6 +129,13 @@ class ObjectStoreSaveTest {
       )
     bucket.put(staging.output, filesOf(save))
     target -> bucket.isCutOffAfter(changes)(staging.commit(save.files("new").size))
+  }
+
+  /** As under a policy that allows only that prefix. A save's first change anywhere is a new file. */
+  private def confinedTo(target: Path): FileSystem = new FilterFileSystem(bucket.fs) {
+    override def create(path: Path, overwrite: Boolean): FSDataOutputStream =
+      if (s"$path".startsWith(s"$target/")) super.create(path, overwrite)
+      else throw new AccessDeniedException(s"$path")
   }
 
   /** Spark writes no marker for a dynamic overwrite. */

@@ -42,6 +42,8 @@ private final class Outputs(application: Application) {
    *
    * @param countsRows whether the program's listeners should hear that they were written
    * @param isDivided see [[Outputs.executing]]
+   * @param isCopy whether the rows are for another writer, which says itself whether two columns may
+   *   have one name
    * @param isOutput false if the caller will withdraw them
    */
   def publish(
@@ -50,9 +52,10 @@ private final class Outputs(application: Application) {
       name: String,
       countsRows: Boolean = true,
       isDivided: Boolean = false,
+      isCopy: Boolean = false,
       isOutput: Boolean = true
   )(deliver: Parts => Unit): Unit = application.holdingFiles {
-    ParquetPart.check(query.schema)
+    ParquetPart.check(if (isCopy) ParquetPart.withDistinctNames(query.schema) else query.schema)
     val (stage, files) = Outputs.executing(session, query, isDivided) { rows =>
       rows.lastStage -> application.actions.publish(rows.lastStage, name, countsRows && isOutput)
     }

@@ -132,7 +132,9 @@ private final class PathSaves(application: Application, outputs: Outputs) {
       outputs.named(path.getName) { name =>
         inputs.folder.filter(_ => inputs.saves(name)) match {
           case None =>
-            outputs.publish(session, write.query, name, isDivided = divides(write))(_ => ())
+            outputs.publish(session, write.query, name, isDivided = divides(write), isCopy = true)(
+              _ => ()
+            )
           case Some(scratch) =>
             val folder = new Path(s"file:$scratch/saved-${UUID.randomUUID}")
             session.conf.set(StagedCommitProtocol.Key, classOf[ReferenceProtocol].getName)
@@ -170,7 +172,14 @@ private final class PathSaves(application: Application, outputs: Outputs) {
   private def published(session: SparkSession, write: Write, isDelivered: Boolean = false)(
       deliver: Parts => Unit
   ): Unit = outputs.named(write.outputPath.getName) { name =>
-    outputs.publish(session, write.query, name, countsRows = !isDelivered, divides(write))(deliver)
+    outputs.publish(
+      session,
+      write.query,
+      name,
+      countsRows = !isDelivered,
+      divides(write),
+      isCopy = isDelivered
+    )(deliver)
     if (isDelivered && isConfidential) {
       outputs.withdraw(name)
       noteUnlisted(write.outputPath)

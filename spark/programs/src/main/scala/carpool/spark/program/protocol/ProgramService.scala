@@ -29,6 +29,7 @@ import carpool.metadata.jobs.{
 }
 import carpool.metadata.spec.StoredFile
 import carpool.spark.common.Failures
+import carpool.spark.output.ParquetPart
 import carpool.spark.plan.{BroadcastCost, Snapshot, Stage, ToHolders}
 import carpool.spark.program.protocol.Handover._
 import carpool.spark.program.protocol.Request._
@@ -134,7 +135,7 @@ final class ProgramService(
       val stage = stages.get(number)
       action(stage)(host.publish(_, call.cancelled)) { files =>
         val record = Option.unless(ApplicationSpec.isServer(job)) {
-          Published(name, stage.schema.json, files.toList)
+          Published(name, ParquetPart.withDistinctNames(stage.schema).json, files.toList)
         }
         record.foreach(it => synchronized(written(name) = it))
         record.map(s"output $name" -> _).toSeq
