@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import carpool.system.harness.FileTree;
 import carpool.system.harness.InjectsFaults;
+import carpool.system.harness.Meanwhile;
 import carpool.system.harness.TestNode;
 import carpool.system.harness.TestPool;
 import java.nio.file.Path;
@@ -58,9 +59,14 @@ class IndexHistoriesTest {
     assertThat(pool.report().job("kinds").figure("maps_reused")).isPositive();
 
     List<Runnable> changes = new ArrayList<>();
-    for (int night = 0; night < Integer.getInteger("nights.count", 3); night++) {
+    for (int night = 0; night < Integer.getInteger("nights.count", 4); night++) {
       if (changes.isEmpty()) {
-        changes.addAll(List.of(this::addAndDrain, this::loseANode, this::addAColumn));
+        changes.addAll(
+            List.of(
+                this::addAndDrain,
+                this::loseANode,
+                this::addAColumn,
+                this::againBesideAPausedNode));
         Collections.shuffle(changes, random);
       }
       pool.carpool("load", "--append", "scans", write(days, ++days)).succeeds();
@@ -84,6 +90,20 @@ class IndexHistoriesTest {
     pool.carpool("replace", lost.name(), "added" + ++nodesAdded).succeeds();
   }
 
+  /** The next night has the node again, with the runs that were given up meanwhile. */
+  private void againBesideAPausedNode() {
+    TestNode paused =
+        pool.nodes().stream().filter(it -> !it.runsDriver()).findFirst().orElseThrow();
+    paused.pause();
+    try {
+      runNight("--again");
+    } finally {
+      paused.resume();
+    }
+    Meanwhile.await(
+        "the node is up", () -> pool.nodes().stream().allMatch(it -> it.state().equals("up")));
+  }
+
   /** The table is loaded anew, and the join then reads the new column. */
   private void addAColumn() {
     column = "seal" + days;
@@ -91,10 +111,12 @@ class IndexHistoriesTest {
     pool.carpool("load", "--coding", 2, "scans", write(0, days)).succeeds();
   }
 
-  private void runNight() {
+  private void runNight(String... options) {
     String join = JOIN.formatted(column + " % 1000");
-    pool.carpool("run", pool.job("kinds", SETTINGS + join), pool.job("lags", SETTINGS + WINDOW))
-        .succeeds();
+    List<Object> words = new ArrayList<>(List.of("run"));
+    words.addAll(List.of(options));
+    words.addAll(List.of(pool.job("kinds", SETTINGS + join), pool.job("lags", SETTINGS + WINDOW)));
+    pool.carpool(words.toArray()).succeeds();
     assertThat(pool.carpool("report", "--stages").succeeds().out())
         .contains("split the hot keys of the join", "split the hot keys of the window");
     check("kinds", join);
