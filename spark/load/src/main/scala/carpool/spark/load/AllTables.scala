@@ -65,7 +65,7 @@ private[load] object AllTables {
       path.getFileSystem(conf).listStatus(path).toSeq
     }
     val (folders, files) =
-      entries.filterNot(it => Listing.isHidden(it.getPath.getName)).partition(_.isDirectory)
+      entries.filterNot(Listing.isHidden).partition(_.isDirectory)
     if (folders.isEmpty)
       throw new UserError(
         s"${ReadErrors.shown(folder)} has no folder to load as a table; check the path"

@@ -352,7 +352,7 @@ private[load] final class MissingFiles(loaded: LoadedFiles, source: Source) {
 
   private def visibleIn(folder: Path): Seq[FileStatus] =
     FileSystems.explaining("open", folder.toString) {
-      try unconfined.listStatus(folder).toSeq.filterNot(it => Listing.isHidden(it.getPath.getName))
+      try unconfined.listStatus(folder).toSeq.filterNot(Listing.isHidden)
       catch { case _: FileNotFoundException => Nil }
     }
 

@@ -13,7 +13,7 @@ import org.apache.spark.sql.execution.datasources.{
 }
 import org.apache.spark.sql.execution.datasources.parquet.ParquetFileFormat
 import org.apache.spark.sql.internal.SQLConf
-import org.apache.spark.sql.types.{Metadata, StringType, StructType, TimeType}
+import org.apache.spark.sql.types.{Metadata, NullType, StringType, StructType, TimeType}
 
 import carpool.metadata.catalog.{FileConventions, Trust}
 import carpool.metadata.common.UserError
@@ -165,14 +165,18 @@ final class SourceFinder(spark: SparkSession, origin: Origin) {
     }
     val stated = (wanted.schema ++ wanted.table).flatten.toSeq
       .distinctBy(column => lower(column.name))
+      // The paths of a table's partitions are compared as text.
+      .map(own =>
+        wanted.table.flatMap(named(_, own.name)).fold(own)(it => own.copy(name = it.name))
+      )
       .filter(column => new ParquetFileFormat().supportReadDataType(column.dataType))
     val known = StructType(stated.map(_.copy(metadata = Metadata.empty)))
     val (relation, found) = listWith(known)
     listing.requireNoneMissed(found, wanted.table)
     val inferred = relation.partitionSchema.filter(column => named(known, column.name).isEmpty)
-    // Spark takes 10:30:00 for a TIME, though it does not support that type yet.
+    // Spark takes 10:30:00 for a TIME, though it does not support that type yet. A VOID could never get a value.
     val codes = inferred.filter { column =>
-      column.dataType.isInstanceOf[TimeType] ||
+      column.dataType.isInstanceOf[TimeType] || column.dataType == NullType ||
       FolderValues.changedBy(column, found, found, isChosen = false).nonEmpty
     }
     if (codes.isEmpty) (relation, found)

@@ -46,12 +46,18 @@ private[load] final class SyncPlan(
     )
   }
 
+  private val largestFiles = source.largestFiles
+
+  /** The table's partitions that have been rewritten as files of no bytes. */
+  private val emptied = loaded.liveFolders.map(_.path).filter(largestFiles.get(_).contains(0L))
+
   /** Dropped ones too. */
-  val sourcePartitions: Set[String] = source.files.map(source.folderOf).toSet
+  val sourcePartitions: Set[String] = source.files.map(source.folderOf).toSet ++ emptied
 
   private val filesByPartition: Map[String, Seq[FileIdentity]] = {
     val files = source.files.filterNot(file => loaded.isDropped(source.folderOf(file)))
-    loaded.identify(source, files, trustsTimes = false).groupBy(it => source.folderOf(it.file))
+    emptied.map(_ -> Nil).toMap ++
+      loaded.identify(source, files, trustsTimes = false).groupBy(it => source.folderOf(it.file))
   }
 
   private val slices: Seq[Slice] = table.segments.asScala.toSeq.flatMap { segment =>
@@ -138,7 +144,8 @@ private[load] final class SyncPlan(
     !keptInChanged.get(partition).exists(_.exists(_.segment.id == segment.id))
 
   /** Throws a `UserError` if rows would be removed that the source has not replaced. */
-  def requireOnlyOwnRows(): Unit = if (!deletes) {
+  def requireOnlyOwnRows(): Unit = if (deletes) requireNoneFiltered()
+  else {
     val missing = new MissingFiles(loaded, fresh)
     for (slice <- slices if removes(slice.segment, slice.partition)) {
       val foreign = slice.folders.flatMap(missing.foreignIn)
@@ -158,12 +165,39 @@ private[load] final class SyncPlan(
     }
   }
 
+  /** `--delete` removes what the source no longer has, and not what a filter hides. */
+  private def requireNoneFiltered(): Unit = for (filter <- options.filters.headOption) {
+    val missing = new MissingFiles(loaded, fresh)
+    def isHidden(slice: Slice) =
+      isAbsent(slice.partition) && largestFiles.contains(slice.partition) ||
+        slice.folders.flatMap(missing.in).exists(_.state == MissingFile.Unnamed)
+    for (slice <- slices.find(it => removes(it.segment, it.partition) && isHidden(it)))
+      throw new UserError(
+        s"--delete would remove rows of ${if (isPartitioned) slice.partition else table.name} whose " +
+          s"files the source still has, so nothing was changed. Leave out --delete or --option $filter"
+      )
+  }
+
+  /** A folder's name can come to stand for another value, as a time does in another zone. */
+  private def requireNoneKept(): Unit = {
+    val stored = fresh.paths.map(fresh.identities).map(it => it.stamp -> it).toMap
+    for {
+      slice <- slices if !removes(slice.segment, slice.partition)
+      file <- slice.stamps.collectFirst(stored)
+    } throw new UserError(
+      s"${table.name} has the rows of ${ReadErrors.shown(file.path.toString)} in ${slice.partition}, " +
+        s"and this sync would add them to ${file.partition}, so nothing was changed. Give the " +
+        "options with which it was loaded, or --delete to move them"
+    )
+  }
+
   /**
    * Throws a `UserError` if the files to store may have the rows of a partition that would stay, or
    * if a file that is passed over may be another depot's. Returns what the table is to remember if
    * the user has overruled such a doubt.
    */
   def requireEachRowOnce(isConfirmed: Boolean): Seq[LoadHistory.Root] = {
+    requireNoneKept()
     val missing = new MissingFiles(loaded, fresh)
     val moved = new MovedRows(loaded, fresh, missing, !changes(_), isSync = true)
     if (isConfirmed) moved.confirmed(Nil)

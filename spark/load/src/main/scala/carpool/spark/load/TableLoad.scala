@@ -46,7 +46,7 @@ import carpool.spark.load.source.{
   Survey,
   Workers
 }
-import carpool.spark.plan.Snapshot
+import carpool.spark.plan.{FolderPaths, Snapshot}
 import carpool.spark.process.Progress
 
 /**
@@ -185,6 +185,7 @@ final class TableLoad(
 
   private[load] def withoutLoaded(source: Source): Source = {
     val fresh = rules.newIn(source)
+    if (fresh.fileCount > 0) extended.foreach(TableLoad.requireSameFolderOrder(_, fresh))
     if (fresh.isJson || request.schema.nonEmpty)
       extended.foreach(TableLoad.requirePartitionColumns(_, fresh))
     fresh
@@ -560,6 +561,20 @@ object TableLoad {
    * as old as that one, so that `carpool drop --loaded-before` still finds them.
    */
   final case class Remainder(rows: Source, segment: Segment, folders: Seq[PartitionFolder])
+
+  /** Partitions are known by their paths, so a drop or a sync could not find them under other ones. */
+  private def requireSameFolderOrder(table: Table, source: Source): Unit = {
+    val (own, other) =
+      (PartitionRemover.columnsOf(table).names.toSeq, source.folderColumns.names.toSeq)
+    val dropped = table.history.droppedPartitions.asScala.map(FolderPaths.columns)
+    val hidesADrop = other.nonEmpty && !dropped.forall(other.startsWith(_))
+    if (own != other && (own.sorted == other.sorted || hidesADrop))
+      throw new UserError(
+        s"${table.name} is partitioned by ${own.mkString(", ")}, but the source's folders by " +
+          s"${other.mkString(", ")}, so their partitions cannot be compared. Nest the folders as " +
+          "the table's are, or load without --append to replace the table"
+      )
+  }
 
   /** Files that were named without their folders would put every row in the partition of nulls. */
   private[load] def requirePartitionColumns(table: Table, source: Source): Unit =

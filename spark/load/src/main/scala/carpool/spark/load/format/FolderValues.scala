@@ -30,10 +30,18 @@ private[load] object FolderValues {
       all: Seq[PartitionDirectory],
       wanted: Wanted
   ): Unit =
-    for (column <- columns) {
+    for ((column, index) <- columns.zipWithIndex) {
       val isChosen = wanted.schema.exists(Columns.named(_, column.name).nonEmpty)
       def isPadded(text: String) = TwoDigits.matches(text) && Integers(column.dataType)
-      for ((file, text) <- changedBy(column, folders, all, isChosen) if !isPadded(text))
+      val lost = for {
+        folder <- all if folder.values.isNullAt(index)
+        file <- folder.files.headOption.map(_.getPath)
+        text <- textOf(file, column.name)
+      } yield file -> text
+      for (
+        (file, text) <- lost ++ changedBy(column, folders, all, isChosen)
+          .filterNot(it => isPadded(it._2))
+      )
         throw new ExactValues(Map.empty, isChosen)
           .refusal(file.getParent.toString, column.name, text, column.dataType)
     }

@@ -18,6 +18,9 @@ private[load] final class ReadOptions(options: Map[String, String]) {
   private val stated = withLowerKeys(options)
   private val shaping = stated.filter { case (key, _) => shapesRows(key) }
 
+  /** The options by which the command leaves out some of its path's files. */
+  def filters: Seq[String] = Filters.filter(it => stated.contains(lower(it)))
+
   /** Whether this command might make other rows of the segment's files. */
   def differFrom(segment: Segment): Boolean = !segment.isWrittenByProgram &&
     recordedIn(segment).fold(shaping.nonEmpty) { earlier =>
@@ -81,13 +84,12 @@ private[load] object ReadOptions {
     SilentOption("quote", "\"")
   ).map(it => lower(it.name) -> it).toMap
 
+  private val Filters = Seq("pathGlobFilter", "modifiedBefore", "modifiedAfter")
+
   /** These choose the files or the columns' types, or set a limit. */
-  private val Harmless = Set(
-    "pathGlobFilter",
+  private val Harmless = (Filters.toSet ++ Set(
     "recursiveFileLookup",
     "basePath",
-    "modifiedBefore",
-    "modifiedAfter",
     "ignoreInvalidPartitionPaths",
     "inferSchema",
     "samplingRatio",
@@ -97,7 +99,7 @@ private[load] object ReadOptions {
     "maxStringLen",
     "maxNumLen",
     "maxNestingDepth"
-  ).map(lower)
+  )).map(lower)
 
   /** Other names with a dot are settings of Hadoop's. */
   private def shapesRows(key: String) =

@@ -7,7 +7,7 @@ import org.apache.spark.sql.SparkSession
 import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.catalyst.expressions.Expression
 import org.apache.spark.sql.execution.datasources.{InMemoryFileIndex, PartitionDirectory}
-import org.apache.spark.sql.types.StructType
+import org.apache.spark.sql.types.{Decimal, DecimalType, StructType}
 import org.apache.spark.unsafe.types.UTF8String
 
 /**
@@ -42,14 +42,25 @@ private[load] final class ListedFileIndex(
       ofFolders: Seq[Expression],
       ofRows: Seq[Expression]
   ): Seq[PartitionDirectory] =
-    super.listFiles(ofFolders, ofRows).map { folder =>
-      val values = folder.values.toSeq(partitionSchema).map {
-        case text: UTF8String if text.toString == Placeholder => UTF8String.EMPTY_UTF8
-        case bytes: Array[Byte] if bytes.sameElements(Placeholder.getBytes) => Array.emptyByteArray
-        case other => other
-      }
-      folder.copy(values = InternalRow.fromSeq(values))
+    super.listFiles(ofFolders, ofRows).map(folder => folder.copy(values = typed(folder.values)))
+
+  /** The values of each partition folder that has files, and the largest one's size, before any filter by time. */
+  def largestFiles: Seq[(InternalRow, Long)] = partitionSpec().partitions.map { folder =>
+    val files = leafDirToChildrenFiles.getOrElse(folder.path, Array.empty[FileStatus])
+    typed(folder.values) -> files.map(_.getLen).maxOption.getOrElse(0L)
+  }
+
+  /** Spark leaves a decimal with the digits of its text. One that does not fit becomes null. */
+  private def typed(values: InternalRow): InternalRow = InternalRow.fromSeq(
+    values.toSeq(partitionSchema).zip(partitionSchema.map(_.dataType)).map {
+      case (text: UTF8String, _) if text.toString == Placeholder => UTF8String.EMPTY_UTF8
+      case (bytes: Array[Byte], _) if bytes.sameElements(Placeholder.getBytes) =>
+        Array.emptyByteArray
+      case (number: Decimal, kind: DecimalType) =>
+        Some(number.clone()).filter(_.changePrecision(kind.precision, kind.scale)).orNull
+      case (other, _) => other
     }
+  )
 
   private def respelt(folder: Path): Path =
     if (base.forall(folder.depth <= _.depth)) folder

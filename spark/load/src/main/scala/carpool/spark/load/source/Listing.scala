@@ -49,7 +49,7 @@ private[load] final class Listing(name: String, fileGlob: Option[String], conf: 
   requireNoBlankCompressedFile()
 
   // Spark passes over such a file even if the path spells out its name.
-  for (file <- matches.find(it => it.isFile && counts(it) && isHidden(it.getPath.getName)))
+  for (file <- matches.find(it => it.isFile && counts(it) && isHidden(it)))
     throw new UserError(
       s"${ReadErrors.shown(file.getPath.toString)} cannot be loaded, because its name starts " +
         "with . or _, or ends in ._COPYING_; rename it"
@@ -222,15 +222,17 @@ private[load] final class Listing(name: String, fileGlob: Option[String], conf: 
     val pattern = lineageOf(files.makeQualified(path)).map(_.getName)
     def isSpeltOut(name: String, part: String) =
       part.startsWith(name.take(1)) || part.split("[{,}]").contains(name)
-    def isWanted(found: Path) = {
-      val names = lineageOf(found).map(_.getName)
-      names.indices.filter(level => isHidden(names(level))).forall { level =>
+    def isWanted(found: FileStatus) = {
+      val names = lineageOf(found.getPath).map(_.getName)
+      val hidden =
+        names.indices.filter(level => isHidden(names(level), level > 0 || found.isDirectory))
+      hidden.forall { level =>
         // Braces may hold slashes, and then no part of the pattern belongs to one level.
         if (names.size == pattern.size) isSpeltOut(names(level), pattern(level))
         else pattern.exists(_.split("[{,}]").contains(names(level)))
       }
     }
-    val all = Option(files.globStatus(path)).toSeq.flatten.filter(it => isWanted(it.getPath))
+    val all = Option(files.globStatus(path)).toSeq.flatten.filter(isWanted)
     val paths = all.map(_.getPath).toSet
     all.distinctBy(_.getPath).filterNot(it => lineageOf(it.getPath).tail.exists(paths))
   }
@@ -283,7 +285,7 @@ private[load] final class Listing(name: String, fileGlob: Option[String], conf: 
       files
         .listStatus(folder.getPath)
         .toSeq
-        .filterNot(it => isHidden(it.getPath.getName))
+        .filterNot(isHidden)
         .sortBy(_.getPath.getName)
     }
 }
@@ -295,11 +297,11 @@ private[load] object Listing {
     Map("parquet" -> "parquet", "orc" -> "orc", "csv" -> "csv", "tsv" -> "csv") ++
       Seq("json", "jsonl", "ndjson").map(_ -> "json") ++ Seq("txt", "log").map(_ -> "text")
 
-  /** `hdfs dfs -put` gives a file the last of these names until it is whole. */
-  def isHidden(name: String): Boolean =
-    name.startsWith(".") || name.startsWith("_") && !name.contains("=") || name.endsWith(
-      "._COPYING_"
-    )
+  def isHidden(entry: FileStatus): Boolean = isHidden(entry.getPath.getName, entry.isDirectory)
+
+  /** A partition column may begin with `_`. `hdfs dfs -put` ends a name in `._COPYING_` at first. */
+  def isHidden(name: String, isFolder: Boolean): Boolean = name.startsWith(".") ||
+    name.startsWith("_") && !(isFolder && name.contains("=")) || name.endsWith("._COPYING_")
 
   private def keyOf(folder: Path): String = FolderNames.decode(folder.getName.takeWhile(_ != '='))
 }

@@ -229,6 +229,13 @@ final class Source private[load] (
           new PartitionFolder(path, 0, stampsOf(inside).asJava)
         }
 
+  /** By partition that has files, the size of its largest, whether or not a filter by time hides it. */
+  private[load] def largestFiles: Map[String, Long] = relation.location match {
+    case index: ListedFileIndex =>
+      index.largestFiles.groupMapReduce(it => FolderPaths.of(folderColumns, it._1))(_._2)(_ max _)
+    case _ => Map.empty
+  }
+
   private[load] def folderOf(file: PartitionedFile): String =
     FolderPaths.of(folderColumns, file.partitionValues)
 

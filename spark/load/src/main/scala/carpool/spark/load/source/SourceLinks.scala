@@ -60,9 +60,6 @@ private[load] object SourceLinks {
 
   private def hasWildcard(path: Path): Boolean = path.toString.exists("*?[{".contains(_))
 
-  /** Spark does not read these. */
-  private def isHidden(entry: Path): Boolean = {
-    val name = entry.getFileName.toString
-    name.startsWith(".") || name.startsWith("_") && !name.contains("=")
-  }
+  private def isHidden(entry: Path): Boolean =
+    Listing.isHidden(entry.getFileName.toString, Files.isDirectory(entry))
 }
