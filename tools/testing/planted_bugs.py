@@ -111,6 +111,10 @@ BUGS = [
         "drop(node, spans.filter(stale))", "drop(node, spans.filter(stale).take(0))",
         test="BetweenNightsTest", method="aDroppedDaysRunsGoAndOtherDaysStay"),
     PlantedBug(
+        "program-builds-an-index-that-cannot-fit", "aQueryBuildsNoIndexThatTheDisksCannotHold", "ProgramIndexes",
+        "unbuiltBytes <= 0 ||", "unbuiltBytes >= 0 ||",
+        test="ProgramIndexesTest", method="aQueryBuildsNoIndexThatTheDisksCannotHold"),
+    PlantedBug(
         "runs-that-were-given-up-keep-their-name", "other rows than DuckDB's", "FamilyNames",
         "generation == Generations.FIRST", "generation != null",
         test="WrongRunsTest", method="againGivesUpAWrongRunOfANodeThatMissedIt"),

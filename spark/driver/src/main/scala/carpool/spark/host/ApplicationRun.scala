@@ -116,7 +116,7 @@ private[spark] final class ApplicationRun(
     if (!KeptStage.isOn || !stageOptions.keeping.exists(_.scope.isEmpty)) IndexSource.Absent
     else
       ProgramIndexes.of(
-        podContext.pool,
+        podContext,
         found,
         launch.mandate.filter(_ => !ApplicationSpec.isServer(job))
       )

@@ -1,6 +1,7 @@
 package carpool.spark.host
 
 import scala.concurrent.Future
+import scala.jdk.CollectionConverters._
 import scala.jdk.OptionConverters._
 
 import java.nio.file.Path
@@ -40,6 +41,17 @@ trait HostContext extends StageContext {
 
   /** Whether a stage of that run waits until the nodes have room for its executors. */
   private[spark] def waitsForExecutors(run: Long): Boolean = false
+
+  /** Blocks. No shuffle can have more of the pod's disks than its tables leave. */
+  final def roomBytes(): Long = {
+    val own = nodes.map(_.id).toSet
+    val stored = pool.catalog.tables.asScala.iterator
+      .flatMap(viewOf(_).chunks.asScala)
+      .distinctBy(_.digest)
+      .map(chunk => chunk.bytes * chunk.holders.asScala.count(own(_)))
+      .sum
+    (nodes.map(_.diskBytes.toDouble).sum - stored).max(0).toLong
+  }
 
   final override def spec: PoolSpec = pool.spec
 

@@ -90,7 +90,7 @@ private[night] final class IndexUpkeep(podContext: NightContext, runs: StageRuns
     frozen <- podContext.background {
       podContext.session.withActive(IndexStage.of(index, new Snapshot(table)))
     }
-    room <- podContext.background(JobAdmission.roomBytes(podContext))
+    room <- podContext.background(podContext.roomBytes())
     rate <- podContext.linkBytesPerSecond(0)
     // It sends rows to second writers only if they have the older ones.
     options = StageOptions(

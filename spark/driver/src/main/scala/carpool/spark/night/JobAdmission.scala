@@ -91,15 +91,4 @@ private[spark] final class JobAdmission(podContext: NightContext, runs: StageRun
 
 private[spark] object JobAdmission {
   private final case class Demand(diskBytes: Double, heapBytes: Double)
-
-  /** Blocks. No shuffle can have more of the pod's disks than its tables leave. */
-  def roomBytes(podContext: NightContext): Long = {
-    val own = podContext.nodes.map(_.id).toSet
-    val stored = podContext.pool.catalog.tables.asScala.iterator
-      .flatMap(podContext.viewOf(_).chunks.asScala)
-      .distinctBy(_.digest)
-      .map(chunk => chunk.bytes * chunk.holders.asScala.count(own(_)))
-      .sum
-    (podContext.nodes.map(_.diskBytes.toDouble).sum - stored).max(0).toLong
-  }
 }

@@ -178,7 +178,7 @@ final class NightRunner(podContext: NightContext, keepsIndexesCurrent: Boolean =
     takeCareOf(fresh)
     measureDisks()
     val isInherited = !hasReadTheJournal
-    val roomBytes = podContext.background(JobAdmission.roomBytes(podContext))
+    val roomBytes = podContext.background(podContext.roomBytes())
     val started = for {
       tries <- planner.plan(night, all)
       sound = all.zip(tries).collect { case (record, Success(plan)) => record -> plan }

@@ -12,6 +12,7 @@ class ProgramIndexesTest {
   private val (key, hash) = (JList.of("parcel"), Routing.hash(8))
   private val index = TableIndex.founded("scans", key, hash, key, 0)
   private var register = () => Seq.empty[TableIndex]
+  private var roomBytes = Long.MaxValue
   private var state = ProgramState.NONE
 
   private def inANewTry(query: String): Seq[TableIndex] = {
@@ -20,6 +21,7 @@ class ProgramIndexesTest {
     new ProgramIndexes(
       _ => register(),
       _ => register(),
+      () => roomBytes,
       state,
       Some(change => state = change(state))
     )
@@ -37,6 +39,15 @@ class ProgramIndexesTest {
 
     state = state.forNewRun(true, WriteLog.EMPTY, "another salt")
     assertEquals(Seq(index), inANewTry("early"))
+  }
+
+  @Test def aQueryBuildsNoIndexThatTheDisksCannotHold(): Unit = {
+    roomBytes = 2L << 30
+    register = () => Seq(index)
+    assertEquals(Nil, inANewTry("cramped"))
+    val built = new TableIndex("scans", key, hash, key, true, 0, 0, 1L << 30, JList.of())
+    register = () => Seq(built)
+    assertEquals(Seq(built), inANewTry("later"))
   }
 
   @Test def aRegisterThatFailsCostsOnlyTheIndex(): Unit = {
