@@ -25,7 +25,7 @@ public final class CatalogFormat {
    * Raise it in each release whose records or messages the one before would misread, and move
    * {@link ZnodePaths#RECEIPTS} with it.
    */
-  public static final int CURRENT = 6;
+  public static final int CURRENT = 7;
 
   public static final String NOTICE =
       "This pool has been upgraded. Install the release that its nodes run on this machine too.";
@@ -69,9 +69,10 @@ public final class CatalogFormat {
   public void upgrade() {
     session.retrying(
         zooKeeper -> {
-          for (int found = read(zooKeeper); found != CURRENT; found = read(zooKeeper)) {
+          var stat = new Stat();
+          for (int found = read(zooKeeper, stat); found != CURRENT; found = read(zooKeeper, stat)) {
             try {
-              zooKeeper.multi(stepsOfUpgrade(zooKeeper, found));
+              zooKeeper.multi(stepsOfUpgrade(zooKeeper, found, stat.getVersion()));
             } catch (KeeperException.NodeExistsException
                 | KeeperException.NotEmptyException
                 | KeeperException.BadVersionException changed) {
@@ -92,17 +93,19 @@ public final class CatalogFormat {
     return Arrays.equals(record, NOTICE_RECORD);
   }
 
-  private List<Op> stepsOfUpgrade(ZooKeeper zooKeeper, int found)
+  private List<Op> stepsOfUpgrade(ZooKeeper zooKeeper, int found, int version)
       throws KeeperException, InterruptedException {
     List<Op> ops = new ArrayList<>();
     if (found == 0) {
       ops.add(session.create(ZnodePaths.FORMAT, Json.toBytes(CURRENT)));
       ops.addAll(lockingOutUnnumberedReleases(zooKeeper));
     } else {
-      // Format 5 was the first to be written, and nobody has changed it unless to upgrade it.
-      ops.add(session.set(ZnodePaths.FORMAT, Json.toBytes(CURRENT), 0));
+      ops.add(session.set(ZnodePaths.FORMAT, Json.toBytes(CURRENT), version));
     }
-    ops.addAll(closingReceipts(zooKeeper, ZnodePaths.RECEIPTS_OF_FORMAT_5));
+    if (found <= 5) {
+      ops.addAll(closingReceipts(zooKeeper, ZnodePaths.RECEIPTS_OF_FORMAT_5));
+    }
+    ops.addAll(closingReceipts(zooKeeper, ZnodePaths.RECEIPTS_OF_FORMAT_6));
     return ops;
   }
 
@@ -141,8 +144,12 @@ public final class CatalogFormat {
 
   /** It is 0 in the catalogs of releases up to 0.4.0. */
   private int read(ZooKeeper zooKeeper) throws KeeperException, InterruptedException {
+    return read(zooKeeper, null);
+  }
+
+  private int read(ZooKeeper zooKeeper, Stat stat) throws KeeperException, InterruptedException {
     try {
-      byte[] json = zooKeeper.getData(session.absolute(ZnodePaths.FORMAT), false, null);
+      byte[] json = zooKeeper.getData(session.absolute(ZnodePaths.FORMAT), false, stat);
       int format = Json.fromBytes(json, Integer.class);
       if (format > CURRENT) {
         throw new OtherReleaseException(

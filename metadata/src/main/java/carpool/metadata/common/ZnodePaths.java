@@ -118,13 +118,16 @@ public final class ZnodePaths {
   public static final String STAGED = "/staged";
 
   /** See {@link Writer}. */
-  public static final String RECEIPTS = "/receipts-6";
+  public static final String RECEIPTS = "/receipts-7";
 
   /** Where releases up to 0.4.0 kept the {@link #RECEIPTS}. Nothing can be created there now. */
   public static final String EARLIER_RECEIPTS = "/receipts";
 
   /** The same for 0.5.0. */
   public static final String RECEIPTS_OF_FORMAT_5 = "/write-receipts";
+
+  /** The same for 0.6.0. */
+  public static final String RECEIPTS_OF_FORMAT_6 = "/receipts-6";
 
   private static final String LAST = "/last";
 

@@ -27,6 +27,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Node 0 keeps ZooKeeper. The paths and records here are those that the other releases use. */
 @Timeout(120)
@@ -132,24 +134,31 @@ class MixedReleasesTest {
     assertThatThrownBy(() -> session.retrying(it -> it.multi(write))).isInstanceOf(UserError.class);
   }
 
-  @Test
-  void aCatalogOfFormat5IsUpgradedAndItsCommandsCanWriteNothing() throws Exception {
+  /** A catalog of format 6 may itself have been upgraded, which has changed that record. */
+  @ParameterizedTest
+  @CsvSource({"5, /write-receipts, 0", "6, /receipts-6, 0", "6, /receipts-6, 1"})
+  void anEarlierCatalogIsUpgradedAndItsCommandsCanWriteNothing(
+      int earlier, String receipts, int upgrades) throws Exception {
     Node node = nodes.serve(0);
     Session session = session();
     var ofThatRelease =
         List.of(
-            session.create("/last/format", Json.toBytes(5)),
-            session.create("/write-receipts", Session.EMPTY),
-            session.create("/write-receipts/used", Session.EMPTY));
+            session.create("/last/format", Json.toBytes(earlier)),
+            session.create(receipts, Session.EMPTY),
+            session.create(receipts + "/used", Session.EMPTY));
     session.retrying(it -> it.multi(ofThatRelease));
+    for (int i = 0; i < upgrades; i++) {
+      session.retrying(
+          it -> it.setData(session.absolute("/last/format"), Json.toBytes(earlier), -1));
+    }
 
     node.join();
 
     byte[] format =
         session.retrying(it -> it.getData(session.absolute("/last/format"), false, null));
-    assertThat(Json.fromBytes(format, Integer.class)).isGreaterThan(5);
-    assertThat(session.stat("/write-receipts/used")).isNull();
-    var write = List.of(session.create("/write-receipts/new", Session.EMPTY));
+    assertThat(Json.fromBytes(format, Integer.class)).isGreaterThan(earlier);
+    assertThat(session.stat(receipts + "/used")).isNull();
+    var write = List.of(session.create(receipts + "/new", Session.EMPTY));
     assertThatThrownBy(() -> session.retrying(it -> it.multi(write))).isInstanceOf(UserError.class);
   }
 
