@@ -1,15 +1,22 @@
 package carpool.metadata.zookeeper;
 
+import carpool.link.Threads;
 import carpool.metadata.common.DurableFiles;
 import carpool.metadata.spec.NodeFolder;
 import carpool.metadata.spec.NodeSpec;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -18,6 +25,7 @@ import org.apache.zookeeper.server.PurgeTxnLog;
 /** A keeper's files. */
 final class ZooKeeperFolder {
   private static final int SNAPSHOTS_KEPT = 3;
+  private static final Executor SYNCS = Threads.pool("keeper-sync", 64);
 
   /** Empty files that name a zxid which the logs and snapshots are known to have reached. */
   private static final String MILESTONE = "reached.";
@@ -53,17 +61,44 @@ final class ZooKeeperFolder {
    * files.
    */
   void sync() throws IOException {
+    sync(DurableFiles::sync);
+  }
+
+  interface Syncer {
+    void sync(Path fileOrFolder) throws IOException;
+  }
+
+  /**
+   * Syncs them all at once. Where each sync waits for a busy device, an election that took them in
+   * turn would outlast ZooKeeper's limit, and each attempt leaves more files.
+   */
+  void sync(Syncer syncer) throws IOException {
+    List<Path> all = new ArrayList<>(List.of(files, data, root, root.getParent()));
     try (Stream<Path> listing = Files.list(files)) {
-      for (Path file : listing.toList()) {
-        try {
-          DurableFiles.sync(file);
-        } catch (NoSuchFileException purgedOrRenamed) {
-          // Whoever renames a file syncs again afterwards.
-        }
-      }
+      listing.forEach(all::add);
     }
-    for (Path folder : new Path[] {files, data, root, root.getParent()}) {
-      DurableFiles.sync(folder);
+    try {
+      CompletableFuture.allOf(
+              all.stream()
+                  .map(path -> CompletableFuture.runAsync(() -> sync(path, syncer), SYNCS))
+                  .toArray(CompletableFuture<?>[]::new))
+          .join();
+    } catch (CompletionException e) {
+      if (e.getCause() instanceof UncheckedIOException failure) {
+        throw failure.getCause();
+      }
+      throw e;
+    }
+  }
+
+  private void sync(Path path, Syncer syncer) {
+    try {
+      syncer.sync(path);
+    } catch (IOException e) {
+      // A file may have been purged or renamed. Whoever renames one syncs again afterwards.
+      if (!(e instanceof NoSuchFileException && files.equals(path.getParent()))) {
+        throw new UncheckedIOException(e);
+      }
     }
   }
 
