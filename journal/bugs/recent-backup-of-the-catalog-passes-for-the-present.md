@@ -14,7 +14,7 @@ If the groups take over 5 s, one witness is enough. If no node can write for a m
 
 **Limits.**
 - The driver asks just after it has ended a job, so `status` can show a job that nobody waits for as complete a few milliseconds before it has witnesses.
-- The keepers' daemons end ZooKeeper's quorum when they refuse. With an external ZooKeeper, or if the keepers' whole disks go back, the other witnesses refuse and fail `up` on their machines. Nodes on further machines
+- The keepers' daemons end ZooKeeper's quorum when they refuse. With an external ZooKeeper, or if the keepers' whole disks go back, the other witnesses refuse, and [say so in the catalog](restored-keepers-answer-from-their-old-catalog.md). Nodes on further machines
   refuse only if their own stamps are newer, which takes them some seconds after a change to their files.
 
 **Tests.** `WrongCatalogTest` in `node`: `aBackupThatLacksOnlyADrop…`, `whatUsersRelyOn…` and `nodesThatCannotWrite…`.

@@ -91,7 +91,7 @@ public final class Pool implements Closeable {
     format = new CatalogFormat(session);
     writer = new Writer(session);
     watches = new Watches(session);
-    witnesses = new Witnesses(session, spec::get, () -> newCalls(null));
+    witnesses = new Witnesses(session, spec::get, () -> newCalls(null), this::requireUndisputed);
     documents = new Documents(session, writer, witnesses);
     JobStore store = new JobStore(documents);
     DocumentFolder<Table> tables =
@@ -127,7 +127,7 @@ public final class Pool implements Closeable {
    * Returns when ZooKeeper has answered.
    *
    * @throws UserError if the folder holds no pool, or the pool is not running, or runs another
-   *     release
+   *     release, or a node has found its catalog out of date
    */
   public static Pool connect(Path poolDir) {
     Pool pool = open(poolDir);
@@ -138,11 +138,16 @@ public final class Pool implements Closeable {
       }
       pool.format.requireCurrent();
       pool.specStore.fresh();
+      pool.requireUndisputed();
       return pool;
     } catch (RuntimeException e) {
       pool.close();
       throw e;
     }
+  }
+
+  private void requireUndisputed() {
+    journal.acceptance().requireUndisputed();
   }
 
   /** The latest that this process knows, which follows changes within moments. Never blocks. */

@@ -305,6 +305,10 @@ public final class Startup {
           if (!present.isEmpty()) {
             pool.format().requireCurrent();
           }
+          if (absent.stream().noneMatch(local::isHere)) {
+            // Until then, a node that has yet to join may be about to accept the catalog.
+            pool.journal().acceptance().requireUndisputed();
+          }
           awaited = lacking.orElse(null);
         } catch (UnavailableException noQuorum) {
           takesJobs = false;

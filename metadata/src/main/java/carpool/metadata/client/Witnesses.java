@@ -27,7 +27,8 @@ import java.util.stream.Collectors;
  *
  * <p>Two groups of nodes are asked. The keepers' daemons note their stamps outside ZooKeeper's
  * folder, and take its quorum with them when they refuse. Three other nodes notice if the keepers'
- * whole disks go back in time. One node of each group may be slow or dead without being waited for.
+ * whole disks go back in time, and say so in the catalog. One node of each group may be slow or
+ * dead without being waited for.
  */
 public final class Witnesses {
   /** The whole request. The answer is empty, and comes when a new stamp is on the node's disk. */
@@ -46,10 +47,19 @@ public final class Witnesses {
   private final Session session;
   private final Supplier<PoolSpec> spec;
   private final Supplier<TcpCalls> newCalls;
+  private final Runnable requireUndisputed;
   private final CoalescingRunner background = new CoalescingRunner("pool-witnesses", this::confirm);
   private TcpCalls calls;
 
-  public Witnesses(Session session, Supplier<PoolSpec> spec, Supplier<TcpCalls> newCalls) {
+  /**
+   * @param requireUndisputed throws if a witness has found that the catalog lacks a change
+   */
+  public Witnesses(
+      Session session,
+      Supplier<PoolSpec> spec,
+      Supplier<TcpCalls> newCalls,
+      Runnable requireUndisputed) {
+    this.requireUndisputed = requireUndisputed;
     this.session = session;
     this.spec = spec;
     this.newCalls = newCalls;
@@ -62,6 +72,7 @@ public final class Witnesses {
    * @throws UnavailableException if no node has been able to write its stamp for a minute
    */
   public void confirm() {
+    requireUndisputed.run();
     long deadline = System.nanoTime() + session.patience().toNanos();
     List<CompletableFuture<byte[]>> answers = new ArrayList<>();
     try {

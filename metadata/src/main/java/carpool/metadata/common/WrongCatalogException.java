@@ -13,4 +13,8 @@ public final class WrongCatalogException extends UserError {
                 + " and deletes the files that it does not list.")
             .formatted(problem));
   }
+
+  public static WrongCatalogException olderThanSeenBy(String node) {
+    return new WrongCatalogException("is older than the one that node " + node + " last saw");
+  }
 }

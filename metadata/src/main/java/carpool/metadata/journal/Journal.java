@@ -81,7 +81,7 @@ public final class Journal {
   }
 
   public CatalogAcceptance acceptance() {
-    return new CatalogAcceptance(this, documents);
+    return new CatalogAcceptance(this, session, documents);
   }
 
   public RunDates runDates() {

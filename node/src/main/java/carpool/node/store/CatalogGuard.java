@@ -165,7 +165,7 @@ public final class CatalogGuard {
       // Folders without blobs have nothing that another catalog could disown.
       raise(pool, Occasion.ADOPTION);
     } else {
-      require(labels, found, Label::witnessed);
+      require(pool, labels, found, Label::witnessed);
       // Stamps that only protect blobs may have been raised in a backup that was tried meanwhile.
       boolean lacksStamps = labels.stream().anyMatch(it -> countOf(it, found) < it.stamp());
       if (lacksStamps && !listsAllBlobs(pool)) {
@@ -198,7 +198,7 @@ public final class CatalogGuard {
   public void verify(Pool pool) {
     dataLabels.read();
     synchronized (this) {
-      require(labels(), pool.identity().stampOf(self.id()), Label::stamp);
+      require(pool, labels(), pool.identity().stampOf(self.id()), Label::stamp);
     }
   }
 
@@ -292,7 +292,8 @@ public final class CatalogGuard {
     do {
       Stamp found = pool.identity().stampOf(self.id());
       if (occasion != Occasion.ADOPTION) {
-        require(labels, found, occasion == Occasion.REJOINING ? Label::witnessed : Label::stamp);
+        require(
+            pool, labels, found, occasion == Occasion.REJOINING ? Label::witnessed : Label::stamp);
       }
       raised = pool.identity().raise(self.id(), found, Math.max(found.count(), highest) + 1, disks);
     } while (raised.isEmpty());
@@ -315,7 +316,12 @@ public final class CatalogGuard {
     return Stream.concat(Stream.of(label), dataLabels.all().stream()).toList();
   }
 
-  private void require(List<Label> labels, Stamp found, ToLongFunction<Label> leastCount) {
+  private void require(
+      Pool pool, List<Label> labels, Stamp found, ToLongFunction<Label> leastCount) {
+    if (isOf(found, label) && found.count() < label.witnessed()) {
+      // The keepers cannot tell if their whole disks have gone back, and would go on without us.
+      pool.journal().acceptance().dispute(self.id(), self.name());
+    }
     for (Label each : labels) {
       if (each.catalog() != null && !isOf(found, each)) {
         throw new WrongCatalogException(
@@ -338,8 +344,7 @@ public final class CatalogGuard {
   }
 
   private WrongCatalogException olderCatalog() {
-    return new WrongCatalogException(
-        "is older than the one that node " + self.name() + " last saw");
+    return WrongCatalogException.olderThanSeenBy(self.name());
   }
 
   /** A node whose disk is full must still serve what it has. An old label only protects less. */

@@ -125,6 +125,46 @@ class WrongCatalogTest {
   }
 
   @Test
+  void nothingUsesABackupOfTheKeepersWholeFolderOnceAWitnessHasSeenIt() throws Exception {
+    startAndLoad();
+    nodes.stop(0);
+    Path keeper = Path.of(nodes.spec.node(0).dir());
+    copy(keeper, dir.resolve("backup"));
+    nodes.start(0);
+    long[] before = {witnessedBy(1), witnessedBy(2)};
+    try (Pool pool = Pool.connect(nodes.dir)) {
+      pool.catalog().drop("t");
+      Eventually.holds(
+          () -> {
+            pool.witnesses().confirm();
+            assertThat(witnessedBy(1) > before[0] && witnessedBy(2) > before[1]).isTrue();
+          });
+    }
+    nodes.stop(2, 1, 0);
+    Folders.delete(keeper);
+    copy(dir.resolve("backup"), keeper);
+
+    nodes.start(0);
+    try (Pool early = Pool.connect(nodes.dir)) {
+      assertRefuses(1, "is older");
+      assertThatThrownBy(() -> Pool.connect(nodes.dir))
+          .hasMessageContainingAll("older than the one that node n1", "--accept-catalog");
+      assertThatThrownBy(early.witnesses()::confirm).isInstanceOf(WrongCatalogException.class);
+    }
+
+    nodes.stop(1);
+    Files.createFile(new NodeFolder(nodes.spec.node(1)).acceptCatalogFile());
+    nodes.start(1);
+    // This one was away when the operator accepted the backup, and stops only itself.
+    assertRefuses(2, "is older");
+    Pool.connect(nodes.dir).close();
+  }
+
+  private long witnessedBy(int node) {
+    return new NodeFolder(nodes.spec.node(node)).label().orElseThrow().witnessed();
+  }
+
+  @Test
   void theProgramsThatAnAcceptedBackupListsAsUnfinishedAreNotRun() throws Exception {
     nodes.start(0);
     submitInvoiceAndSums("monday");
