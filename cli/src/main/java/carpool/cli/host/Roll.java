@@ -3,6 +3,7 @@ package carpool.cli.host;
 import carpool.metadata.Pool;
 import carpool.metadata.common.OtherReleaseException;
 import carpool.metadata.common.UserError;
+import carpool.metadata.common.WrongCatalogException;
 import carpool.metadata.membership.DriverAddress;
 import carpool.metadata.membership.HealthReport;
 import carpool.node.store.Answers;
@@ -35,7 +36,7 @@ public record Roll(
   private static Optional<Roll> call(Path poolDir) {
     try (Pool pool = Pool.connect(poolDir)) {
       return Optional.of(of(pool));
-    } catch (OtherReleaseException e) {
+    } catch (OtherReleaseException | WrongCatalogException e) {
       throw e;
     } catch (UserError noAnswer) {
       return Optional.empty();
