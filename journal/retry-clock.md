@@ -32,7 +32,7 @@ Refusing it after any write would have been simpler, but would bar the usual cas
 
 ## Cost
 
-In a retry, a program makes one or two more transactions, and the plan of each query is searched until one has read the clock. An SQL job that had not completed loses the stages that hold the time. Nothing was timed.
+In a retry, a program makes one or two more transactions, and the plan of each query is searched. An SQL job that had not completed loses the stages that hold the time. Nothing was timed.
 
 ## Limits
 

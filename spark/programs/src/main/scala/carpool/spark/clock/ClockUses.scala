@@ -7,10 +7,15 @@ import scala.util.matching.Regex
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.plans.logical._
 import org.apache.spark.sql.classic.SparkSession
+import org.apache.spark.sql.execution.columnar.InMemoryRelation
 import org.apache.spark.sql.types.{DateType, StringType, TimestampNTZType, TimestampType}
 
-/** Follows the present time through an analysed statement. A stamp is a column that is only that time. */
-final class ClockUses(statement: LogicalPlan) {
+/**
+ * Follows the present time through an analysed statement. A stamp is a column that is only that time.
+ *
+ * @param earlierStamps those of earlier queries, whose plans a checkpoint has cut off
+ */
+final class ClockUses(statement: LogicalPlan, earlierStamps: ExprId => Boolean = _ => false) {
   import ClockUses._
 
   private val operators = operatorsIn(statement)
@@ -19,6 +24,8 @@ final class ClockUses(statement: LogicalPlan) {
   while (operators.flatMap(stampsMadeBy).map(it => stamps.add(it.exprId)).contains(true)) ()
 
   def exist: Boolean = operators.exists(_.expressions.exists(_.exists(readsClock)))
+
+  def stampsInOutput: Seq[ExprId] = statement.output.filter(isStamp).map(_.exprId)
 
   def areMoreThanStamps: Boolean = operators.exists {
     // What a later statement or a script does with these values cannot be seen here.
@@ -31,6 +38,7 @@ final class ClockUses(statement: LogicalPlan) {
   private def stampsMadeBy(operator: LogicalPlan): Seq[NamedExpression] = {
     val sources: Seq[Seq[Expression]] = operator match {
       case _: UnionBase | _: SetOperation => operator.children.map(_.output)
+      case cache: InMemoryRelation => Seq(cache.cacheBuilder.logicalPlan.output)
       case expand: Expand => expand.projections
       case use: CTERelationRef => outputsOfCte(use.cteId)
       case use: UnionLoopRef => outputsOfCte(use.loopId)
@@ -46,7 +54,8 @@ final class ClockUses(statement: LogicalPlan) {
   private def isStamp(column: Expression): Boolean = column match {
     case Alias(child, _) => isStamp(child)
     case Cast(child, TimestampType | TimestampNTZType | StringType, _, _) => isStamp(child)
-    case named: NamedExpression => named.resolved && stamps(named.exprId)
+    case named: NamedExpression =>
+      named.resolved && (stamps(named.exprId) || earlierStamps(named.exprId))
     case _: CurrentTimestamp | _: Now | _: LocalTimestamp => true
     case batch: CurrentBatchTimestamp => batch.dataType != DateType
     case _ => false
@@ -76,9 +85,12 @@ object ClockUses {
       s"|['\"]$NamedTime['\"]").r
 
   def operatorsIn(plan: LogicalPlan): Seq[LogicalPlan] =
-    (plan.children ++ plan.innerChildren)
+    (plan.children ++ plan.innerChildren ++ cachedQueryOf(plan))
       .collect { case below: LogicalPlan => below }
       .flatMap(operatorsIn) :+ plan
+
+  private def cachedQueryOf(plan: LogicalPlan) =
+    Some(plan).collect { case cache: InMemoryRelation => cache.cacheBuilder.logicalPlan }
 
   /** The value of a parsed expression. A failure is left to the statement that has it. */
   def valueOf(session: SparkSession, constant: Expression): Option[Any] = Try {

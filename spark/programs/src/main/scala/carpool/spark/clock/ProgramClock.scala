@@ -1,6 +1,7 @@
 package carpool.spark.clock
 
 import java.time.Instant
+import java.util.concurrent.ConcurrentHashMap
 
 import scala.jdk.OptionConverters._
 
@@ -8,6 +9,7 @@ import carpool.metadata.jobs.ProgramState.ClockUse
 import carpool.metadata.journal.RetryClock
 import carpool.spark.commit.WriteRecorder
 import carpool.spark.program.protocol.SparkClock
+import org.apache.spark.sql.catalyst.expressions.ExprId
 
 /** Sets the clock of a program's process, and tells the jobs that need it which times it has seen. */
 object ProgramClock {
@@ -34,9 +36,13 @@ object ProgramClock {
       Option(recorder.state.clock).getOrElse(ClockUse.ALLOWED).withRealStart(start)
     )
     @volatile var isUnused = true
+    val stamps = ConcurrentHashMap.newKeySet[ExprId]
     SparkClock.watch { query =>
-      lazy val uses = new ClockUses(query)
-      dateToKeep.foreach(ChangedDate.check(_, Instant.now)(uses.areMoreThanStamps))
+      lazy val uses = new ClockUses(query, stamps.contains)
+      for (began <- dateToKeep) {
+        ChangedDate.check(began, Instant.now)(uses.areMoreThanStamps)
+        uses.stampsInOutput.foreach(stamps.add)
+      }
       if (isUnused && uses.exist) {
         recorder.recordClock(ClockUse.at(start, true))
         isUnused = false
