@@ -7,7 +7,7 @@
 **Cause.** A table knew a file by its name, folders and content, and not by how it was read.
 
 **Fix.** `ReadOptions` compares a command's options with those that each segment records. A sync replaces the slices that were read otherwise. A load that lists no files now records its options too, and one of an earlier release that has none is read again once.
-Five options change values silently if they are left out. If earlier loads had one and the command has not, the new files are read both ways, and the load is refused if any value differs.
+Some options change values silently if they are left out. If earlier loads had one and the command has not, the new files are read both ways, and the load is refused if any value differs.
 
 | For an option that is left out | Why not |
 |---|---|

@@ -106,8 +106,13 @@ final class SourceFinder(spark: SparkSession, origin: Origin) {
         blamingTheSource {
           if (fresh.nonEmpty) {
             val own = format.examine(files, earlier.withLocale(options, inFiles.columns), inFiles)
-            new ReadOptions(chosen).requireNoneForgotten(earlier.ofEachLoad, files, own)
-            own.copy(conventions = earlier.notingLocale(own.options, own.conventions))
+            val stated = new ReadOptions(chosen)
+            stated.requireNoneForgotten(earlier.ofEachLoad, files, own)
+            Reading(
+              own.options ++ stated.note,
+              own.columns,
+              earlier.notingLocale(own.options, own.conventions)
+            )
           } else Reading(options, inFiles.columns.getOrElse(format.columnsOfNoFiles))
         }
       }

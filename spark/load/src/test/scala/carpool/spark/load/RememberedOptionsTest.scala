@@ -111,6 +111,23 @@ class RememberedOptionsTest extends SourceChanges {
     assertThat(syncWith("dateFormat=dd/MM/yyyy", "nullValue=n/a")).contains("nothing to sync")
   }
 
+  @Test def aSyncReadsFilesAgainOnceAWrongOptionIsRemoved(): Unit = {
+    commands.loads.write(dir.resolve("rates/a.csv"), "id,city\nx,Malmö\n".getBytes("UTF-8"))
+    val texts = Seq("--schema", "id STRING, city STRING")
+    sync("rates", texts ++ Seq("--option", "header=false"): _*)
+    sync("rates", texts: _*)
+    assertEquals(Seq("Malmö"), valuesOf(1))
+    assertThat(sync("rates", texts: _*)).contains("nothing to sync")
+  }
+
+  @Test def aForgottenFormatIsAskedForOnlyIfItReadsTheFileToo(): Unit = {
+    add("a.csv", "id,valid\n1,2026-03-04\n", "--option", "dateFormat=yyyy-dd-MM")
+    assertRefused(sync("inbox"), "dateFormat='yyyy-dd-MM'", "dateFormat='yyyy-MM-dd'")
+    assertRefused(add("b.csv", "id,valid\n2,2026-05-06\n"), "dateFormat")
+    add("c.csv", "id,valid\n3,2026-05-26\n")
+    assertEquals(Seq("2026-04-03", "2026-05-26"), valuesOf(1))
+  }
+
   @Test def aSyncReadsFilesAgainWhoseOptionsNoRecordHas(): Unit = {
     commands.loads.write(dir.resolve("rates/a.csv"), "id,city\n1,N/A\n".getBytes)
     sync("rates")

@@ -1,6 +1,7 @@
 package carpool.spark.load.format
 
 import scala.jdk.CollectionConverters._
+import scala.util.control.Exception.catching
 
 import org.apache.spark.sql.catalyst.expressions.UnsafeProjection
 
@@ -9,7 +10,7 @@ import carpool.metadata.catalog.Segment
 import carpool.metadata.common.UserError
 import carpool.spark.hadoop.ReadErrors
 import carpool.spark.load.format.Columns.lower
-import carpool.spark.load.source.MarkedJsonFormat
+import carpool.spark.load.source.{MarkedJsonFormat, SliceReader}
 
 /** The options that a command states for Spark's reader, beside those with which earlier loads read. */
 private[load] final class ReadOptions(options: Map[String, String]) {
@@ -21,10 +22,15 @@ private[load] final class ReadOptions(options: Map[String, String]) {
   /** The options by which the command leaves out some of its path's files. */
   def filters: Seq[String] = Filters.filter(it => stated.contains(lower(it)))
 
+  /** For the load's record, whose other options do not show which of them the loader worked out. */
+  def note: Option[(String, String)] = Some(shaping.keySet.filterNot(isOnlyAnAnswer))
+    .filter(_.nonEmpty)
+    .map(keys => StatedKey -> keys.toSeq.sorted.mkString(","))
+
   /** Whether this command might make other rows of the segment's files. */
   def differFrom(segment: Segment): Boolean = !segment.isWrittenByProgram &&
     recordedIn(segment).fold(shaping.nonEmpty) { earlier =>
-      omittedFrom(earlier).nonEmpty || shaping.exists {
+      keysOmittedFrom(earlier).nonEmpty || shaping.exists {
         // Files that a strict load took have no malformed record.
         case ("mode", mode) =>
           !SourceFormat.isStrict(earlier) && !earlier("mode").equalsIgnoreCase(mode)
@@ -42,18 +48,20 @@ private[load] final class ReadOptions(options: Map[String, String]) {
       files: NewFiles,
       reading: Reading
   ): Unit = {
-    def digestsWith(more: Map[String, String]) =
-      files.mapSlices(reading.copy(options = reading.options ++ more), "PERMISSIVE") {
-        (slice, reader) =>
-          val (hasher, asBytes) =
-            (Digest.hasher, UnsafeProjection.create(reading.columns.toNullable))
-          reader.read(slice)(_.map(asBytes(_).getBytes).foreach(it => hasher.put(it, 0, it.length)))
-          slice.toPath -> hasher.finish
+    // Options under which the files are malformed leave no doubt.
+    def digestsWith(more: Map[String, String]) = catching(classOf[UserError]).opt {
+      val mode = stated.getOrElse("mode", SliceReader.Refuse)
+      files.mapSlices(reading.copy(options = reading.options ++ more), mode) { (slice, reader) =>
+        val (hasher, asBytes) = (Digest.hasher, UnsafeProjection.create(reading.columns.toNullable))
+        reader.read(slice)(_.map(asBytes(_).getBytes).foreach(it => hasher.put(it, 0, it.length)))
+        slice.toPath -> hasher.finish
       }
+    }
     lazy val own = digestsWith(Map.empty)
     for {
       omitted <- earlier.map(omittedFrom).filter(_.nonEmpty).distinct
-      (file, _) <- own.diff(digestsWith(omitted)).headOption
+      other <- digestsWith(omitted)
+      (file, _) <- own.flatMap(_.diff(other).headOption)
     } {
       def listed(value: String => String) =
         omitted.keys.toSeq.sorted
@@ -67,21 +75,41 @@ private[load] final class ReadOptions(options: Map[String, String]) {
     }
   }
 
-  private def omittedFrom(earlier: Map[String, String]) = earlier.filter { case (key, value) =>
-    !stated.contains(key) && Silent.get(key).exists(_.default != value)
-  }
+  private def omittedFrom(earlier: Map[String, String]) =
+    earlier.view.filterKeys(keysOmittedFrom(earlier).filter(Silent.contains)).toMap
+
+  /** An earlier release noted none, and may have chosen to remove spaces by itself. */
+  private def keysOmittedFrom(earlier: Map[String, String]): Set[String] = earlier
+    .get(StatedKey)
+    .fold(earlier.keySet.filter(it => Silent.contains(it) && !it.endsWith("whitespace")))(
+      _.split(',').toSet
+    )
+    .filterNot(key =>
+      stated.contains(key) || Silent.get(key).exists(it => earlier.get(key).contains(it.default))
+    )
 }
 
 private[load] object ReadOptions {
   private final case class SilentOption(name: String, default: String)
 
-  /** Without one of these a file loads with other values. Without any other it is refused, or examined. */
+  private val StatedKey = "carpool.stated-options"
+
+  /** Without one of these a file gives the same rows or is refused. The locale is remembered. */
+  private def isOnlyAnAnswer(key: String) =
+    Set("mode", "encoding", "charset", "locale")(key) || key.startsWith("carpool.")
+
+  /** Without one of these a new file can load with other values. For the others it is examined. */
   private val Silent: Map[String, SilentOption] = Seq(
     SilentOption("timeZone", "UTC"),
     SilentOption("nullValue", ""),
     SilentOption("emptyValue", ""),
     SilentOption("comment", ""),
-    SilentOption("quote", "\"")
+    SilentOption("quote", "\""),
+    SilentOption("dateFormat", "yyyy-MM-dd"),
+    SilentOption("timestampFormat", "yyyy-MM-dd HH:mm:ss"),
+    SilentOption("timestampNTZFormat", "yyyy-MM-dd HH:mm:ss"),
+    SilentOption("ignoreLeadingWhiteSpace", "false"),
+    SilentOption("ignoreTrailingWhiteSpace", "false")
   ).map(it => lower(it.name) -> it).toMap
 
   private val Filters = Seq("pathGlobFilter", "modifiedBefore", "modifiedAfter")
