@@ -10,6 +10,6 @@
 
 **Rejected.** Guessing from the fullest disk of the pool, as `PodChoice` does for a whole pod that is down. One full node would then lower the copies of every table that is loaded while any other is away.
 
-**Tests.** `PlacementTest.aWidePodChoosesTheMirroredCodeWhicheverNodesAreDown` and `aWidePodWithANodeDownTakesFewerCopiesIfItsDisksAreNearlyFull`. Both were seen to fail without the fix.
+**Tests.** `PlacementTest.aWidePodChoosesTheMirroredCodeWhicheverNodesAreDown` and `aWidePodWithANodeDownTakesFewerCopiesIfItsDisksAreNearlyFull`. Both were seen to fail without the fix. On a real pod of 38 nodes, a first load, a replacement, a sync, an append, shards, a save and the lake's cache were each run once with a node paused, down and draining, and all gave the right counts of rows.
 
 **Cost.** None.
