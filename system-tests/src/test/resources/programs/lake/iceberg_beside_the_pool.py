@@ -4,7 +4,8 @@ from pyspark.sql import SparkSession
 
 spark = SparkSession.builder.getOrCreate()
 scans = spark.createDataFrame([(1, 10, "monday"), (1, 20, "tuesday"), (7, 5, "monday")], "id long, grams long, `Booking Day` string")
-scans.write.partitionBy("Booking Day").saveAsTable("carpool.default.scans")
+scans.where("id = 1").write.partitionBy("Booking Day").saveAsTable("carpool.default.scans")
+scans.where("id = 7").write.partitionBy("booking day").saveAsTable("carpool.default.scans", mode="append")
 
 for mode in "copy-on-write", "merge-on-read":
     table = "dw." + mode.replace("-", "_")

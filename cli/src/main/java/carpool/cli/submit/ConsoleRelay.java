@@ -24,11 +24,13 @@ import java.util.zip.CRC32C;
  * faster than the console carries it, the rest waits for the end, so that none is lost.
  *
  * <p>The standard output may be a result, such as a script's rows, and what has been shown cannot
- * be taken back. So a later try's is shown only if it begins with the same bytes. Thread-safe.
+ * be taken back. So that of a job which the pool may start again waits for the end too. Any other
+ * later try's is shown only if it begins with the same bytes. Thread-safe.
  */
 public final class ConsoleRelay {
   private final PrintStream out;
   private final PrintStream err;
+  private final boolean mayStartAgain;
   private Console latest = new Console("", "", Tail.EMPTY, Tail.EMPTY, 0);
   private long shownOutBytes;
   private long shownErrBytes;
@@ -37,7 +39,8 @@ public final class ConsoleRelay {
   /** Whether the latest try is known to have printed all that has been shown. */
   private boolean continuesShown = true;
 
-  public ConsoleRelay(PrintStream out, PrintStream err) {
+  public ConsoleRelay(PrintStream out, PrintStream err, boolean mayStartAgain) {
+    this.mayStartAgain = mayStartAgain;
     this.out = out;
     this.err = err;
   }
@@ -84,7 +87,10 @@ public final class ConsoleRelay {
       start.update(tail.bytes(), 0, (int) shownOutBytes);
       continuesShown = start.getValue() == shownOut.getValue();
     }
-    if (continuesShown && tail.start() <= shownOutBytes && tail.end() > shownOutBytes) {
+    if (!mayStartAgain
+        && continuesShown
+        && tail.start() <= shownOutBytes
+        && tail.end() > shownOutBytes) {
       int from = (int) (shownOutBytes - tail.start());
       shownOut.update(tail.bytes(), from, tail.bytes().length - from);
       shownOutBytes = copy(tail, shownOutBytes, out);

@@ -535,6 +535,11 @@ public final class Translation {
     return isAttended;
   }
 
+  /** Whether the pool starts the job again after a fault, once it has begun. */
+  public boolean mayStartAgain() {
+    return form == Form.SQL || isRestartable;
+  }
+
   public boolean waits() {
     return waits;
   }

@@ -16,7 +16,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ConsoleRelayTest {
   private final ByteArrayOutputStream out = new ByteArrayOutputStream();
   private final ByteArrayOutputStream err = new ByteArrayOutputStream();
-  private final ConsoleRelay relay = new ConsoleRelay(new PrintStream(out), new PrintStream(err));
+  private ConsoleRelay relay = new ConsoleRelay(new PrintStream(out), new PrintStream(err), false);
   private String tryId = "try";
   private Tail printed = Tail.EMPTY;
 
@@ -67,6 +67,18 @@ class ConsoleRelayTest {
     assertThatThrownBy(() -> relay.showRest(new ByteArrayInputStream(whole.getBytes()), "job"))
         .hasMessageContaining("printed something else");
     assertThat(out).hasToString("row 1\n");
+  }
+
+  @Test
+  void aJobThatMayStartAgainShowsOnlyItsLastTrysOutput() throws IOException {
+    relay = new ConsoleRelay(new PrintStream(out), new PrintStream(err), true);
+    print("began at 1\n");
+    startAgain();
+    String whole = print("began at 2\n");
+
+    relay.showRest(new ByteArrayInputStream(whole.getBytes()), "job");
+
+    assertThat(out).hasToString(whole);
   }
 
   private void startAgain() {

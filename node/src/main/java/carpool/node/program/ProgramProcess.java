@@ -41,6 +41,8 @@ final class ProgramProcess {
   private static final long DISK_CHECK_MILLIS = 3000;
   private static final long LAST_WORDS_MILLIS = 3000;
 
+  private static final Path UNREADABLE = Path.of("/proc/self/clear_refs");
+
   final Mailbox mailbox = new Mailbox();
 
   private final Shape shape;
@@ -101,11 +103,13 @@ final class ProgramProcess {
 
   /**
    * To descriptors 3 and 4, where nothing that the program or its children print can reach it. An
-   * input that is missing becomes a folder, which cannot be read even as {@code /dev/stdin}.
+   * input that is missing becomes a file that nobody can read, even root through {@code
+   * /dev/stdin}. A folder would do that too, but Python does not start with one as its input.
    */
   private static Stream<String> movingChannelAside(Shape shape) {
-    String input = shape.missesInput() ? "/" : "/dev/null";
-    return Stream.of("/bin/sh", "-c", "exec \"$@\" 3<&0 4>&1 <" + input + " >&2", "sh");
+    boolean refusesInput = shape.missesInput() && Files.exists(UNREADABLE);
+    String input = refusesInput ? "0>" + UNREADABLE : "</dev/null";
+    return Stream.of("/bin/sh", "-c", "exec \"$@\" 3<&0 4>&1 " + input + " >&2", "sh");
   }
 
   boolean isAlive() {

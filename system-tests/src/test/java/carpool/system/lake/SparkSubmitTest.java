@@ -160,21 +160,26 @@ class SparkSubmitTest {
         """
         public class Lines {
           public static void main(String[] arguments) throws Exception {
-            var in = arguments.length == 0 ? System.in : new java.io.FileInputStream(arguments[0]);
-            System.out.print(System.getenv("SSHPASS") + " " + new java.util.Scanner(in).hasNext());
+            int helper = new ProcessBuilder("python3", "-c", "").inheritIO().start().waitFor();
+            System.out.print(System.getenv("SSHPASS") + " " + helper + " ");
+            if (arguments.length > 0) {
+              new java.io.FileInputStream(arguments[0]).read();
+            }
+            System.out.print(System.in.available() > 0 && new java.util.Scanner(System.in).hasNext());
           }
         }
         """;
     Path jar = Jars.build(folder.write("Lines.java", source), folder);
 
     assertThat(shell("SSHPASS=hunter2 " + SUBMIT + " </dev/null", jar).succeeds().out())
-        .isEqualTo("hunter2 false");
+        .isEqualTo("hunter2 0 false");
     Outcome piped = shell("echo P1 | " + SUBMIT, jar);
     assertThat(piped.status()).isOne();
     assertThat(piped.err()).contains("read its standard input");
     Outcome opened = shell("echo P1 | " + SUBMIT, jar, "/dev/stdin");
     assertThat(opened.status()).isOne();
-    assertThat(opened.err()).contains("/dev/stdin");
+    assertThat(opened.err()).contains("java.io.");
+    assertThat(opened.out()).isEqualTo("null 0 ");
   }
 
   @Test

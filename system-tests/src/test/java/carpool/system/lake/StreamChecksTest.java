@@ -76,7 +76,6 @@ class StreamChecksTest {
             batch.join(known, "id", "left_anti").write.mode("append").saveAsTable("ids")
         (spark.readStream.schema("id long").json(f"{folder}/landing").writeStream.trigger(availableNow=True)
             .option("checkpointLocation", f"{folder}/checkpoint").foreachBatch(save).start().awaitTermination())
-        print(sorted(row.id for row in known.collect()))
         """;
     pool.carpool("load", "ids", pool.folder().write("first.json", "{\"id\": 0}")).succeeds();
     Path first = pool.folder().write("landing/1.json", "{\"id\": 1}");
@@ -88,7 +87,42 @@ class StreamChecksTest {
     pool.folder().write("landing/2.json", "{\"id\": 1}\n{\"id\": 2}");
     pool.folder().write("go", "");
 
-    assertThat(night.join().succeeds().out()).isEqualTo("[0, 1, 2]\n");
+    night.join().succeeds();
+
+    Outcome ids =
+        pool.carpool(
+            "sql", "--conf", CATALOG + "in-memory", "-e", "SELECT id FROM ids ORDER BY id");
+    assertThat(ids.succeeds().out()).isEqualTo("0\n1\n2\n");
+  }
+
+  @Test
+  void aProgramThatHasStreamedStillCannotBringBackADroppedDay() {
+    String rewrite =
+        """
+        import os, sys, time
+        from pyspark.sql import SparkSession
+        folder, awaited = sys.argv[1:]
+        spark = SparkSession.builder.config("spark.sql.sources.partitionOverwriteMode", "dynamic").getOrCreate()
+        fees = spark.table("fees").collect()
+        open(f"{folder}/read", "w").close()
+        while not os.path.exists(awaited):
+            time.sleep(0.1)
+        (spark.readStream.text(f"{folder}/fees/day=2").writeStream.trigger(availableNow=True)
+            .option("checkpointLocation", f"{folder}/other").foreachBatch(lambda *_: None).start().awaitTermination())
+        spark.createDataFrame(fees, spark.table("fees").schema).write.insertInto("fees", overwrite=True)
+        """;
+    pool.folder().write("fees/day=1/a.csv", "id,fee\n1,10\n");
+    pool.carpool("load", "fees", root.resolve("fees")).succeeds();
+    pool.folder().write("fees/day=2/a.csv", "id,fee\n2,10\n");
+    pool.carpool("load", "fees", root.resolve("fees"), "--append").succeeds();
+    Path program = pool.folder().write("rewrite.py", rewrite);
+    var run = CompletableFuture.supplyAsync(() -> ingest(program, root.resolve("dropped")));
+    Meanwhile.await("the program's read", () -> Files.exists(root.resolve("read")));
+
+    pool.carpool("drop", "fees", "--partition", "day=1").succeeds();
+    pool.folder().write("dropped", "");
+
+    run.join().failsSaying("could bring them back");
   }
 
   private Outcome ingest(Path program, Path awaited) {

@@ -190,7 +190,7 @@ public final class SparkSubmitCommand extends PoolCommand {
 
   private int follow(LocalPool local, Pool pool, Night night)
       throws IOException, InterruptedException {
-    var console = new ConsoleRelay(System.out, System.err);
+    var console = new ConsoleRelay(System.out, System.err, request.mayStartAgain());
     var looks = Executors.newSingleThreadScheduledExecutor();
     if (night.attended()) {
       looks.scheduleWithFixedDelay(() -> console.look(pool, night), 1, 1, TimeUnit.SECONDS);

@@ -2,6 +2,8 @@ package carpool.spark.program.client
 
 import java.lang.invoke.MethodHandles
 
+import scala.util.Try
+
 import carpool.spark.lake.Metastore
 import carpool.spark.patch.{BytecodePatch, Interception}
 import org.apache.commons.lang3.reflect.FieldUtils
@@ -76,7 +78,10 @@ private object SaveAsTable {
           ) session.sql("DROP TABLE " + written.map(quoteIdentifier).mkString("."))
           val name = PoolCatalog.Aliases.ofNew(written, source, hasPath)
           val command =
-            try withQuotedPartitions(call.receiver, name, field[Dataset[_]]("df"))(commandFor(name))
+            try
+              withQuotedPartitions(call.receiver, name, field[Dataset[_]]("df"), mode)(
+                commandFor(name)
+              )
             catch {
               case e: AnalysisException if e.getCondition == NoCatalog && name.size == 3 =>
                 val id = TableIdentifier(name(2), Some(name(1)), Some(name.head))
@@ -92,7 +97,12 @@ private object SaveAsTable {
    * For its own catalog Spark takes the names of `partitionBy` as they are. For any other it parses them,
    * so `Booking Day` would be a syntax error.
    */
-  private def withQuotedPartitions[T](writer: AnyRef, table: Seq[String], rows: Dataset[_])(
+  private def withQuotedPartitions[T](
+      writer: AnyRef,
+      table: Seq[String],
+      rows: Dataset[_],
+      mode: SaveMode
+  )(
       body: => T
   ): T = {
     val field = FieldUtils.getField(writer.getClass, "partitioningColumns", true)
@@ -102,8 +112,14 @@ private object SaveAsTable {
       if (table.size > 1 && state.catalogManager.isCatalogRegistered(table.head))
         state.catalogManager.catalog(table.head)
       else state.catalogManager.currentCatalog
+    // It also ignores their case, where it compares them with those of a table that exists.
+    def ofTable = Try(
+      rows.sparkSession.table(table.map(quoteIdentifier).mkString(".")).columns.toSeq
+    )
+    lazy val columns =
+      (if (mode == SaveMode.Append) ofTable.getOrElse(Nil) else Nil) ++ rows.columns
     def quoted(name: String) =
-      if (rows.columns.exists(state.conf.resolver(_, name))) quoteIdentifier(name) else name
+      columns.find(state.conf.resolver(_, name)).fold(name)(quoteIdentifier)
     if (catalog.isInstanceOf[PoolCatalog]) field.set(writer, written.map(_.map(quoted)))
     try body
     finally field.set(writer, written)

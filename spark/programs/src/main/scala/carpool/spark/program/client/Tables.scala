@@ -123,12 +123,16 @@ private final class Tables(
 
   /** The segments of `seen` that are gone from `latest`, but that this program or its needs read. */
   def droppedSince(seen: Snapshot, latest: Snapshot): Seq[Segment] =
-    if (seesLatest || launch.isReference) Nil
+    if (isServer || launch.isReference) Nil
     else {
-      val earlier = pool.snapshots
-        .earlierVersionsBehind(pool.journal.job(job.name).get, seen.table.name)
-        .asScala
-        .filter(_.schemaJson == seen.table.schemaJson)
+      val record = pool.journal.job(job.name).get
+      // Before it started a stream, it may have read its night's version.
+      val ofNight =
+        if (!seesLatest) Nil
+        else pool.snapshots.read.tablesFor(record).asScala.filter(_.name == seen.table.name)
+      val earlier =
+        (pool.snapshots.earlierVersionsBehind(record, seen.table.name).asScala ++ ofNight)
+          .filter(_.schemaJson == seen.table.schemaJson)
       val kept = latest.table.segmentIds
       (seen.table +: earlier.toSeq)
         .flatMap(_.segments.asScala)
