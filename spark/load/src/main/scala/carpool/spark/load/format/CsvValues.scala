@@ -181,9 +181,9 @@ private[load] final class CsvValues(
   private var marks = Seq.empty[(Int, NumberMarks)]
   private var hasCommaColumns = false
 
-  /** Spark follows the locale only for a `DECIMAL`. */
+  /** Spark follows the locale only for a `DECIMAL`, and reads no other type with marks between thousands. */
   private def styleOf(kind: DataType) =
-    if (kind.isInstanceOf[DecimalType]) NumberStyle.of(options) else NumberStyle.Point
+    if (kind.isInstanceOf[DecimalType]) NumberStyle.of(options) else NumberStyle('.', "")
 
   /** A file with commas between its fields has decimal points, unless a locale says otherwise. */
   private def mayBeAmbiguous = settings.delimiter != "," || NumberStyle.of(options).point != '.'

@@ -14,7 +14,9 @@ private final class NumberMarks(val style: NumberStyle) {
   @volatile private var pointsInEach = -1
 
   def add(text: String, file: Path): Unit = if (!hasPlainValue || hasOneShape) {
-    if (NumberStyle.hasMark(text)) {
+    // Any other text is a malformed record, and shows nothing.
+    def isNumber = style.reads(text) || style.point == '.' && text.toDoubleOption.nonEmpty
+    if (NumberStyle.hasMark(text) && isNumber) {
       if (first.isEmpty) first = Some(file -> text)
       if (!style.isAmbiguous(text)) hasPlainValue = true
     }
