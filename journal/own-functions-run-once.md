@@ -23,7 +23,7 @@
 The last two hold in a restartable job too, because a plan's bytes must not depend on how it is run.
 
 **Keeping the shuffle coded.** A deterministic UDF already ran after the shuffle where a query read an index. It now does so without one (`MovedFunctions.payAlone`), if the link is slow enough for a trial, the query sends every row, and the columns that only the UDF reads do not double the bytes.
-The shuffle is then plain SQL, and can be kept too. It is not done in the last stage of a `collect`, which a second action would run again, whereas Spark reuses the shuffle.
+The shuffle is then plain SQL, and can be kept too. Neither this nor an index is used for the last stage of a query that is not saved, which a second action would run again, whereas Spark reuses the shuffle.
 
 ## What it costs
 

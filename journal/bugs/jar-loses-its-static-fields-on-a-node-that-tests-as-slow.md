@@ -6,8 +6,8 @@
 
 **Cause.** Nothing asked whether an executor that had ended held state.
 
-**Fix.** [The check of static fields](../static-fields.md) fails the program, or starts it again if it is restartable.
+**Fix.** A node that is slow but answers keeps its lease, and its running tasks that may have side effects. If the executor ends all the same, [the check of static fields](../static-fields.md) fails the program, or starts it again if it is restartable.
 
-**Test.** `ExecutorSetsTest#aJarGoesOnWithoutAnExecutorOnlyIfThatHeldNoStateOrItsNodeWentDown`, and `ForeachTest#aJarGoesOnInANewExecutorOnlyIfItKeptNothingInTheOld`.
+**Test.** `RerunsTest#aTaskWithSideEffectsStaysOnANodeThatIsOnlySlow`, `ExecutorSetsTest#aJarGoesOnWithoutAnExecutorOnlyIfThatHeldNoStateOrItsNodeWentDown`, and `ForeachTest#aJarGoesOnInANewExecutorOnlyIfItKeptNothingInTheOld`.
 
-**Cost.** See the decision.
+**Cost.** Such a task's result waits for the slow port. See the decision too.

@@ -26,57 +26,63 @@ public class Statics {
     Path tariff = Path.of(SparkFiles.getRootDirectory(), "tariff");
     Files.writeString(tariff, "draft");
     JavaRDD<Integer> everywhere = spark.parallelize(Collections.nCopies(12, 1), 12);
-    everywhere
-        .mapToPair(one -> new Tuple2<>(keepsNothing ? 7 : (Memory.rate = 7), one))
-        .reduceByKey(Integer::sum, 2)
-        .count();
+    List<Long> setters =
+        everywhere
+            .mapToPair(one -> new Tuple2<>(pid(), keepsNothing ? 7 : (Memory.rate = 7)))
+            .reduceByKey(Math::max, 2)
+            .keys()
+            .collect();
+    JavaRDD<Integer> rates = everywhere.map(one -> keepsNothing ? 7 : Memory.rate);
 
-    switch (event) {
-      case "changes" -> {
-        SparkSession.builder().getOrCreate().range(1).count();
-        Files.writeString(tariff, "final");
-        System.out.println(read(everywhere.map(one -> Files.readString(Path.of(SparkFiles.get("tariff"))))));
-      }
-      case "cancel" -> cancelATaskThatGoesOn(spark, folder);
-      case "kill" -> {
-        if (folder.resolve("killed").toFile().createNewFile()) {
-          new ProcessBuilder("kill", "-9", "" + ProcessHandle.current().pid()).start().waitFor();
+    if (!folder.resolve("tried").toFile().createNewFile()) {
+      System.out.println("second try");
+    } else if (event.equals("changes")) {
+      SparkSession.builder().getOrCreate().range(1).count();
+      Files.writeString(tariff, "final");
+      var texts = everywhere.map(one -> Files.readString(Path.of(SparkFiles.get("tariff"))));
+      System.out.println(new HashSet<>(texts.collect()));
+    } else if (event.equals("cancel")) {
+      long executor = cancelATaskThatGoesOn(spark, folder);
+      System.out.println(!setters.contains(executor) || ProcessHandle.of(executor).isPresent());
+    } else if (event.equals("kill")) {
+      new ProcessBuilder("kill", "-9", "" + pid()).start().waitFor();
+    } else {
+      ProcessHandle.of(setters.get(0)).orElseThrow().destroyForcibly();
+      // The pool may need a moment to notice, and must end the program whatever that catches.
+      for (int round = 0; round < (keepsNothing ? 3 : 60); round++) {
+        try {
+          rates.count();
+        } catch (Exception caught) {
+          System.out.println("caught");
         }
-      }
-      default -> {
-        long pid = everywhere.map(one -> ProcessHandle.current().pid()).first();
-        if (folder.resolve("crashed").toFile().createNewFile()) {
-          ProcessHandle.of(pid).orElseThrow().destroyForcibly();
-        }
+        Thread.sleep(1000);
       }
     }
-    try {
-      System.out.println(read(everywhere.map(one -> keepsNothing ? 7 : Memory.rate)));
-    } catch (Exception caught) {
-      System.out.println("caught");
-    }
+    // An executor that started late has set nothing, as on Spark.
+    System.out.println(Collections.max(rates.collect()));
   }
 
-  private static <T> HashSet<T> read(JavaRDD<T> values) {
-    return new HashSet<>(values.collect());
+  private static long pid() {
+    return ProcessHandle.current().pid();
   }
 
-  /** Its wait ignores interrupts, for longer than the pool lets a killed task hold a core. */
-  private static void cancelATaskThatGoesOn(JavaSparkContext spark, Path folder) throws Exception {
+  /** Its wait ignores interrupts, for longer than the pool lets a killed task hold a core. Gives its process. */
+  private static long cancelATaskThatGoesOn(JavaSparkContext spark, Path folder) throws Exception {
     String marker = folder + "/waiting";
     var action =
         spark
             .parallelize(List.of(1), 1)
             .map(
                 one -> {
-                  Files.writeString(Path.of(marker), "");
+                  Files.writeString(Path.of(marker), "" + pid());
                   return new CompletableFuture<Integer>().completeOnTimeout(1, 40, TimeUnit.SECONDS).join();
                 })
             .collectAsync();
-    while (!Files.exists(Path.of(marker))) {
+    while (Path.of(marker).toFile().length() == 0) {
       Thread.sleep(50);
     }
     action.cancel(true);
     Thread.sleep(30_000);
+    return Long.parseLong(Files.readString(Path.of(marker)));
   }
 }

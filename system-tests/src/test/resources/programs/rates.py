@@ -37,4 +37,5 @@ shutil.rmtree(sink, ignore_errors=True)
 sink.mkdir()
 spark.range(8, numPartitions=8).foreachPartition(send)
 if (folder / "fate").read_text() == "fails":
-    sys.exit("the rate is wrong")
+    print("the rate is wrong", file=sys.stderr)
+    sys.exit(os.EX_TEMPFAIL)  # The pool's own code ends with this status too, after a fault.

@@ -76,21 +76,21 @@ class ForeachTest {
 
   @Test
   void aJarKeepsItsStaticFieldsThroughASessionAChangedFileAndACancellation() {
-    assertThat(runStatics("changes").succeeds().out()).isEqualTo("[final]\n[7]\n");
-    assertThat(runStatics("cancel").succeeds().out()).isEqualTo("[7]\n");
+    assertThat(runStatics("changes").succeeds().out()).isEqualTo("[final]\n7\n");
+    assertThat(runStatics("cancel").succeeds().out()).isEqualTo("true\n7\n");
   }
 
   @Test
   void aJarThatStartsAgainRunsTheMapsThatSetItsStaticFields() {
-    assertThat(runStatics("kill", "--restartable").succeeds().out()).isEqualTo("[7]\n");
+    assertThat(runStatics("kill", "--restartable").succeeds().out()).endsWith("second try\n7\n");
   }
 
   @Test
   void aJarGoesOnInANewExecutorOnlyIfItKeptNothingInTheOld() {
     runStatics("crash").failsSaying("static fields", "--restartable");
     assertThat(runStatics("crash-and-restart", "--restartable").succeeds().out())
-        .isEqualTo("[7]\n");
-    assertThat(runStatics("crash-without-state").succeeds().out()).isEqualTo("[7]\n");
+        .endsWith("second try\n7\n");
+    assertThat(runStatics("crash-without-state").succeeds().out()).isEqualTo("7\n");
   }
 
   @Test

@@ -27,12 +27,13 @@ class MovingProgramTest {
           time.sleep(0.1)
       """;
 
-  /** It asks to move once. */
+  /** It ends once as the pool's code does on a node that will not do. */
   private static final String RESTLESS =
       """
       import os, sys
       if os.path.exists(sys.argv[1]):
           os.remove(sys.argv[1])
+          print("The pool ends this try: its node will not do", file=sys.stderr, flush=True)
           sys.exit(75)
       """;
 

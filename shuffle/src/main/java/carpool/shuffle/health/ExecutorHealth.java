@@ -61,6 +61,10 @@ public final class ExecutorHealth {
     return present.contains(node);
   }
 
+  boolean isSilent(int node) {
+    return silentSinceMillis.containsKey(node);
+  }
+
   boolean isSound(int node) {
     return isPresent(node)
         && !silentSinceMillis.containsKey(node)

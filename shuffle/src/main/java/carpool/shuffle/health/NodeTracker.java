@@ -360,6 +360,11 @@ public final class NodeTracker {
     return isReachable(node) && executors.isPresent(node);
   }
 
+  /** Is its network slow, while its daemon and its executors answer? That is no failure. */
+  public boolean isOnlySlow(int node) {
+    return network.isSlowButAnswers(node) && executors.isPresent(node) && !executors.isSilent(node);
+  }
+
   public boolean isAvailable(int node) {
     return isHealthy(node) && !membership.isDraining(node);
   }

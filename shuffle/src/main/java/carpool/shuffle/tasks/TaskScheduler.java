@@ -446,7 +446,7 @@ public final class TaskScheduler<R> {
       recordRunning(task);
       tasks.noticeEnd(task);
       return;
-    } else if (!pod.canWork(task.node())) {
+    } else if (!pod.canWork(task.node()) && !staysOnSlowNode(task)) {
       checkOnLostNode(task);
       return;
     }
@@ -467,6 +467,11 @@ public final class TaskScheduler<R> {
       }
       pod.executors().recordQueuedTask(task.node(), task.queuedAtMillis());
     }
+  }
+
+  /** Slowness must not repeat side effects. The executor's lease is renewed by the same rule. */
+  private boolean staysOnSlowNode(Task<R> task) {
+    return task.hasStarted() && !work.mayBeDuplicated() && pod.isOnlySlow(task.node());
   }
 
   private void checkOnLostNode(Task<R> task) {

@@ -56,6 +56,18 @@ class RerunsTest {
   }
 
   @Test
+  void aTaskWithSideEffectsStaysOnANodeThatIsOnlySlow() {
+    BiConsumer<World, Task<Integer>> slowed =
+        (world, task) -> {
+          world.network.throttle(task.node(), 10_000);
+          world.driver().pod.network().assumeSlow(task.node());
+          LATE.accept(world, task);
+        };
+    assertEachRanOnce(run(Reruns.IF_LOST, slowed));
+    assertEachRanOnce(run(Reruns.NEVER, slowed));
+  }
+
+  @Test
   void aLostTaskFailsAStageThatMustNotRepeatIt() {
     for (var loss : List.of(NODE_LOST, failure(FailureKind.NODE), failure(FailureKind.DISK))) {
       Sink sink = run(Reruns.NEVER, loss);

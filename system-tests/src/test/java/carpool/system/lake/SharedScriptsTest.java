@@ -119,6 +119,22 @@ class SharedScriptsTest {
         .filteredOn(stage -> stage.startsWith("crates to hash"))
         .hasSize(2);
     pool.get("indexed").assertIdenticalTo(pool.reference("indexed"));
+
+    String twice =
+        """
+        import sys
+        from pyspark.sql import SparkSession, Window, functions as F
+        def noted(seal, path=sys.argv[1]):
+            with open(path, "a") as calls:
+                calls.write("x")
+            return 1
+        crates = SparkSession.builder.getOrCreate().table("crates").withColumn("one", F.udf(noted, "int")("seal"))
+        totals = crates.select(F.sum("one").over(Window.partitionBy("parcel").orderBy("id")))
+        print(totals.collect() == totals.collect())
+        """;
+    Path calls = out.resolve("calls");
+    pool.carpool("run", pool.folder().write("twice.py", twice), "--", calls).succeeds();
+    assertThat(calls).as("a second action calls no function again").hasSize(50_000);
   }
 
   @Test

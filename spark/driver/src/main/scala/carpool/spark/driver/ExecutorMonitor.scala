@@ -50,7 +50,7 @@ private final class ExecutorMonitor(podContext: PodContext) {
   /** Call every [[HealthMonitor.TickMillis]], with the executors that are registered. */
   def tick(registered: Seq[NodeExecutor]): Unit = {
     val nodes = podContext.nodes.map(_.id).toSet
-    nodes.foreach(node => leases.setReachable(node, pod.isReachable(node)))
+    nodes.foreach(node => leases.setReachable(node, pod.isReachable(node) || pod.isOnlySlow(node)))
     val ours = registered.filter(executor => nodes(executor.node))
     val ids = ours.map(_.id).toSet
     watched.filterInPlace((id, _) => ids(id))

@@ -99,14 +99,18 @@ object Indexes {
   def shortcutsOfProgram(physical: SparkPlan, indexes: Seq[TableIndex], runsOnce: Boolean)(
       mayBeCoded: Snapshot => Boolean
   ): Shortcuts = {
-    val bare =
-      if (!OwnFunctions.areIn(physical)) Nil
-      else
-        candidatesIn(physical).filter { use =>
-          MovedFunctions.payAlone(physical, use, runsOnce) && mayBeCoded(use.scan.snapshot)
-        }
+    val withFunctions =
+      if (OwnFunctions.areIn(physical))
+        candidatesIn(physical).filter(it => OwnFunctions.areIn(it.steps))
+      else Nil
+    // Each action on a frame runs its last stage again, where Spark would reuse the shuffle.
+    val unshared =
+      withFunctions.filter(!runsOnce && MovedFunctions.reads(physical, _)).map(_.needs).toSet
+    val bare = withFunctions.filter { use =>
+      !unshared(use.needs) && MovedFunctions.payAlone(use) && mayBeCoded(use.scan.snapshot)
+    }
     // No setting or function changes an index's stage, so all the program's queries have the same one.
-    val query = SharedScans.Query(salt = "", physical, riders = Nil, bare)
+    val query = SharedScans.Query(salt = "", physical, riders = Nil, bare, unshared)
     if (indexes.isEmpty && bare.isEmpty) Shortcuts.Absent
     else new SharedScans(Seq(query), indexes).shortcutsOf(physical)
   }

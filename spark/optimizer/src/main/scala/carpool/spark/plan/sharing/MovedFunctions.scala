@@ -6,7 +6,7 @@ import java.nio.charset.StandardCharsets.ISO_8859_1
 import scala.util.Try
 
 import carpool.spark.plan.{CanonicalPlans, ScanUse}
-import carpool.spark.plan.rules.{OwnFunctions, UserFunctions}
+import carpool.spark.plan.rules.UserFunctions
 import org.apache.spark.sql.catalyst.expressions.{Expression, PythonUDF}
 import org.apache.spark.sql.catalyst.plans.physical.RangePartitioning
 import org.apache.spark.sql.execution.SparkPlan
@@ -31,20 +31,19 @@ private[sharing] object MovedFunctions {
 
   /**
    * Whether to move them although there is no index, so that the shuffle can be coded. That must not
-   * send far more, and a second action on the same query must not call them again.
+   * send far more.
    */
-  def payAlone(query: SparkPlan, use: ScanUse, lastStageRunsOnce: Boolean): Boolean = {
+  def payAlone(use: ScanUse): Boolean = {
     val table = use.scan.snapshot
     val widths = table.measuredWidths.getOrElse(table.schema.map(_.dataType.defaultSize.toDouble))
     val (sent, onlyRead) =
       use.scan.output.zip(use.scan.columns).partition(it => use.exchange.outputSet.contains(it._1))
-    use.isPlain && OwnFunctions.areIn(use.steps) &&
-    onlyRead.map(it => widths(it._2)).sum <= sent.map(it => widths(it._2)).sum &&
-    (lastStageRunsOnce || !reads(query, use))
+    use.isPlain &&
+    onlyRead.map(it => widths(it._2)).sum <= sent.map(it => widths(it._2)).sum
   }
 
   /** Whether the stage that ends with this step reads the exchange. */
-  private def reads(step: SparkPlan, use: ScanUse): Boolean =
+  def reads(step: SparkPlan, use: ScanUse): Boolean =
     (step eq use.exchange) || !step.isInstanceOf[Exchange] && step.children.exists(reads(_, use))
 
   /** Whether its reader's rows go to a sort, whose sample computes them too. */

@@ -58,6 +58,7 @@ final class SharedScans private[plan] (queries: Seq[SharedScans.Query], indexes:
       (use, index) <- query.physical.session.withActive {
         Indexes
           .candidatesIn(query.physical)
+          .filterNot(it => query.unshared(it.needs))
           .flatMap(it => Indexes.servingOne(it, indexes).map(it -> _))
       }
     } yield {
@@ -174,12 +175,14 @@ private[plan] object SharedScans {
   /**
    * @param riders its uses that may share a shuffle which is no index
    * @param bare those that shuffle the table's own columns even alone, and take their steps afterwards
+   * @param unshared the needs of the uses that must take their steps before their own shuffle
    */
   final case class Query(
       salt: String,
       physical: SparkPlan,
       riders: Seq[ScanUse],
-      bare: Seq[ScanUse] = Nil
+      bare: Seq[ScanUse] = Nil,
+      unshared: Set[ScanUse.Needs] = Set.empty
   )
 
   /** Only uses of the same group can share a stage. */

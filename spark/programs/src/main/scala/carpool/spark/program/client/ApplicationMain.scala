@@ -34,7 +34,14 @@ import carpool.spark.program.compat.{
   PythonCalls,
   TryLease
 }
-import carpool.spark.program.protocol.{JavaCalls, NodeFault, Rehearsal, SparkClock, Workspace}
+import carpool.spark.program.protocol.{
+  JavaCalls,
+  NodeFault,
+  Rehearsal,
+  SparkClock,
+  Workspace,
+  Transcript
+}
 import carpool.spark.program.sinks.Streams
 import carpool.spark.scratch.DamagedFileException
 import carpool.spark.security.{JobLogin, Kerberos, ProgramSecurity}
@@ -78,13 +85,19 @@ object ApplicationMain {
       } catch {
         // What the program itself throws comes wrapped, so these are ours.
         case e @ (_: NodeFault | _: IOException | _: RefusedException | _: UnavailableException) =>
-          System.err.println(e.getMessage); ExitStatus.TRY_ELSEWHERE
+          blameTheNode(e.getMessage)
         case e: UserError => System.err.println(e.getMessage); 1
         case e: InvocationTargetException => e.getCause.printStackTrace(); 1
         case e: Throwable => e.printStackTrace(); 1
       }
     if (status != 0) JobLogin.whyExpired.foreach(System.err.println)
     sys.exit(status)
+  }
+
+  /** Gives the status to end with. A program may choose that too, so it does not tell by itself. */
+  private def blameTheNode(reason: String): Int = {
+    System.err.println(s"${Transcript.NodeWillNotDo}$reason")
+    ExitStatus.TRY_ELSEWHERE
   }
 
   private def rehearse(): Unit = {
@@ -246,8 +259,7 @@ object ApplicationMain {
     try application.requireIntactFiles()
     catch {
       case damage: DamagedFileException =>
-        System.err.println(damage.getMessage)
-        application.host.halt(ExitStatus.TRY_ELSEWHERE)
+        application.host.halt(blameTheNode(damage.getMessage))
     }
 
   private def watchWrites(application: Application): Option[TryLease] = {
@@ -255,10 +267,7 @@ object ApplicationMain {
     application.launch.mandate.map { mandate =>
       val journal = pool.journal.under(mandate)
       val lease = new TryLease(journal, mandate.job)
-      lease.watch { reason =>
-        System.err.println(reason)
-        host.halt(ExitStatus.TRY_ELSEWHERE)
-      }
+      lease.watch(reason => host.halt(blameTheNode(reason)))
       val recorder = new WriteRecorder(
         mandate.tryId,
         Redactor.of(application.job),

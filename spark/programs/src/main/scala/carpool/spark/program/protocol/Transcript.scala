@@ -98,13 +98,19 @@ final class Transcript(
   def ranOutOfMemory: Boolean =
     synchronized(errors.indexOf("Terminating due to java.lang.OutOfMemoryError") >= 0)
 
+  /** Whether Carpool's code in the process has ended it, for a fault. */
+  def blamedItsNode: Boolean = synchronized(errors.indexOf(Transcript.NodeWillNotDo) >= 0)
+
   private def keepEnd(text: StringBuilder, more: String): Unit = {
     text ++= more
     if (text.length > 2 * TailChars) text.delete(0, text.length - TailChars)
   }
 }
 
-private object Transcript {
+private[program] object Transcript {
+
+  /** Begins the line in which Carpool's code in a program's process says why it gives up. */
+  val NodeWillNotDo = "The pool ends this try: "
 
   /** The output is one file, and the nodes take no upload that is much larger. */
   private val MaxOutputBytes = 512L << 20
