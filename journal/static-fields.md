@@ -14,4 +14,5 @@ No task is then given an executor of that set, and `StageHistory` ends the try, 
 | Take a silent daemon for a node that is down | A pause of 20 s ends the executor's lease, where Spark would lose nothing. So a daemon's answers have a number that changes when it restarts |
 
 **Cost.** A jar with such fields now fails when its executor crashes or runs out of memory, where Spark would go on with unset fields. With `--restartable` it starts again. A jar that keeps nothing is no longer failed after an action that it caught, or after it was ousted.
+It fails too if any node is paused or cut off for 20 s while it runs an action's last tasks, because the lease then ends that executor. Spark would only wait. Keeping later tasks off that node would spare a cache, but would silently lose what the tasks there had collected, and was not built.
 Each executor makes one more call to the driver.
