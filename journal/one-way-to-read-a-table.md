@@ -31,4 +31,4 @@ Delta Lake's `MERGE` runs several queries on its source. No rule sees them toget
 
 ## The cost
 
-A statement without a subquery on a large or listed table is planned as before. No row is read or sent that was not before, unless one scan now takes the others with it to the lake.
+A statement without a subquery on a large or listed table, or on a path that the job copies, is planned as before. No row is read or sent that was not before, unless one scan now takes the others with it to the lake.

@@ -65,6 +65,29 @@ class TableFormatCacheTest {
   }
 
   @Test
+  void aStatementReadsOneKindOfTheJobsOwnCopyOfAPath() {
+    String script =
+        """
+        import sys
+        from pyspark.sql import SparkSession
+        spark = SparkSession.builder.getOrCreate()
+        rows = "SELECT least(pmod(hash(id), 100), 39) AS parcel, abs(xxhash64(id)) / 1e15d AS grams FROM range(0, 300000, 1, 3)"
+        spark.sql(rows).write.parquet(sys.argv[1])
+        loads = f"WITH loads AS (SELECT parcel, sum(grams) AS grams FROM parquet.`{sys.argv[1]}` GROUP BY parcel)"
+        for query in ("SELECT * FROM loads WHERE grams IN (SELECT grams FROM loads)",
+                      "SELECT *, uuid() FROM loads WHERE grams IN (SELECT grams FROM loads)",
+                      "SELECT * FROM loads WHERE grams IN (SELECT grams FROM loads WHERE length(uuid()) > 0)",
+                      "SELECT *, uuid() FROM loads l WHERE (SELECT count(*) FROM loads m WHERE m.grams = l.grams) = 1"):
+            print(len(spark.sql(f"{loads} {query}").collect()))
+        """;
+    Path file = pool.folder().write("paths.py", script);
+
+    Outcome run = pool.carpool("run", file, "--", pool.folder().root().resolve("scans"));
+
+    assertThat(run.succeeds().out().lines()).containsExactly("40", "40", "40", "40");
+  }
+
+  @Test
   void noJobGetsTheDeletesThatAnotherHasReadWithANarrowerKey() {
     run("delete_by_value", "widened");
 

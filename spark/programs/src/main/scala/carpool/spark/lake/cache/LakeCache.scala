@@ -44,8 +44,10 @@ final class LakeCache(
     case subquery: Subquery =>
       // Delta plans its scans only with the whole statement, and must find them then.
       StatementScans.hide(subquery) { leaf =>
+        // The job's own copies of paths must be of one kind in a statement too.
+        def isCopiedByTheJob = !job.readsPathsInPlace && leaf.isInstanceOf[LogicalRelation]
         candidateOf(session, new ScanPlace(leaf, Nil))
-          .exists(it => !it.isDelta && (it.isListed || mayBeCopiedUnasked(it)))
+          .exists(it => !it.isDelta && (it.isListed || isCopiedByTheJob || mayBeCopiedUnasked(it)))
       }
     case statement =>
       val candidates = StatementScans.in(statement).flatMap { found =>

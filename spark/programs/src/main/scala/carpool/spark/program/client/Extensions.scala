@@ -153,7 +153,8 @@ private object Extensions {
       )
     }
     // A lake may be far larger than the pool's disks, so only what is listed or will pay is copied.
-    val cached = Application.current.lakeCache.substitute(session, plan)
-    if (readsPathsInPlace) cached else Application.current.fileTables.substitute(cached)
+    def cached = Application.current.lakeCache.substitute(session, plan)
+    val files = Application.current.fileTables
+    if (readsPathsInPlace) cached else files.asOneStatement(plan)(files.substitute(cached))
   }
 }

@@ -19,6 +19,7 @@ import carpool.spark.load.source.{Source, Workers}
 import carpool.spark.plan.{Snapshot, StoredTable}
 import carpool.spark.plan.rules.TodaysDate
 import carpool.spark.program.client.reads.Locally
+import carpool.spark.program.compat.ThreadScope
 import carpool.spark.program.protocol.{DateReads, Request}
 import carpool.spark.task.{BlockPartition, BlockRDD}
 import com.google.common.cache.CacheBuilder
@@ -31,7 +32,7 @@ import org.apache.spark.carpool.core.Internals
 import org.apache.spark.carpool.task.EnterFile
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.expressions._
-import org.apache.spark.sql.catalyst.plans.logical.{Filter, LogicalPlan, Project, Sample}
+import org.apache.spark.sql.catalyst.plans.logical.{Filter, LogicalPlan, Project, Sample, Subquery}
 import org.apache.spark.sql.catalyst.types.DataTypeUtils
 import org.apache.spark.sql.catalyst.util.CaseInsensitiveMap
 import org.apache.spark.sql.{SparkSession, classic}
@@ -70,13 +71,29 @@ private final class FileTables(application: Application) extends PredicateHelper
 
   val refills = new CopyRefills(pool, host)
 
+  private val statementShowsPartitions = new ThreadScope(false)
+
+  /**
+   * Makes all the plans that `body` substitutes read copies of one kind, since the two kinds cut the
+   * rows differently. It must optimise the statement's subqueries again.
+   */
+  def asOneStatement[T](plan: LogicalPlan)(body: => T): T =
+    if (plan.isInstanceOf[Subquery]) body
+    else
+      statementShowsPartitions.withValue((plan +: plan.subqueriesAll).exists(seesPartitions))(body)
+
+  private def uses(plan: LogicalPlan, kind: Class[_]) =
+    plan.exists(_.expressions.exists(_.exists(kind.isInstance)))
+
+  private def seesPartitions(plan: LogicalPlan) =
+    uses(plan, classOf[Nondeterministic]) || plan.exists(_.isInstanceOf[Sample])
+
   /** Files that are left as they are, each task reads for itself. */
   def substitute(plan: LogicalPlan): LogicalPlan = {
-    def uses(kind: Class[_]) = plan.exists(_.expressions.exists(_.exists(kind.isInstance)))
-    val tellsPaths = FileTables.Places.exists(place => uses(place().getClass))
+    val tellsPaths = FileTables.Places.exists(place => uses(plan, place().getClass))
     // A cache's readers are not known yet, and must see the partitions that they would without it.
-    val showsPartitions = uses(classOf[Nondeterministic]) || plan.exists(_.isInstanceOf[Sample]) ||
-      CachedFrames.isBeingPlanned
+    val showsPartitions =
+      statementShowsPartitions.value || seesPartitions(plan) || CachedFrames.isBeingPlanned
     plan.transformDown {
       case filter @ Filter(condition, scan: LogicalRelation) =>
         val conditions = splitConjunctivePredicates(condition)
