@@ -6,7 +6,7 @@
 
 **Cause.** `Redactor` knew neither `sas` in a name nor `sig` in a URL.
 
-**Fix.** It knows both, and the signatures of S3's and Google's signed URLs. It also hides the settings and variables whose names match the job's `spark.redaction.regex`, in logs and reports too.
+**Fix.** It knows `azure.sas` and `sig`, and the signatures of S3's and Google's signed URLs. It also hides the settings and variables whose names match the job's `spark.redaction.regex`, in logs and reports too.
 
 **Test.** `RedactorTest`.
 

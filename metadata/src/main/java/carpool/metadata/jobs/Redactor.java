@@ -37,7 +37,7 @@ public record Redactor(List<String> secrets) implements Serializable {
 
   private static final String NAME =
       "(?i:secret|password|passwd|passphrase|(?<![a-z])pass|pwd|token|credentials?"
-          + "|(?<![a-z])sas(?![a-z])"
+          + "|azure[._-]sas(?![a-z])"
           + "|(?:access|account|api|private|secret)[._-]?key)(?![a-z])";
   private static final String VALUE = "(?:'([^']*)'|\"([^\"]*)\"|([^\\s;&'\"]+))";
   private static final Pattern SECRET_NAME = Pattern.compile(NAME);

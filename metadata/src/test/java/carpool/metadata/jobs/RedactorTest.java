@@ -46,6 +46,11 @@ class RedactorTest {
   }
 
   @Test
+  void theWordSasAloneMakesNoSecret() {
+    assertThat(Redactor.looksSecret("SAS_EXPORT_DAY")).isFalse();
+  }
+
+  @Test
   void settingsAndVariablesAreKnownByTheirNames() {
     Map<String, String> named =
         Map.of(
