@@ -227,8 +227,10 @@ class TranslationTest {
 
   @Test
   void onlyTheMachinesOwnVariablesStayAndThoseThatMayMatterAreNamed() throws IOException {
-    String[] own = {"DATA_HOME", "SPARK_ENV", "JOB_OPTS", "HADOOP_ROOT", "PYTHON_ENV", "SSL_MODE"};
-    List.of(own).forEach(name -> environment.put(name, "1"));
+    String[] own = {
+      "DATA_HOME", "SPARK_ENV", "JOB_OPTS", "HADOOP_ROOT", "PYTHON_ENV", "SSL_MODE", "SAS_DAY"
+    };
+    List.of(own).forEach(name -> environment.put(name, "monday"));
     List.of("JAVA_HOME", "SPARK_HOME", "SPARK_LOCAL_IP", "HADOOP_CONF_DIR", "PYSPARK_PYTHON")
         .forEach(name -> environment.put(name, "/none"));
     assertThat(submit("a.py").inheritedVariables()).containsOnlyKeys(own);

@@ -212,7 +212,7 @@ class SparkSubmitTest {
         from pyspark.sql import SparkSession
         spark = SparkSession.builder.getOrCreate()
         print(spark.sql("SELECT '${env:DAY}'").first()[0])
-        print(spark.sql("SELECT TRANSFORM(id) USING 'cat >/dev/null; echo rate=$RATE' AS line FROM range(1)").first()[0])
+        print(spark.sql("SELECT TRANSFORM(id) USING 'cat >/dev/null && echo rate=$RATE' AS line FROM range(1)").first()[0])
         print(spark.sql("SELECT java_method('java.lang.System', 'getenv', concat('RATE', repeat('x', id))) FROM range(1)").first()[0])
         def count(rows):
             import tariffs
@@ -228,6 +228,8 @@ class SparkSubmitTest {
             "DAY=monday " + SUBMIT,
             "-c",
             "spark.executorEnv.RATE=7",
+            "-c",
+            "spark.executorEnv.PATH=/opt/tools/bin:$PATH",
             "-c",
             "spark.executorEnv.PYTHONPATH=" + modules,
             "-c",
@@ -251,6 +253,8 @@ class SparkSubmitTest {
             var spark = org.apache.spark.sql.SparkSession.builder().getOrCreate();
             var hour = spark.range(1).repartition(2).selectExpr("to_csv(struct(timestamp_seconds(id)))");
             System.out.println(hour.first().get(0));
+            spark.sql("SELECT timestamp_seconds(7) AS at").write().orc(arguments[0]);
+            System.out.println(spark.read().orc(arguments[0]).selectExpr("min(unix_seconds(at))").first().get(0));
             TimeZone.setDefault(TimeZone.getTimeZone("UTC"));
             spark.range(1).count();
           }
@@ -258,9 +262,12 @@ class SparkSubmitTest {
         """;
 
     Outcome run =
-        shell("TZ=Asia/Tokyo " + SUBMIT, Jars.build(folder.write("Day.java", source), folder));
+        shell(
+            "TZ=Asia/Tokyo " + SUBMIT,
+            Jars.build(folder.write("Day.java", source), folder),
+            folder.root().resolve("stamps"));
 
-    assertThat(run.out()).as(run.err()).isEqualTo("1969-12-31T19:00:00.000-05:00\n");
+    assertThat(run.out()).as(run.err()).isEqualTo("1969-12-31T19:00:00.000-05:00\n7\n");
     assertThat(run.err()).contains("changed its JVM's time zone");
   }
 

@@ -19,6 +19,7 @@ import org.apache.spark.sql.catalyst.expressions.SubqueryExpression
 import org.apache.spark.sql.catalyst.plans.logical.{LogicalPlan, RowLevelWrite}
 import org.apache.spark.sql.catalyst.rules.Rule
 import org.apache.spark.sql.execution.{ColumnarRule, SortExec, SparkPlan}
+import org.apache.spark.sql.execution.command.SetCommand
 import org.apache.spark.sql.execution.datasources.v2.DataSourceV2Relation
 
 /** Makes a session's queries read the pool's tables and run as the pool's stages. */
@@ -40,7 +41,7 @@ final class Extensions extends (SparkSessionExtensions => Unit) {
       new Rule[LogicalPlan] {
         override def apply(plan: LogicalPlan) = {
           Application.current.catalogChoice.checkSession(session, session.conf.get(_, null))
-          JvmZone.settleIn(session.sessionState.conf)
+          if (!plan.isInstanceOf[SetCommand]) JvmZone.settleIn(session.sessionState.conf)
           if (Metastore.isInUse) NeededOutputs.refuseNamesakes(plan, isNeededOutput)
           plan
         }
@@ -155,6 +156,9 @@ private object Extensions {
     // A lake may be far larger than the pool's disks, so only what is listed or will pay is copied.
     def cached = Application.current.lakeCache.substitute(session, plan)
     val files = Application.current.fileTables
-    if (readsPathsInPlace) cached else files.asOneStatement(plan)(files.substitute(cached))
+    // This JVM may fill a copy, and readers such as ORC's go by their JVM's time zone.
+    if (!JvmZone.isThatOfTasks(Application.current.job)) plan
+    else if (readsPathsInPlace) cached
+    else files.asOneStatement(plan)(files.substitute(cached))
   }
 }

@@ -436,7 +436,9 @@ private object FileTables {
     def isDefault(key: String) =
       Option(conf.getPropertySources(key)).exists(_.exists(_.endsWith("-default.xml")))
     val keys = conf.asScala.map(_.getKey).filter(key => ReadersPrefixes.exists(key.startsWith))
-    keys.filterNot(isDefault).toSeq.sorted.map(key => key -> conf.get(key))
+    keys.filterNot(isDefault).toSeq.sorted.map(key => key -> conf.get(key)) ++
+      // ORC's reader, for one, goes by it.
+      Some(java.util.TimeZone.getDefault.getID).filter(_ != "UTC").map("the JVM's time zone" -> _)
   }
 
   private def hadoopConfOf(files: HadoopFsRelation): Configuration =

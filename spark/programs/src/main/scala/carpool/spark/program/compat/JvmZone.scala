@@ -1,8 +1,10 @@
 package carpool.spark.program.compat
 
+import java.time.ZoneId
 import java.util.TimeZone
 
 import carpool.metadata.common.UserError
+import carpool.metadata.jobs.{Job, SparkSettings}
 import carpool.spark.common.Settings.TimeZoneKey
 import com.google.common.collect.MapMaker
 import org.apache.spark.sql.internal.SQLConf
@@ -15,6 +17,12 @@ private[program] object JvmZone {
 
   /** The values that were entered here, by identity: one that the program sets is another object. */
   private val entered = new MapMaker().weakKeys.makeMap[String, TimeZone]()
+
+  /** Whether the program has left its JVM in the zone that the JVMs of its tasks have. */
+  def isThatOfTasks(job: Job): Boolean = {
+    val zone = job.settings.getOrDefault(SparkSettings.JVM_TIME_ZONE, "UTC")
+    TimeZone.getDefault.toZoneId.getRules == ZoneId.of(zone, ZoneId.SHORT_IDS).getRules
+  }
 
   /** Call it as a query is analysed. */
   def settleIn(session: SQLConf): Unit =

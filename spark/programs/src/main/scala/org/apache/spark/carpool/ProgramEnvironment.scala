@@ -6,6 +6,7 @@ import java.util.TimeZone
 
 import scala.collection.concurrent.TrieMap
 import scala.jdk.OptionConverters._
+import scala.util.matching.Regex
 
 import carpool.metadata.jobs.SparkSettings
 import carpool.node.process.Jvm
@@ -46,7 +47,7 @@ final class ProgramEnvironment(
   private lazy val timeZoneIsSet: Unit = if (runsTasks) setTimeZone(settings)
 
   private val variables = settings.collect { case (s"spark.executorEnv.$name", value) =>
-    name -> value
+    name -> expanded(value)
   }.toMap
 
   /** The same holds for its variables, except in a resident executor, which runs no library. */
@@ -117,6 +118,18 @@ object ProgramEnvironment {
         s"{ ClassLoader own = $own; if (own != null) return $$0.deserialize($$1, own); }"
       )
     }
+
+  /** Read once, since a program's executor later takes the job's values. */
+  private val NodesVariables = sys.env
+
+  private val Reference = """\$(\w+)|\$\{(\w+)}|\{\{(\w+)}}""".r
+
+  /** As on YARN, a value may name one of the node's variables, as in `/opt/bin:$PATH`. */
+  private def expanded(value: String): String = Reference.replaceAllIn(
+    value,
+    it =>
+      Regex.quoteReplacement(NodesVariables.getOrElse(it.subgroups.find(_ != null).get, it.matched))
+  )
 
   /** Gives the calling program the default time zone that its settings name, if any. */
   def setTimeZone(settings: Seq[(String, String)]): Unit =
