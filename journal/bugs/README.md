@@ -22,6 +22,110 @@ One page for each bug. [The known issues](../../README.md#known-issues) say how 
 
 ## Fixed
 
+- [A wide pod could store no new table while one of its nodes was down](wide-pod-loads-nothing-while-a-node-is-down.md)
+- [A stream that had waited had old tables and a new checkpoint](waiting-stream-has-old-tables-and-a-new-checkpoint.md)
+- [`--sync --delete` with `modifiedAfter` deleted days that the source still had](sync-with-a-file-filter-deletes-days-that-the-source-has.md)
+- [A sync with a corrected option kept the rows that were misread](sync-with-a-corrected-option-keeps-the-misread-rows.md)
+- [A sync kept the old rows of a day that was rewritten as a file of no bytes](sync-keeps-the-old-rows-of-a-day-that-was-rewritten-empty.md)
+- [A sync kept misread rows if the correction was to remove the wrong option](sync-keeps-misread-rows-after-a-wrong-option-is-removed.md)
+- [Every sync added the rows of a `DECIMAL` partition again](sync-doubles-the-rows-of-decimal-partitions-each-time.md)
+- [Sums that shared a wide decimal did not compile, and their filter lost its guard](sums-that-share-a-wide-decimal-lose-their-filters-guard.md)
+- [In a queue with a small cap, one sick node hung a job](stuck-task-in-a-queue-with-a-small-cap-is-awaited-for-ever.md)
+- [A stream without state was refused for a CTE or an unpivot](stream-without-state-is-refused-for-a-cte-or-an-unpivot.md)
+- [With a metastore no stream was checked](stream-with-a-metastore-is-not-checked-and-writes-its-rows-twice.md)
+- [`spark-submit` withheld every variable with the word SAS in its name](spark-submit-withholds-variables-named-after-sas.md)
+- [`spark-submit` stored its shell's passwords](spark-submit-stores-the-shells-passwords.md)
+- [A task ran again despite `spark.task.maxFailures=1`](spark-submit-retries-a-task-despite-max-failures.md)
+- [A jar found its standard input empty](spark-submit-gives-a-jar-no-standard-input.md)
+- [`spark-submit --keytab` could not fetch files from HDFS](spark-submit-fetches-its-files-without-the-keytab.md)
+- [`spark-sql` took the first of two `--hiveconf` values](spark-sql-takes-the-first-of-two-hiveconf-values.md)
+- [`spark-sql` printed rows twice after a fault](spark-sql-prints-rows-twice-after-a-fault.md)
+- [`spark-sql` exited with 1 after its INSERT, if a restart logged another time](spark-sql-exits-1-after-its-insert-if-a-restart-logs-another-time.md)
+- [A sink that wrote a log failed after it had delivered its rows](sink-that-writes-a-log-fails-after-delivering-its-rows.md)
+- [A setting that was changed after `cache()` missed the action that filled the cache](setting-after-cache-misses-the-action-that-fills-it.md)
+- [After an accepted backup, a script resumed where the backup was](script-resumes-from-an-accepted-backup-and-repeats-inserts.md)
+- [With one of S3A's committers, a speculative copy cut a saved file short](save-with-an-s3a-committer-loses-rows-to-a-speculative-copy.md)
+- [A save to HDFS with `dfs.replication=1` failed after minutes](save-to-hdfs-fails-after-the-program-asks-for-one-replica.md)
+- [A save to CSV refused two columns of one name](save-to-csv-refuses-two-columns-of-one-name.md)
+- [`saveAsTable` refused a partition column in another case](save-as-table-refuses-a-partition-column-in-another-case.md)
+- [`saveAsTable` failed on a partition column with a space](save-as-table-fails-on-a-partition-column-with-a-space.md)
+- [A run waited without end once a crew had been killed](run-waits-for-ever-when-the-crew-is-killed.md)
+- [`carpool run` ignored the metastore in `$SPARK_CONF_DIR`](run-ignores-the-metastore-of-spark-conf-dir.md)
+- [With `--trust rolling`, the loss of a recent day passed if dates ended in the year](rolling-source-doubles-a-recent-day-whose-date-ends-in-the-year.md)
+- [The Ansible role stopped the pool under a running job, if 100 others came after it](role-upgrades-under-a-job-that-is-100-nights-old.md)
+- [A retry's rows had the first attempt's job group](retry-stamps-rows-with-the-first-attempts-job-group.md)
+- [A retried program that took its watermark from its database skipped rows](retry-skips-rows-of-a-program-that-asks-its-database-for-the-time.md)
+- [A retry on a later date computed another day from a cached stamp](retry-on-a-later-date-computes-another-day-from-a-cached-stamp.md)
+- [A late retry of `spark-sql` was taken for another task's, and inserted twice](retry-of-spark-sql-takes-another-tasks-record-and-inserts-twice.md)
+- [The retry of a night of 0.5.0 ran a complete restartable program again](retry-of-a-night-of-0-5-0-repeats-a-restartable-program.md)
+- [A retry kept rows that were made from a file which had since been corrected](retry-keeps-rows-made-from-a-file-that-was-corrected.md)
+- [After an accepted backup, a retry ran a complete program again](retry-after-an-accepted-backup-repeats-a-complete-program.md)
+- [A retried stream stamped its rows after the time of the jobs that needed it](retried-stream-stamps-rows-after-its-nights-clock.md)
+- [A retried program that logged the time missed the rows that had just been stamped](retried-program-with-the-real-clock-misses-backdated-stamps.md)
+- [A retried program that ran past midnight stamped a date that its report did not look for](retried-program-that-runs-past-midnight-is-missed-by-its-report.md)
+- [A retried program whose SQL was in a file missed the rows of the program that it needed](retried-program-misses-stamps-if-its-sql-is-in-a-file.md)
+- [A retried jar skipped the stage that set its static fields](retried-jar-skips-the-stage-that-set-its-static-fields.md)
+- [After a restore of only the keepers, the pool answered from their old catalog](restored-keepers-answer-from-their-old-catalog.md)
+- [A reply to the row of a hot key ran out of memory](reply-to-a-hot-key-runs-out-of-memory.md)
+- [A reply made a join fail on folders that Spark prunes](reply-makes-a-join-fail-on-folders-that-spark-prunes.md)
+- [Repeating an earlier night's command destroyed a later night's output](repeated-command-of-an-earlier-night-destroys-a-later-output.md)
+- [A table's remembered locale multiplied the decimals of an English file by 1,000](remembered-locale-multiplies-decimal-points.md)
+- [The reference of a program that called a procedure left an Iceberg table unreadable](reference-of-a-procedure-breaks-an-iceberg-table.md)
+- [A query with `uuid()` read two copies of one path, and missed its own sums](query-with-uuid-reads-two-copies-of-a-path.md)
+- [The query that made the pool copy a table found no row equal to its own maximum](query-that-fills-the-cache-misses-its-own-maximum.md)
+- [The Python workers of jobs with library jars worked in one shared folder](python-workers-of-jobs-with-libraries-share-a-folder.md)
+- [Python's workers were reused although the job forbade it](python-workers-are-reused-although-the-job-forbids-it.md)
+- [A script's JVM did not have its variables](pyspark-sql-does-not-see-the-submitters-variables.md)
+- [A program with a stream brought back a dropped day](program-with-a-stream-brings-back-a-dropped-day.md)
+- [A program that exited with 75 was retried on its old stages](program-that-exits-with-75-is-retried-on-its-old-stages.md)
+- [An overwrite on S3 needed rights outside its target](overwrite-on-s3-needs-rights-outside-its-target.md)
+- [One node that was away for a moment in `prepare` made the night copy all its large outputs](one-absent-node-in-prepare-makes-the-night-copy-its-outputs.md)
+- [A notebook's first write ran twice if its server was killed](notebooks-first-write-runs-twice-after-its-server-is-killed.md)
+- [A driver kept a far too high rate of the link, night after night](narrowed-link-goes-unnoticed-night-after-night.md)
+- [A multi-insert with two dynamic overwrites failed halfway](multi-insert-with-two-dynamic-overwrites-fails-halfway.md)
+- [The `MERGE` that made the pool copy its source inserted a key that its target had](merge-that-fills-the-cache-inserts-a-key-that-exists.md)
+- [A `MERGE` into Iceberg could not read a table of the pool](merge-into-iceberg-cannot-read-a-table-of-the-pool.md)
+- [`locale=de` turned codes with points into numbers](locale-turns-dotted-codes-into-numbers.md)
+- [`load` took a half-written file whose name began with `_` and had a `=`](load-takes-a-hidden-draft-whose-name-has-an-equals-sign.md)
+- [A job waited for executors as long as later jobs kept another set busy](later-jobs-pass-one-that-waits-for-executors-without-end.md)
+- [A late retry gave Monday the answer of Tuesday](late-retry-reads-a-table-that-the-next-night-made-anew.md)
+- [Killing a retry of `spark-submit` cancelled the job under the first command](killed-retry-of-spark-submit-cancels-the-first-attempt.md)
+- [A save behind Kerberos was copied into the pool, where any other user could get it](kerberos-save-is-copied-where-others-can-get-it.md)
+- [Keepers whose disks were busy lost their leader, and could not elect another](keepers-on-slow-disks-never-elect-a-leader.md)
+- [`-Duser.timezone` moved Python's datetimes](jvm-time-zone-flag-moves-pythons-datetimes.md)
+- [A jar's Python helper could not start under a pipe or a terminal](jars-python-helper-cannot-start-under-a-pipe-or-terminal.md)
+- [A jar that set its time zone read shifted ORC stamps, and spoilt the cache](jar-that-sets-its-time-zone-shifts-orc-stamps-and-spoils-the-cache.md)
+- [A jar that set its default time zone got other dates](jar-that-sets-its-default-time-zone-gets-other-dates.md)
+- [A jar that polled its input found it empty](jar-that-polls-its-input-finds-it-empty.md)
+- [A jar lost its static fields when it made a session](jar-loses-its-static-fields-when-it-makes-a-session.md)
+- [A jar lost its static fields on a node that tested as slow](jar-loses-its-static-fields-on-a-node-that-tests-as-slow.md)
+- [A jar lost its static fields after it cancelled an action](jar-loses-its-static-fields-after-it-cancels-an-action.md)
+- [An index that did not fit on the disks failed a small program](index-that-does-not-fit-fails-a-small-program.md)
+- [An index repeated a UDF at each action on one frame](index-repeats-a-udf-at-each-action-on-one-frame.md)
+- [An index of over 128 slices lost rows for good once a filtered job read it](index-of-many-appends-loses-rows-after-a-filtered-job.md)
+- [The pool's tables hid Iceberg's session catalog](iceberg-session-catalog-is-shadowed-by-the-pools-tables.md)
+- [After a key was widened, an Iceberg job used an earlier job's equality deletes](iceberg-job-gets-an-earlier-jobs-equality-deletes.md)
+- [`get` crashed after a save to a folder called `_stdout`](get-crashes-after-a-save-to-a-folder-called-stdout.md)
+- [The pool's own traffic made sound nodes look dead or slow](full-ports-make-sound-nodes-look-dead.md)
+- [A folder's number with too many digits for its `DECIMAL` was loaded as NULL](folder-value-too-large-for-its-decimal-becomes-null.md)
+- [A failed action dropped what its finished tasks had counted](failed-action-drops-what-its-finished-tasks-counted.md)
+- [State inside the JDK was lost with an executor or a driver, without an error](executors-state-is-lost-without-an-error.md)
+- [`spark.executorEnv.PYTHONPATH` was dropped](executor-pythonpath-is-dropped-so-tasks-import-another-module.md)
+- [`$PATH` in `spark.executorEnv.PATH` broke every `TRANSFORM`](executor-path-with-dollar-path-breaks-transform.md)
+- [`spark.executorEnv` reached only Python's functions](executor-env-does-not-reach-transform.md)
+- [Evicted copies filled the disks under a running program](evicted-copies-fill-the-disks-under-a-running-program.md)
+- [Dropped rows stayed in kept runs for eight days](dropped-rows-stay-in-kept-runs.md)
+- [The default coding repeated a UDF's side effects](default-coding-repeats-the-side-effects-of-a-udf.md)
+- [A default catalog was refused without a metastore](default-catalog-is-refused-without-a-metastore.md)
+- [The copy of an object could reach a user who may see only its status](copy-of-an-object-reaches-a-user-who-may-only-see-its-status.md)
+- [`connect` went on with a server of other settings](connect-goes-on-with-a-server-of-other-settings.md)
+- [Listing a table for the cache made a join fail on partitions that Spark never reads](cached-table-fails-a-join-on-partitions-that-spark-prunes.md)
+- [An Azure shared access signature reached the event log](azure-sas-token-reaches-the-event-log.md)
+- [An append that spelt its partitions differently brought back dropped days](append-with-other-spelling-of-folders-brings-back-dropped-days.md)
+- [An append took the thousands of a German file for decimals](append-takes-german-thousands-for-decimals.md)
+- [An append made every value of a partition column NULL if the first load had only the folder of nulls](append-after-a-null-partition-loses-its-folders-values.md)
+- [`run --again` reused an index's runs if the job's filter cut through a slice](again-reuses-an-index-under-a-filter-on-days.md)
+- [`run --again` left the old runs of a paused node, and later jobs read them](again-leaves-the-old-runs-of-a-paused-node.md)
 - [Files on a disk that came back were neither checked nor deleted](files-of-a-returned-disk-were-forgotten.md)
 - [A program could not list its global temporary views](global-temporary-views-could-not-be-listed.md)
 - [An undo that one test left running changed the next test's fault](undo-ran-on-into-the-next-test.md)
