@@ -66,6 +66,7 @@ mostly taken once, on a busy machine; [BENCHMARKS.md](../BENCHMARKS.md) has the 
 - [Windows with a hot key](hot-windows.md)
 - [Distinct counts, and partial aggregates that shrink nothing](distinct-counts.md)
 - [Coding and reusing more of a program's stages](program-reuse.md)
+- [Kept runs are checked against their chunks, and given up by name](checked-runs.md)
 
 ## Operators and processor time
 
@@ -136,6 +137,7 @@ mostly taken once, on a busy machine; [BENCHMARKS.md](../BENCHMARKS.md) has the 
 - [ZooKeeper: what it doesn't give, and what we added](zookeeper.md)
 - [A ZooKeeper server restarts while another is down](zookeeper-restart-with-a-server-down.md)
 - [A wide pool starts with one keeper missing](seven-keepers.md)
+- [The states of a node, and keeping its queue short](node-states.md)
 
 ## Tables and storage
 
@@ -152,6 +154,7 @@ mostly taken once, on a busy machine; [BENCHMARKS.md](../BENCHMARKS.md) has the 
 - [A node with several disks](several-disks.md)
 - [The guards on faulty disks](disk-faults.md)
 - [A local `get` that is all or nothing](local-get.md)
+- [One test says what a number is](number-styles.md)
 
 ## Users' programs and lakes
 
@@ -177,6 +180,10 @@ mostly taken once, on a busy machine; [BENCHMARKS.md](../BENCHMARKS.md) has the 
 - [A save to a path that is whole](saving-to-paths.md)
 - [Writes that last, and are repeated only when allowed](lasting-writes.md)
 - [Commits on an object store, where a rename is many copies](object-store-commits.md)
+- [A program's own functions run no more often than on Spark](own-functions-run-once.md)
+- [A jar's static fields are checked where they are used](static-fields.md)
+- [A save commits only what its tasks reported](checked-saves.md)
+- [A statement reads a table in one way](one-way-to-read-a-table.md)
 
 ## Scale and planning
 
@@ -208,6 +215,7 @@ mostly taken once, on a busy machine; [BENCHMARKS.md](../BENCHMARKS.md) has the 
 - [Keeping the link to holders of the pool secret](link-security.md)
 - [What other users see, and what a job's text can do](safe-by-default.md)
 - [What a connection may do before it has authenticated](unauthenticated-connections.md)
+- [Handing a shell's variables to a program](shell-variables.md)
 
 ## The code and its tests
 

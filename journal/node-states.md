@@ -24,7 +24,7 @@ Four more verdicts are given beside that state. They have not yet been merged in
 
 | Verdict | Who gives it | Who takes it back | What it does |
 |---|---|---|---|
-| Slow | `SlowNodeDetector`, after two tests in which the node, with all else that it sent, was five times slower than a peer | A larger test | The same as gone, and a driver on that node hands over. It still does the work that no other node can |
+| Slow | `SlowNodeDetector`, after two tests in which the node was five times slower than a peer, and sent neither its share of the link nor half of what that peer could | A larger test | The same as gone, and a driver on that node hands over. It still does the work that no other node can |
 | Set aside | `ExclusionPolicy`, if the node's tasks are late, fail or do not start | Time, from 30 s to 10 minutes | It gets no new work, and its queue moves. Lateness lifts the allowance only if no other node lags |
 | Silent executor | `ExecutorMonitor`, after 4 s in which the daemon was no suspect | An answer, or a new executor | As for lateness. After 15 s it has failed |
 | Draining | The operator | The operator | It gets only the work that no other node can do, and no copies |
@@ -73,7 +73,7 @@ Behind a queue of over 250 ms that other people's traffic keeps full, each conne
 ## What is left
 
 - **The nights of pulls took up to three times what their ports needed.** In the slowest, one or two of the five ports were busy for most of the time. The likely cause is `TransferLimiter`, which allows one source and four copies on so narrow a link, whichever nodes they come from. The windows may now make it needless.
-- **A slow node is still treated as gone,** and not only given less. Its test no longer depends on the link's figure, but counts only what the node sends, and not what it receives.
+- **A slow node is still treated as gone,** and not only given less. Its test counts only what the node sends, and not what it receives.
 - **Only answers to calls are signs of life,** and frames are not. A connection that is wholly silent for 4.5 s still fails, whatever the peers hear.
 - **The wide pod's own excuses remain:** `haveManyJustFallenSilent`, and the pauses of `SlowNodeDetector`. They were made for stalls that only 150 machines have shown, so they should go once a night there has run without needing them.
 - **Tasks still move by five rules.** One node that lags by itself lifts the allowance, and so does a held node whose partition has one holder (`TaskPlacement.orAHolder`). Closing that second way alone would make a small query wait five minutes behind another job's long task.

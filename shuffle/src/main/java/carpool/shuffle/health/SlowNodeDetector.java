@@ -27,9 +27,8 @@ import org.slf4j.LoggerFactory;
  * link explains any delay, and has no room for tests. Then one node times a small exchange with all
  * the others. The slowest is excluded if it is several times slower than a healthy peer in two
  * larger tests, made by different nodes. Each test compares nodes at the same moment, so whatever
- * slows all of them excludes none. A test may wait behind the suspect's own traffic, so that counts
- * towards its speed. A wide pod is screened in fixed teams, side by side, so that no node connects
- * to all the others.
+ * slows all of them excludes none. A wide pod is screened in fixed teams, side by side, so that no
+ * node connects to all the others.
  */
 final class SlowNodeDetector {
   private static final Logger LOG = LoggerFactory.getLogger(SlowNodeDetector.class);
@@ -167,6 +166,15 @@ final class SlowNodeDetector {
         < pod.transferLimiter().linkBytesPerSecond() / 2;
   }
 
+  /**
+   * Such a node is not slow: the tests have only waited behind its other traffic. Its share is at
+   * most half of what a peer could send, since the link's figure may be far too high.
+   */
+  private boolean sendsItsShare(int node, double peersBytesPerSecond) {
+    double ofLink = pod.transferLimiter().linkBytesPerSecond() / pod.members().size();
+    return pod.network().sentBytesPerSecond(node) >= Math.min(ofLink, peersBytesPerSecond / 2);
+  }
+
   private boolean isStartingItsDriver(int node) {
     return pod.isHome(node) && pod.loop().nowMillis() - firstTickMillis < DRIVER_START_MILLIS;
   }
@@ -219,7 +227,8 @@ final class SlowNodeDetector {
                     team.slowest().getPeer(),
                     team.measurer,
                     team.speeds.get(0).getPeer(),
-                    TESTS_TO_EXCLUDE))
+                    TESTS_TO_EXCLUDE,
+                    0))
         .orElse(CompletableFuture.completedFuture(null));
   }
 
@@ -234,10 +243,16 @@ final class SlowNodeDetector {
     lastMedianMillis = medianMillis;
   }
 
-  private CompletableFuture<Void> confirm(int suspect, int measurer, int reference, int testsLeft) {
+  /**
+   * @param peersBytesPerSecond the most that a peer has sent in the tests so far
+   */
+  private CompletableFuture<Void> confirm(
+      int suspect, int measurer, int reference, int testsLeft, double peersBytesPerSecond) {
     if (testsLeft == 0) {
       // A node that has fallen silent meanwhile is back as soon as it answers again.
-      if (pod.isReachable(suspect) && linkHasRoom()) {
+      if (pod.isReachable(suspect)
+          && linkHasRoom()
+          && !sendsItsShare(suspect, peersBytesPerSecond)) {
         exclude(suspect);
       }
       return CompletableFuture.completedFuture(null);
@@ -248,7 +263,12 @@ final class SlowNodeDetector {
         .thenCompose(
             speeds ->
                 speeds.get(0).getBytes() < TEST_BYTES && isSlower(speeds, SLOWDOWN_TO_EXCLUDE)
-                    ? confirm(suspect, reference, measurer, testsLeft - 1)
+                    ? confirm(
+                        suspect,
+                        reference,
+                        measurer,
+                        testsLeft - 1,
+                        Math.max(peersBytesPerSecond, 1000 * bytesPerMilli(speeds.get(1))))
                     : CompletableFuture.completedFuture(null));
   }
 
@@ -299,10 +319,9 @@ final class SlowNodeDetector {
     exclusions.get(node).retestAtMillis = pod.loop().nowMillis() + delayMillis;
   }
 
-  /** Whether the first of two nodes, with all else that it sent, was that many times slower. */
-  private boolean isSlower(List<Speed> speeds, double factor) {
-    double elsewhere = pod.network().sentBytesPerSecond(speeds.get(0).getPeer()) / 1000;
-    return factor * (bytesPerMilli(speeds.get(0)) + elsewhere) < bytesPerMilli(speeds.get(1));
+  /** Whether the first of two nodes was that many times slower than the second. */
+  private static boolean isSlower(List<Speed> speeds, double factor) {
+    return factor * bytesPerMilli(speeds.get(0)) < bytesPerMilli(speeds.get(1));
   }
 
   private static double bytesPerMilli(Speed speed) {

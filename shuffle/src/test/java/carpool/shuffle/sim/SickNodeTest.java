@@ -75,8 +75,8 @@ class SickNodeTest {
   }
 
   @Test
-  void aNodeIsSlowIfAllThatItSendsIsFarLessThanItsPeersCan() {
-    assertThat(slowWhileTheVictimSends(0.05 / NODES, 40e6)).containsOnly(true);
+  void aNodeIsSlowIfItCannotSendItsShareOfTheLink() {
+    assertThat(slowWhileTheVictimSends(0.5 / NODES, 40e6)).containsOnly(true);
   }
 
   @Test
