@@ -22,6 +22,8 @@ One page for each bug. [The known issues](../../README.md#known-issues) say how 
 
 ## Fixed
 
+- [`show()` of a stamp was refused in a retry on a later date](show-of-a-stamp-is-refused-on-a-later-date.md)
+- [The files that a principal's sink left reached the job's output](principals-task-files-reach-the-output.md)
 - [A wide pod could store no new table while one of its nodes was down](wide-pod-loads-nothing-while-a-node-is-down.md)
 - [A stream that had waited had old tables and a new checkpoint](waiting-stream-has-old-tables-and-a-new-checkpoint.md)
 - [`--sync --delete` with `modifiedAfter` deleted days that the source still had](sync-with-a-file-filter-deletes-days-that-the-source-has.md)

@@ -115,6 +115,15 @@ class RetriesTest {
   }
 
   @Test
+  void theRealClockCanBeAskedFor() {
+    Object[] run = failedIngest("asked", "F.lit(datetime.datetime.now())");
+
+    pool.carpool(run, "--clock", "real").succeeds();
+
+    pool.oracle().assertAnswers(pool.get("mart_asked"), "SELECT 2::BIGINT AS seen");
+  }
+
+  @Test
   void aStreamStampsItsRowsWithTheClockOfItsRetry() {
     String program =
         """

@@ -227,6 +227,7 @@ class SeveralDisksTest {
 
     assertFewMapsWereRepeated(check(job.join(), "parcels"));
     awaitBlobs(lost, "pool/nodes/plain1");
+    awaitDropped("added", "failed");
     assertThat(pool.carpool("doctor", "plain1").out()).contains("added has failed");
   }
 

@@ -125,6 +125,22 @@ class KerberosTest {
   }
 
   @Test
+  void theFilesThatAPrincipalsSinkLeavesDoNotEnterTheOutput() {
+    List<String> elsewhere =
+        List.of(
+            "env",
+            "KRB5CCNAME=" + lake.resolve("alice.ticket"),
+            "HADOOP_CONF_DIR=" + lake.resolve("conf"),
+            "JAVA_TOOL_OPTIONS=-Duser.dir=/no/such/laptop");
+
+    Outcome run =
+        pool.carpoolUnder(elsewhere, "run", PROGRAM.getParent().resolveSibling("logging_sink.py"));
+
+    assertThat(run.status()).isOne();
+    assertThat(run.err()).contains("working folder", ".log");
+  }
+
+  @Test
   void anExpiredTicketIsNamed() throws InterruptedException {
     Outcome.ofShell(
             "cd '%s' && KRB5_CONFIG=krb5.conf kinit -l 2s -c late.ticket -kt alice.keytab alice"

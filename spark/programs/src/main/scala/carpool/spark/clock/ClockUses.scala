@@ -53,6 +53,7 @@ final class ClockUses(statement: LogicalPlan, earlierStamps: ExprId => Boolean =
 
   private def isStamp(column: Expression): Boolean = column match {
     case Alias(child, _) => isStamp(child)
+    case ToPrettyString(child, _) => isStamp(child) // What show() prints.
     case Cast(child, TimestampType | TimestampNTZType | StringType, _, _) => isStamp(child)
     case named: NamedExpression =>
       named.resolved && (stamps(named.exprId) || earlierStamps(named.exprId))

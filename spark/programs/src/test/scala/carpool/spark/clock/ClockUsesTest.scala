@@ -2,6 +2,8 @@ package carpool.spark.clock
 
 import carpool.spark.common.Settings
 import org.apache.spark.sql.DataFrame
+import org.apache.spark.sql.catalyst.expressions.{Alias, ToPrettyString}
+import org.apache.spark.sql.catalyst.plans.logical.Project
 import org.apache.spark.sql.classic.SparkSession
 import org.junit.jupiter.api.Assertions.{assertFalse, assertTrue}
 import org.junit.jupiter.api.Test
@@ -13,6 +15,14 @@ class ClockUsesTest {
   private def stamped: DataFrame = spark.range(1).selectExpr("id", "now() AS at")
 
   private def planOf(rows: DataFrame) = rows.queryExecution.withCachedData
+
+  @Test def showingAStampComputesNothingWithIt(): Unit = {
+    val rows = planOf(stamped)
+    val shown =
+      Project(rows.output.map(it => Alias(ToPrettyString(it, Some("UTC")), "text")()), rows)
+
+    assertFalse(new ClockUses(shown).areMoreThanStamps)
+  }
 
   @Test def aStampIsFollowedThroughACache(): Unit = {
     val cached = stamped.cache()

@@ -19,6 +19,7 @@ import carpool.node.client.Uploader
 import carpool.node.program.SubstituteFolder
 import carpool.spark.program.compat.ThreadScope
 import carpool.spark.program.sinks.LeftFiles.{Found, Report}
+import carpool.spark.security.JobLogin
 import org.apache.spark.SparkContext
 
 /**
@@ -131,7 +132,8 @@ object KeptFiles {
     val Kept(files, setAside) = keep(reports, folder, fetch)
     for (first <- files.headOption) {
       val substitute = new SubstituteFolder(Path.of(sys.props("java.io.tmpdir")))
-      val whereabouts = if (substitute.contains(folder)) {
+      // Any member can fetch an output. So a principal's files stay, and fail the program at its end.
+      val whereabouts = if (substitute.contains(folder) && JobLogin.current.isEmpty) {
         archive(files ++ setAside, folder)
         substitute.allowToStay((files ++ setAside).asJava)
         s"are in the job's output, in ${ApplicationSpec.TASK_FILES}*.zip"
