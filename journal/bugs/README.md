@@ -22,6 +22,9 @@ One page for each bug. [The known issues](../../README.md#known-issues) say how 
 
 ## Fixed
 
+- [A sync deleted an archived day whose folder still had an empty marker file](sync-deletes-an-archived-day-that-has-an-empty-marker-file.md)
+- [A restarted program completed without its save, on S3 with rights on the target alone](restarted-save-on-s3-skips-its-rows-under-a-narrow-policy.md)
+- [An append forgot its time zone when it dropped a date format too](append-forgets-its-time-zone-when-a-date-format-is-dropped-too.md)
 - [`show()` of a stamp was refused in a retry on a later date](show-of-a-stamp-is-refused-on-a-later-date.md)
 - [The files that a principal's sink left reached the job's output](principals-task-files-reach-the-output.md)
 - [A wide pod could store no new table while one of its nodes was down](wide-pod-loads-nothing-while-a-node-is-down.md)

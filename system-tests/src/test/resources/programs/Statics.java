@@ -59,7 +59,9 @@ public class Statics {
       }
     }
     // An executor that started late has set nothing, as on Spark.
-    System.out.println(Collections.max(rates.collect()));
+    var seen = rates.map(rate -> new Tuple2<>(pid(), rate)).collect();
+    boolean hasLost = seen.stream().anyMatch(it -> setters.contains(it._1) && it._2 != 7);
+    System.out.println(hasLost ? seen : Collections.max(seen.stream().map(it -> it._2).toList()));
   }
 
   private static long pid() {

@@ -46,10 +46,14 @@ private[load] final class SyncPlan(
     )
   }
 
-  private val largestFiles = source.largestFiles
+  private val listedFiles = source.listedFiles
+  private lazy val dataKinds = source.paths.map(SyncPlan.kindOf).toSet
 
-  /** The table's partitions that have been rewritten as files of no bytes. */
-  private val emptied = loaded.liveFolders.map(_.path).filter(largestFiles.get(_).contains(0L))
+  /** The table's partitions that have been rewritten as data files of no bytes. A marker is none. */
+  private val emptied = loaded.liveFolders.map(_.path).filter { partition =>
+    val files = listedFiles.getOrElse(partition, Nil)
+    files.forall(_.getLen == 0) && files.exists(file => dataKinds(SyncPlan.kindOf(file.getPath)))
+  }
 
   /** Dropped ones too. */
   val sourcePartitions: Set[String] = source.files.map(source.folderOf).toSet ++ emptied
@@ -169,7 +173,7 @@ private[load] final class SyncPlan(
   private def requireNoneFiltered(): Unit = for (filter <- options.filters.headOption) {
     val missing = new MissingFiles(loaded, fresh)
     def isHidden(slice: Slice) =
-      isAbsent(slice.partition) && largestFiles.contains(slice.partition) ||
+      isAbsent(slice.partition) && listedFiles.contains(slice.partition) ||
         slice.folders.flatMap(missing.in).exists(_.state == MissingFile.Unnamed)
     for (slice <- slices.find(it => removes(it.segment, it.partition) && isHidden(it)))
       throw new UserError(
@@ -222,6 +226,12 @@ private[load] final class SyncPlan(
 
 private[load] object SyncPlan {
   private val AnyValue = """([^=]*=)?\*""".r
+
+  /** A file's extension, or else its name without numbers, as in `part-00000` and `000000_0`. */
+  private def kindOf(file: Path): String = file.getName.lastIndexOf('.') match {
+    case -1 => file.getName.filterNot(_.isDigit)
+    case dot => file.getName.substring(dot)
+  }
 
   private final case class Slice(
       segment: Segment,

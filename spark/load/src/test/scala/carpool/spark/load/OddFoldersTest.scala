@@ -64,6 +64,16 @@ class OddFoldersTest extends SourceChanges {
     assertThat(sync("logs")).contains("nothing to sync")
   }
 
+  @Test def aDayOfWhichOnlyAnEmptyMarkerIsLeftKeepsItsRows(): Unit = {
+    for (day <- 1 to 3) write(s"logs/day=$day/a.csv", day)
+    for (marker <- Seq("1/a.done", "2/READY"))
+      commands.loads.write(dir.resolve(s"logs/day=$marker"), Array.emptyByteArray)
+    sync("logs")
+    for (day <- 1 to 2) delete(s"logs/day=$day/a.csv")
+    assertThat(sync("logs")).contains("nothing to sync")
+    assertIds(1, 2, 3)
+  }
+
   @Test def deleteRemovesNothingThatAFilterHides(): Unit = {
     for (day <- 1 to 2) write(s"logs/day=$day/old.csv", day)
     setAge("logs/day=1/old.csv", hours = 24 * 365 * 30)

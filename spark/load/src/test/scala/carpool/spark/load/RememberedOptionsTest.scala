@@ -131,6 +131,13 @@ class RememberedOptionsTest extends SourceChanges {
     assertEquals(Seq("2026-04-03", "2026-05-26"), valuesOf(1))
   }
 
+  @Test def aFormatThatNoLongerFitsExcusesNoOtherOption(): Unit = {
+    val options = Seq("--option", "dateFormat=dd.MM.yyyy", "--option", "timeZone=Asia/Tokyo")
+    add("a.csv", "id,valid,at\n1,04.03.2026,2026-03-01 10:00:00\n", options: _*)
+    val isoDates = "id,valid,at\n2,2026-03-05,2026-03-02 10:00:00\n"
+    assertRefused(add("b.csv", isoDates), "timeZone='Asia/Tokyo'")
+  }
+
   @Test def aSyncReadsFilesAgainWhoseOptionsNoRecordHas(): Unit = {
     commands.loads.write(dir.resolve("rates/a.csv"), "id,city\n1,N/A\n".getBytes)
     sync("rates")

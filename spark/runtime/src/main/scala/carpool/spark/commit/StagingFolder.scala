@@ -42,8 +42,12 @@ final class StagingFolder(
 
   private val isNew = !files.exists(target)
 
-  /** Beside a target that is to be made or replaced whole, so that one rename makes it appear. */
-  private val isBeside = !target.isRoot && (replaced.contains(target) || isNew) && mayUseParent
+  /**
+   * Beside a target that is to be made or replaced whole, so that one rename makes it appear. A write
+   * that skips a target must not stage in it, or its next try would skip the folder that was left.
+   */
+  private val isBeside = !target.isRoot && (replaced.contains(target) || isNew) &&
+    (ifExists == IfExists.Skip || mayUseParent)
 
   private val base = if (isBeside) target.getParent else target
 

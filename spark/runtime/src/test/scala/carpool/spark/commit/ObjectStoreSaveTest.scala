@@ -59,6 +59,15 @@ class ObjectStoreSaveTest {
     assertEquals(Map("part-first" -> "first"), bucket.contents(target))
   }
 
+  @Test def aSaveThatGivesWayToAnyFolderNeverMakesItsTargetEarly(): Unit = {
+    val target = bucket.newTarget()
+    assertThrows(
+      classOf[AccessDeniedException],
+      () => new StagingFolder(recorder, confinedTo(target), target, ifExists = IfExists.Skip)
+    )
+    assertEquals(Map.empty, bucket.contents(target))
+  }
+
   @Test def theUndoMayBeCutOffToo(): Unit = {
     val trials = Iterator.from(0).takeWhile { changes =>
       val (target, _) = cutOff(Overwrite, Marked, halfway)

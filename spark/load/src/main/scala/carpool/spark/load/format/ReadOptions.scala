@@ -59,8 +59,11 @@ private[load] final class ReadOptions(options: Map[String, String]) {
     }
     lazy val own = digestsWith(Map.empty)
     for {
-      omitted <- earlier.map(omittedFrom).filter(_.nonEmpty).distinct
-      other <- digestsWith(omitted)
+      all <- earlier.map(omittedFrom).filter(_.nonEmpty).distinct
+      (omitted, other) <- digestsWith(all).map(it => Iterator(all -> it)).getOrElse {
+        // A format that no longer fits says nothing about the other options.
+        all.grouped(1).filter(_ != all).flatMap(one => digestsWith(one).map(one -> _))
+      }
       (file, _) <- own.flatMap(_.diff(other).headOption)
     } {
       def listed(value: String => String) =

@@ -44,10 +44,10 @@ private[load] final class ListedFileIndex(
   ): Seq[PartitionDirectory] =
     super.listFiles(ofFolders, ofRows).map(folder => folder.copy(values = typed(folder.values)))
 
-  /** The values of each partition folder that has files, and the largest one's size, before any filter by time. */
-  def largestFiles: Seq[(InternalRow, Long)] = partitionSpec().partitions.map { folder =>
-    val files = leafDirToChildrenFiles.getOrElse(folder.path, Array.empty[FileStatus])
-    typed(folder.values) -> files.map(_.getLen).maxOption.getOrElse(0L)
+  /** The values of each partition folder that has files, and those files, before any filter by time. */
+  def filesByFolder: Seq[(InternalRow, Seq[FileStatus])] = partitionSpec().partitions.map {
+    folder =>
+      typed(folder.values) -> leafDirToChildrenFiles.get(folder.path).toSeq.flatten
   }
 
   /** Spark leaves a decimal with the digits of its text. One that does not fit becomes null. */

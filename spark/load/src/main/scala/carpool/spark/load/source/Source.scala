@@ -8,7 +8,7 @@ import carpool.link.Digest
 import carpool.metadata.catalog.{FileConventions, LoadHistory, PartitionFolder, SourceFiles}
 import carpool.spark.plan.FolderPaths
 import org.apache.hadoop.conf.Configuration
-import org.apache.hadoop.fs.Path
+import org.apache.hadoop.fs.{FileStatus, Path}
 import org.apache.spark.paths.SparkPath
 import org.apache.spark.sql.SparkSession
 import org.apache.spark.sql.catalyst.InternalRow
@@ -229,10 +229,10 @@ final class Source private[load] (
           new PartitionFolder(path, 0, stampsOf(inside).asJava)
         }
 
-  /** By partition that has files, the size of its largest, whether or not a filter by time hides it. */
-  private[load] def largestFiles: Map[String, Long] = relation.location match {
+  /** The files of each partition, with those that are empty and those that a filter by time hides. */
+  private[load] def listedFiles: Map[String, Seq[FileStatus]] = relation.location match {
     case index: ListedFileIndex =>
-      index.largestFiles.groupMapReduce(it => FolderPaths.of(folderColumns, it._1))(_._2)(_ max _)
+      index.filesByFolder.groupMapReduce(it => FolderPaths.of(folderColumns, it._1))(_._2)(_ ++ _)
     case _ => Map.empty
   }
 
