@@ -8,6 +8,8 @@
 
 **Fix.** Each drop is recorded in the table's `LakeUse`, with its bytes and those jobs, and counts against the cache until they have ended. A fill that has no room until then evicts what it will need, and its query reads in place. Letting nodes delete such chunks at once was rejected, since the running jobs would then have to make them again.
 
+**A first attempt** also evicted copies that the running night had just made. That freed nothing, so a night with more listed tables than room ended with no copy at all. `LakeCacheRoomTest` showed it. Such copies now stay.
+
 **Test.** `CopyStoreTest.anEvictedCopyCountsUntilTheJobsThatMayReadItHaveEnded`.
 
 **Cost.** In a full cache, a new table is copied only by a job that starts after the evicting night's jobs have ended. `LakeUse` has a new field, which earlier records lack.

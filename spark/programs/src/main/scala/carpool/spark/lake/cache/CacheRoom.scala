@@ -8,7 +8,7 @@ import scala.util.Using
 import carpool.metadata.Pool
 import carpool.metadata.catalog.{LakeUse, Segment, SegmentTrim, Table}
 import carpool.metadata.common.{Names, UserError}
-import carpool.metadata.jobs.ApplicationSpec
+import carpool.metadata.jobs.{ApplicationSpec, JobRecord}
 import carpool.metadata.spec.StoredFile
 
 /**
@@ -47,7 +47,10 @@ private[cache] final class CacheRoom(pool: Pool) {
       val othersBytes = pool.journal.claimedNames.asScala.distinct.collect {
         case claim @ FillClaim(bytes) if claim != ours => bytes.toLong
       }.sum
-      val isMadeRoom = evictFor(bytes + othersBytes, isNeeded)
+      // To drop what the running nights have used would free nothing for them, and leave no copy at all.
+      val busySinceMillis = firstStartOfRunningNights
+      val isMadeRoom =
+        evictFor(bytes + othersBytes, it => isNeeded(it) || it.usedAtMillis >= busySinceMillis)
       val freeBytes = capacityBytes - storedSegments.map(_.bytes).sum - droppedBytes
       val fits = isMadeRoom && bytes + othersBytes <= freeBytes
       if (fits) {
@@ -65,8 +68,18 @@ private[cache] final class CacheRoom(pool: Pool) {
   private def capacityBytes: Long = pool.spec.nodes.asScala.map(_.diskBytes / 2).sum
 
   /** A server is left out, since the nodes keep chunks for it only while a query runs. */
+  private def holdsChunks(run: JobRecord) =
+    !run.state.finished && !ApplicationSpec.isServer(run.job)
+
+  private def firstStartOfRunningNights: Long = {
+    val runs = pool.journal.jobs.asScala
+    val nights = runs.filter(holdsChunks).map(_.night).toSet
+    val starts = runs.filter(it => nights(it.night)).map(_.startedAtMillis)
+    starts.filter(_ > 0).minOption.getOrElse(Long.MaxValue)
+  }
+
   private def unfinishedRuns: java.util.Set[String] = pool.journal.jobs.asScala
-    .filterNot(it => it.state.finished || ApplicationSpec.isServer(it.job))
+    .filter(holdsChunks)
     .map(it => Piece.hashOf(s"${it.job.name} ${it.firstNight}").take(RunChars))
     .toSet
     .asJava
