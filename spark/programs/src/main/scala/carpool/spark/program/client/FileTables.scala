@@ -1,5 +1,7 @@
 package carpool.spark.program.client
 
+import java.util.TimeZone
+
 import carpool.spark.security.JobLogin
 import scala.collection.mutable
 import scala.jdk.CollectionConverters._
@@ -438,7 +440,9 @@ private object FileTables {
     val keys = conf.asScala.map(_.getKey).filter(key => ReadersPrefixes.exists(key.startsWith))
     keys.filterNot(isDefault).toSeq.sorted.map(key => key -> conf.get(key)) ++
       // ORC's reader, for one, goes by it.
-      Some(java.util.TimeZone.getDefault.getID).filter(_ != "UTC").map("the JVM's time zone" -> _)
+      Some(TimeZone.getDefault)
+        .filterNot(_.hasSameRules(TimeZone.getTimeZone("UTC")))
+        .map("the JVM's time zone" -> _.getID)
   }
 
   private def hadoopConfOf(files: HadoopFsRelation): Configuration =
