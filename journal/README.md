@@ -138,6 +138,7 @@ mostly taken once, on a busy machine; [BENCHMARKS.md](../BENCHMARKS.md) has the 
 - [A ZooKeeper server restarts while another is down](zookeeper-restart-with-a-server-down.md)
 - [A wide pool starts with one keeper missing](seven-keepers.md)
 - [The states of a node, and keeping its queue short](node-states.md)
+- [What the fixes of 0.7.0 cost the night](cost-of-the-0.7.0-fixes.md)
 
 ## Tables and storage
 
