@@ -18,3 +18,16 @@ benchmarks/bin/night check /tmp/night carpool
 ```
 
 The night has no Spark programs, saves or faults, so it says nothing about what the fixes to those cost.
+
+## A shuffle that a Python function feeds
+
+A program's own functions now run no more often than on Spark, so such a shuffle is not coded unless the program is restartable. It sends 3.7 times the bytes and uses 45% less CPU time. At 100 Mbit/s that took the same time. A slower link was not measured.
+
+| Medians | Seconds | CPU seconds | MB on the link |
+|---|--:|--:|--:|
+| 0.6.0, first program of a pool | 22.3 | 261 | 28.8 |
+| With the fixes | 22.0 | 145 | 107.6 |
+| 0.6.0, second program, with `--restartable` | 12.8 | 178 | 28.6 |
+| With the fixes | 14.0 | 211 | 28.9 |
+
+**Method.** The same commits alternated three times, inside `benchmarks/bin/onelink 100`. The program groups 6 million rows by a Python function's 2,000 skewed values, and counts distinct visitors. Every answer matched DuckDB's. The last row may be slower because only the older pool had just run the coded path, which was not tested.
