@@ -384,7 +384,7 @@ class SeveralDisksTest {
 
   /** A node does not answer for a moment while its folders change. */
   private JsonNode status(String folder) {
-    String node = Path.of(folder).getFileName().toString();
+    String node = folder.equals("added") ? "plain1" : Path.of(folder).getFileName().toString();
     return Stream.generate(() -> pool.carpool("disks", node, "--json").json().at("/nodes/0/disks"))
         .limit(20)
         .flatMap(JsonNode::valueStream)
